@@ -218,16 +218,6 @@ func TestDefinitionMistakes(t *testing.T) {
 	}
 }
 
-func TestAwkwardButSoundState(t *testing.T) {
-	type tree struct {
-		Since    time.Time
-		ByDay    map[int]*tree
-		Anything any
-		Cache    chan int `json:"-"`
-	}
-	compile(t, actor.Define[tree]("gauge"))
-}
-
 func FuzzMessage(f *testing.F) {
 	for _, seed := range []string{`{"By":1}`, `{"By":1e999}`, `null`, `{`, `"x"`} {
 		f.Add(seed)

@@ -82,7 +82,7 @@ func resultOf(reply any, err error) (app.Result, error) {
 		result = app.Result{Ending: app.Refused, Data: []byte(refusal.Reason)}
 	} else if err != nil {
 		return app.Result{}, err
-	} else if result.Data, err = json.Marshal(reply); err != nil {
+	} else if result.Data, err = app.Marshal(reply); err != nil {
 		return app.Result{}, fmt.Errorf("cannot encode the reply %T: %w", reply, err)
 	}
 	if len(result.Data) > api.MaxBodyBytes {

@@ -70,7 +70,10 @@ func On[M Message[S], S any](name string, options ...Option) Part[S] {
 
 // OnQuestion registers the question M under a name.
 func OnQuestion[M Question[S, R], S, R any](name string, options ...Option) Part[S] {
-	return handle(name, options, reflect.TypeFor[R](), func(m M, t *Turn[S]) (any, error) { return m.Answer(t) })
+	return handle(name, options, reflect.TypeFor[R](), func(m M, t *Turn[S]) (any, error) {
+		reply, err := m.Answer(t)
+		return &reply, err // a pointer, for the reason given at app.Marshal
+	})
 }
 
 func handle[M, S any](name string, options []Option, reply reflect.Type, handler func(M, *Turn[S]) (any, error)) Part[S] {

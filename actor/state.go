@@ -56,7 +56,8 @@ func (c *stateCodec[S]) check() error {
 	case marshals != unmarshals:
 		return fmt.Errorf("%v has only half of a binary form: give it both MarshalBinary and UnmarshalBinary, or neither", reflect.TypeFor[S]())
 	case marshals:
-		return nil
+		t := reflect.TypeFor[S]()
+		return checkOwnMarshaler(t, reflect.TypeFor[encoding.BinaryMarshaler](), t.String())
 	}
 	return checkEncodable(reflect.TypeFor[S]())
 }

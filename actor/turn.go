@@ -153,7 +153,7 @@ func (e *effects) encode(m any) (name string, body []byte, ok bool) {
 }
 
 func (e *effects) marshal(m any) (body []byte, ok bool) {
-	body, err := json.Marshal(m)
+	body, err := app.Marshal(m)
 	switch {
 	case err != nil:
 		e.failure = fmt.Errorf("cannot encode the message %T: %w", m, err)
@@ -200,7 +200,7 @@ func run[M, S any](k *kind[S], handler func(M, *Turn[S]) (any, error), replies b
 	}
 	if replies {
 		if out.Reply, err = json.Marshal(reply); err != nil {
-			return app.Output{}, fmt.Errorf("cannot encode the reply %T: %w", reply, err)
+			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
 		}
 	}
 	return out, nil

@@ -1,7 +1,6 @@
 package actortest
 
 import (
-	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -102,7 +101,7 @@ func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 	w.t.Helper()
 	name, err := w.names.Message(m)
 	w.must(err)
-	body, err := json.Marshal(m)
+	body, err := app.Marshal(m)
 	w.must(err)
 	a := alarm{delivery: delivery{to: to, message: name, body: body}}
 	out, err := w.run(a.delivery)

@@ -9,6 +9,7 @@ import (
 	"reflect"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
@@ -64,7 +65,7 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	if err != nil {
 		return Message{}, err
 	}
-	body, err := json.Marshal(m)
+	body, err := app.Marshal(m)
 	if err != nil {
 		return Message{}, fmt.Errorf("encoding the message %q: %w", name, err)
 	}
