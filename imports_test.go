@@ -34,7 +34,7 @@ var layers = [][]string{
 	{"internal/sealed", "internal/tracing"},
 	{"internal/keys"},
 	{"internal/api", "internal/app", "internal/env"},
-	{"internal/ident"},
+	{"internal/ident", "internal/codec", "internal/wake"},
 }
 
 // layerOf finds the entry of layers that covers a folder, and its row.

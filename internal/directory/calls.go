@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -28,7 +29,7 @@ func (d *Directory) handle(from ident.Node, payload []byte, answer func([]byte))
 			a = &pb.Answer{Code: string(problem.Code), Detail: problem.Detail}
 		}
 		a.Version = versionOf(d.Table())
-		answer(marshal(a))
+		answer(codec.Encode(a))
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -96,7 +97,7 @@ func passing(err error) bool { return err != nil && asProblem(err).Code == api.C
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	payload, err := d.Transport.Call(ctx, to, transport.KindDirectory, marshal(request))
+	payload, err := d.Transport.Call(ctx, to, transport.KindDirectory, codec.Encode(request))
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +166,7 @@ func (d *Directory) order(ctx context.Context, t *placement.Table, request *pb.R
 
 // nudge tells nodes of a version without waiting. Gossip would within a second or so.
 func (d *Directory) nudge(nodes []ident.Node, version uint64) {
-	payload := marshal(&pb.Request{Kind: &pb.Request_Nudge{Nudge: version}})
+	payload := codec.Encode(&pb.Request{Kind: &pb.Request_Nudge{Nudge: version}})
 	view := d.members.View()
 	for _, n := range nodes {
 		if n != d.Self.ID && view.Alive(n) {

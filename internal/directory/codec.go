@@ -10,15 +10,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-// marshal encodes one of this package's messages, which cannot fail.
-func marshal(m interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := m.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return data
-}
-
 func mapped[A, B any](list []A, f func(A) B) (out []B) {
 	for _, a := range list {
 		out = append(out, f(a))

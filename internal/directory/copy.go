@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // askInterval is how often a node that is outside the majority asks for the table.
@@ -38,7 +39,7 @@ func (d *Directory) Heard(from ident.Node, version uint64) {
 	defer r.mu.Unlock()
 	if version >= r.version {
 		r.from, r.version = from, version
-		poke(r.wake)
+		wake.Up(r.wake)
 	}
 }
 

@@ -153,11 +153,3 @@ func pause(ctx context.Context, d time.Duration, a, b <-chan struct{}) bool {
 	}
 	return ctx.Err() == nil
 }
-
-// poke wakes whoever waits on a channel of capacity one.
-func poke(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

@@ -9,11 +9,13 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -104,7 +106,7 @@ func (g *governor) load(ctx context.Context) (err error) {
 }
 
 func (g *governor) commit(ctx context.Context, next *placement.Table) error {
-	fitted, err := g.lead.Commit(ctx, marshal(diff(versionOf(g.state), next)))
+	fitted, err := g.lead.Commit(ctx, codec.Encode(diff(versionOf(g.state), next)))
 	if err != nil {
 		return err
 	}
@@ -186,7 +188,7 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 		return err
 	}
 	g.announce(old, next)
-	poke(g.wake) // one step may have made room for another
+	wake.Up(g.wake) // one step may have made room for another
 	return nil
 }
 
@@ -278,7 +280,7 @@ func (g *governor) receive(r placement.Report) error {
 	if r.Generation >= g.reports[r.Shard].Generation {
 		g.reports[r.Shard] = r
 	}
-	poke(g.wake)
+	wake.Up(g.wake)
 	return nil
 }
 
@@ -287,7 +289,7 @@ func (g *governor) submit(ctx context.Context, change func(*placement.Table) (pl
 	g.inbox.Lock()
 	g.edits = append(slices.DeleteFunc(g.edits, func(e edit) bool { return e.ctx.Err() != nil }), e)
 	g.inbox.Unlock()
-	poke(g.wake)
+	wake.Up(g.wake)
 	select {
 	case err := <-e.done:
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -75,7 +76,7 @@ func (s shelf) write(b *pebble.Batch, u *pb.Update) (err error) {
 	if u.Whole {
 		err = b.DeleteRange(s.span().Start, s.span().End, nil)
 	}
-	put := func(key []byte, row *pb.Update) { err = errors.Join(err, b.Set(key, marshal(row), nil)) }
+	put := func(key []byte, row *pb.Update) { err = errors.Join(err, b.Set(key, codec.Encode(row), nil)) }
 	put(s.versionKey(), &pb.Update{Version: u.Version})
 	if u.Settings != nil {
 		put(s.key('c', 0), &pb.Update{Settings: u.Settings})

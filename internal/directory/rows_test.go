@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -51,7 +52,7 @@ func TestMachineComparesAndSets(t *testing.T) {
 		{diff(2, forced), true, forced},
 	} {
 		b := db.NewBatch()
-		fits, err := Machine{}.Apply(&replication.Tx{Read: db, Write: b}, marshal(step.update))
+		fits, err := Machine{}.Apply(&replication.Tx{Read: db, Write: b}, codec.Encode(step.update))
 		if err != nil || fits != step.fits || b.Commit(nil) != nil {
 			t.Fatalf("step %d: %v, %v", i, fits, err)
 		}
@@ -65,7 +66,7 @@ func TestMachineComparesAndSets(t *testing.T) {
 func FuzzPatch(f *testing.F) {
 	first, second, forced := threeVersions(f)
 	for _, u := range []*pb.Update{diff(0, first), diff(1, second), diff(1, forced)} {
-		f.Add(marshal(u))
+		f.Add(codec.Encode(u))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var u pb.Update
@@ -87,7 +88,7 @@ func FuzzPatch(f *testing.F) {
 func FuzzReport(f *testing.F) {
 	_, table, _ := threeVersions(f)
 	s := table.Shards[0]
-	f.Add(marshal(encodeReport(placement.Report{Shard: s.ID, Range: s.Range, Generation: 2, Voters: s.Goal()})))
+	f.Add(codec.Encode(encodeReport(placement.Report{Shard: s.ID, Range: s.Range, Generation: 2, Voters: s.Goal()})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var r pb.Report
 		if r.UnmarshalVT(data) != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Marks ride on the node's own syncs. These bound the wait when there are none.
@@ -69,10 +70,7 @@ func (m *marks) note(peer ident.Node, syncs uint64, urgent bool) {
 	}
 	delete(m.glimpsed, peer)
 	m.urgent[peer] = struct{}{}
-	select {
-	case m.wake <- struct{}{}:
-	default:
-	}
+	wake.Up(m.wake)
 }
 
 // due reports whether any marks are urgent, after making them all so if all is set.

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // A client is told that its message failed, and decides what to do. Mail and
@@ -78,7 +79,7 @@ func (p *parking) strike(who suspect, slow bool) (count uint32, out bool) {
 	if out = s.count >= parkStrikes && now.Sub(s.first) >= patience; out {
 		delete(p.suspects, who)
 	}
-	wake(p.wake)
+	wake.Up(p.wake)
 	return s.count, out
 }
 

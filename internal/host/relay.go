@@ -7,6 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -88,7 +89,7 @@ func (r *relay) enqueue(rt *route) {
 	if to.routes < maxToOne {
 		to.routes++
 		r.ready = append(r.ready, rt)
-		wake(r.wake)
+		wake.Up(r.wake)
 	} else {
 		to.held = append(to.held, rt)
 	}
@@ -178,7 +179,7 @@ func (r *relay) settle(rt *route, receipt Receipt, onDisk bool) {
 	defer r.mu.Unlock()
 	r.makeRoom(rt.To)
 	if r.underWay--; len(r.ready) > 0 {
-		wake(r.wake)
+		wake.Up(r.wake)
 	}
 	rt.more = rt.more || onDisk // the read may have been cut short
 	if saved := min(receipt.Saved, len(rt.run)); saved > 0 {

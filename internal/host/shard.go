@@ -144,10 +144,3 @@ func (sh *shard) close() {
 		sh.answer(j, api.Ack{}, ErrNotHost)
 	}
 }
-
-func wake(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -53,7 +54,7 @@ func (t *timers) expect(slice ident.Slice, dueMs int64) {
 	defer t.mu.Unlock()
 	t.lower(slice, dueMs)
 	if dueMs < t.wakeAt {
-		wake(t.wake)
+		wake.Up(t.wake)
 	}
 }
 
@@ -181,7 +182,7 @@ func (t *timers) fail(f journal.Firing) {
 	defer t.mu.Unlock()
 	if len(t.failed) == 0 {
 		t.retryAt = time.Now().Add(retryFailed)
-		wake(t.wake)
+		wake.Up(t.wake)
 	}
 	slice := f.Actor.Slice()
 	if earliest, ok := t.failed[slice]; !ok || f.DueMs < earliest {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership/membershippb"
 )
@@ -193,7 +194,7 @@ func (m *Membership) send(b *membershippb.Beat, to ...netip.AddrPort) {
 		s := m.cfg.Stamp()
 		b.Table, b.Syncs = s.Table, s.Syncs
 	}
-	packet, _ := b.MarshalVT() // encoding into memory cannot fail
+	packet := codec.Encode(b)
 	for _, addr := range to {
 		// A failed send is one more lost packet.
 		_ = m.list.SendToAddress(memberlist.Address{Addr: addr.String()}, packet)

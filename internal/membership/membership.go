@@ -32,6 +32,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Config describes this node to [Start].
@@ -204,7 +205,7 @@ func (m *Membership) edit(change func(*profile)) {
 	}
 	m.mu.Unlock()
 	if edited {
-		m.stir()
+		wake.Up(m.stirred)
 	}
 }
 
@@ -225,13 +226,6 @@ func (m *Membership) run(ctx context.Context) {
 			m.refresh()
 			sleep(ctx, viewInterval(len(m.View().members)))
 		}
-	}
-}
-
-func (m *Membership) stir() {
-	select {
-	case m.stirred <- struct{}{}:
-	default:
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership/membershippb"
 )
@@ -45,11 +46,10 @@ type profile struct {
 }
 
 func (p profile) encode() []byte {
-	b, _ := (&membershippb.Profile{ // encoding into memory cannot fail
+	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
 		Cluster: uint64(p.Cluster), Willing: p.Willing, Version: p.Version, Left: p.left,
-	}).MarshalVT()
-	return b
+	})
 }
 
 // checkSize makes sure that the profile will fit whatever is later set in it.

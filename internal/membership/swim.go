@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // memberlist's defaults are for a catalogue of services, where a quarter of a
@@ -85,7 +86,7 @@ func (d delegate) NotifyUpdate(n *memberlist.Node) {
 		addr:    netip.AddrPortFrom(ip.Unmap(), n.Port),
 		hash:    uint32(xxhash.Sum64String(n.Name + string(n.Meta))),
 	})
-	d.m.stir()
+	wake.Up(d.m.stirred)
 }
 
 func (d delegate) NotifyLeave(n *memberlist.Node) {
@@ -96,7 +97,7 @@ func (d delegate) NotifyLeave(n *memberlist.Node) {
 	d.m.mu.Lock()
 	defer d.m.mu.Unlock()
 	d.m.census.condemn(name, d.m.clock.now())
-	d.m.stir()
+	wake.Up(d.m.stirred)
 }
 
 var errForeign = errors.New("it belongs to another cluster")

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -74,7 +75,7 @@ func (g *group) startCheck(index uint64, from []byte) {
 		report := &pb.Checksum{Shard: uint32(d.Shard), Epoch: d.Epoch, Index: index, Sum: sum}
 		for _, r := range d.Replicas {
 			if r.Node != s.self {
-				s.Transport.Post(r.Node, transport.KindChecksum, encode(report))
+				s.Transport.Post(r.Node, transport.KindChecksum, codec.Encode(report))
 			}
 		}
 		g.do(func() {

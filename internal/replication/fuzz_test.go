@@ -10,12 +10,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
 func FuzzMessage(f *testing.F) {
-	f.Add(encode(&pb.Message{Type: int32(raftpb.MsgApp), From: 1, To: 2, Term: 3, Index: 4, Entries: []*pb.Entry{{Term: 3, Index: 5}}}))
-	f.Add(encode(&pb.Message{Type: int32(raftpb.MsgProp), From: 1, To: 2, Term: 3}))
+	f.Add(codec.Encode(&pb.Message{Type: int32(raftpb.MsgApp), From: 1, To: 2, Term: 3, Index: 4, Entries: []*pb.Entry{{Term: 3, Index: 5}}}))
+	f.Add(codec.Encode(&pb.Message{Type: int32(raftpb.MsgProp), From: 1, To: 2, Term: 3}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		w, err := decodeMessage(payload)
 		if err != nil || w.Missing {
@@ -25,7 +26,7 @@ func FuzzMessage(f *testing.F) {
 		if m.GetType() == raftpb.MsgProp || m.GetTerm() == 0 {
 			t.Fatalf("let through %v, which Raft would take for its own", m)
 		}
-		if _, err := decodeMessage(encode(wireMessage(m))); err != nil {
+		if _, err := decodeMessage(codec.Encode(wireMessage(m))); err != nil {
 			t.Fatal(err)
 		}
 	})
@@ -46,7 +47,7 @@ func FuzzSnapshot(f *testing.F) {
 	var seed tape
 	_ = open(&seed).write(&pb.Chunk{Keys: [][]byte{[]byte("b"), []byte("c")}, Values: [][]byte{{1}, {2}}})
 	f.Add(seed.Bytes())
-	f.Add(encode(&pb.Chunk{Keys: [][]byte{[]byte("z")}, Values: [][]byte{{1}}}))
+	f.Add(codec.Encode(&pb.Chunk{Keys: [][]byte{[]byte("z")}, Values: [][]byte{{1}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var (
 			in    tape

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // group is this node's replica of one shard.
@@ -176,7 +177,7 @@ func (g *group) stop() {
 func (g *group) halt() {
 	g.stopped = true
 	g.endLead()
-	wake(g.applyWake)
+	wake.Up(g.applyWake)
 }
 
 // do runs f under the lock, and then hands out whatever work Raft has. It
@@ -229,7 +230,7 @@ func (g *group) advance() {
 				g.persist(m, voted)
 			case raftpb.MsgStorageApply:
 				g.toApply = append(g.toApply, m)
-				wake(g.applyWake)
+				wake.Up(g.applyWake)
 			case raftpb.MsgSnap:
 				g.copyTo(m.GetTo())
 			default:
@@ -337,12 +338,5 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	g.advance()
 	if raftpb.MessageType(w.Type) == raftpb.MsgVote && g.hard.term > term && g.hard.vote == w.From {
 		g.awaitBallot(now)
-	}
-}
-
-func wake(c chan<- struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
@@ -114,7 +115,7 @@ func (l *Lead) Propose(command []byte, done func(result any, err error)) {
 }
 
 func (l *Lead) propose(c *pb.Command, done func(any, error)) {
-	data := encode(c)
+	data := codec.Encode(c)
 	ran := l.do(func() {
 		g := l.g
 		l.proposals = append(l.proposals, proposal{g.entries.last + 1, done})

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -85,7 +86,7 @@ func (l *Lead) remove(r Replica) bool {
 func (l *Lead) change(kind raftpb.ConfChangeType, r Replica, next Descriptor) bool {
 	l.changeAt = l.g.entries.last + 1
 	// If Raft drops it, the next call of Reshape proposes it again.
-	if l.g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &r.ID, Context: encode(next.proto())}) != nil {
+	if l.g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &r.ID, Context: codec.Encode(next.proto())}) != nil {
 		l.changeAt = 0
 	}
 	return false

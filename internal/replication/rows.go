@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -32,19 +33,8 @@ func logKey(shard ident.Shard, index uint64) []byte {
 
 func logSpan(shard ident.Shard) Span { return Span{logKey(shard, 0), logKey(shard, 1<<64-1)} }
 
-type message interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
-}
-
-// encode marshals a generated message, which cannot fail.
-func encode(m message) []byte {
-	data, _ := m.MarshalVT()
-	return data
-}
-
 // put adds a row to a batch. A batch without an index returns no errors.
-func put(b *pebble.Batch, key []byte, m message) { _ = b.Set(key, encode(m), nil) }
+func put(b *pebble.Batch, key []byte, m codec.Message) { _ = b.Set(key, codec.Encode(m), nil) }
 
 func clearSpans(b *pebble.Batch, spans ...Span) {
 	for _, s := range spans {
@@ -53,7 +43,7 @@ func clearSpans(b *pebble.Batch, spans ...Span) {
 }
 
 // get reads a row into m. A missing row gives pebble.ErrNotFound.
-func get(r pebble.Reader, key []byte, m message) error {
+func get(r pebble.Reader, key []byte, m codec.Message) error {
 	value, closer, err := r.Get(key)
 	if err != nil {
 		return err
@@ -104,10 +94,10 @@ func load(r pebble.Reader, shard ident.Shard) (saved, error) {
 func (s saved) write(set func(key, value []byte) error) error {
 	shard := s.desc.Shard
 	return errors.Join(
-		set(rowKey(shard, rowApplied), encode(s.applied)),
-		set(rowKey(shard, rowDescriptor), encode(s.desc.proto())),
-		set(rowKey(shard, rowHardState), encode(s.hard)),
-		set(rowKey(shard, rowTruncated), encode(s.truncated)))
+		set(rowKey(shard, rowApplied), codec.Encode(s.applied)),
+		set(rowKey(shard, rowDescriptor), codec.Encode(s.desc.proto())),
+		set(rowKey(shard, rowHardState), codec.Encode(s.hard)),
+		set(rowKey(shard, rowTruncated), codec.Encode(s.truncated)))
 }
 
 func (s saved) put(b *pebble.Batch) error {

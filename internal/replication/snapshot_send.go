@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -92,7 +93,7 @@ func (g *group) sendSnapshot(to ident.Node) error {
 }
 
 // ask sends m and waits for the receiver's verdict.
-func ask(st *stream, m message) (needless bool, err error) {
+func ask(st *stream, m codec.Message) (needless bool, err error) {
 	var v pb.Verdict
 	if err := st.write(m); err != nil {
 		return false, err

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"golang.org/x/time/rate"
 )
 
@@ -53,8 +54,8 @@ func (st *stream) admit(n int) error {
 	return st.conn.SetDeadline(time.Now().Add(streamTimeout))
 }
 
-func (st *stream) write(m message) error {
-	data := encode(m)
+func (st *stream) write(m codec.Message) error {
+	data := codec.Encode(m)
 	if err := st.admit(len(data)); err != nil {
 		return err
 	}
@@ -64,7 +65,7 @@ func (st *stream) write(m message) error {
 	return err
 }
 
-func (st *stream) read(m message) error {
+func (st *stream) read(m codec.Message) error {
 	var head [8]byte
 	if err := st.admit(0); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -81,7 +82,7 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 // leaves only after its sync, so the number that it carries covers it.
 func (s *Store) post(to ident.Node, w *pb.Message) bool {
 	w.Syncs = s.Disk.Syncs()
-	return s.Transport.Post(to, transport.KindRaft, encode(w))
+	return s.Transport.Post(to, transport.KindRaft, codec.Encode(w))
 }
 
 // receive routes a peer's message to its replica.

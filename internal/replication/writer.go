@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // write is one group's change to its log. Any part may be absent.
@@ -46,7 +47,7 @@ func (w *writer) add(wr write) {
 	w.mu.Lock()
 	w.queue = append(w.queue, wr)
 	w.mu.Unlock()
-	wake(w.wake)
+	wake.Up(w.wake)
 }
 
 // flush waits for the writes added so far.

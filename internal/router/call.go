@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/router/routerpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -80,7 +81,7 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 		return
 	}
 	request.TimeoutMs = timeoutMs(deadline)
-	payload, _ := request.MarshalVT() // cannot fail
+	payload := codec.Encode(request)
 	probe := request.GetProbe() != nil
 	r.Transport.Go(to, transport.KindActor, payload, deadline.Add(answerGrace), func(data []byte, err error) {
 		if errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrBusy) {

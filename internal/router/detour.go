@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/router/routerpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -41,7 +42,7 @@ func (r *Router) goBetween(to ident.Node, probe bool) ident.Node {
 
 // detour has one node put an encoded request to another.
 func (r *Router) detour(via, to ident.Node, request []byte, deadline time.Time, done func(*pb.Answer)) {
-	payload, _ := (&pb.Detour{To: uint64(to), Request: request, TimeoutMs: timeoutMs(deadline)}).MarshalVT() // cannot fail
+	payload := codec.Encode(&pb.Detour{To: uint64(to), Request: request, TimeoutMs: timeoutMs(deadline)})
 	r.Transport.Go(via, transport.KindDetour, payload, deadline.Add(answerGrace), func(data []byte, err error) {
 		a := answerFrom(data, err)
 		if a.Outcome == pb.Outcome_DONE {
@@ -57,17 +58,17 @@ func (r *Router) detour(via, to ident.Node, request []byte, deadline time.Time, 
 func (r *Router) passOn(_ ident.Node, payload []byte, answer func([]byte)) {
 	var d pb.Detour
 	if err := d.UnmarshalVT(payload); err != nil {
-		answer(encodeAnswer(final(api.Errorf(api.CodeInvalid, "malformed detour between nodes: %v", err))))
+		answer(codec.Encode(final(api.Errorf(api.CodeInvalid, "malformed detour between nodes: %v", err))))
 		return
 	}
 	to := ident.Node(d.To)
 	if !r.Willing(to) {
-		answer(encodeAnswer(&pb.Answer{Outcome: pb.Outcome_NOT_HOST}))
+		answer(codec.Encode(&pb.Answer{Outcome: pb.Outcome_NOT_HOST}))
 		return
 	}
 	r.Transport.Go(to, transport.KindActor, d.Request, deadlineIn(d.TimeoutMs).Add(answerGrace), func(data []byte, err error) {
 		if err != nil {
-			data = encodeAnswer(answerFrom(nil, err))
+			data = codec.Encode(answerFrom(nil, err))
 		}
 		answer(data)
 	})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/host"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -18,18 +19,13 @@ const maxReads = 8192
 
 // handle serves another node's request.
 func (r *Router) handle(_ ident.Node, payload []byte, answer func([]byte)) {
-	done := func(a *pb.Answer) { answer(encodeAnswer(a)) }
+	done := func(a *pb.Answer) { answer(codec.Encode(a)) }
 	request, err := decodeRequest(payload)
 	if err != nil {
 		done(final(api.Errorf(api.CodeInvalid, "malformed request between nodes: %v", err)))
 		return
 	}
 	r.serve(request, deadlineIn(request.TimeoutMs), done)
-}
-
-func encodeAnswer(a *pb.Answer) []byte {
-	data, _ := a.MarshalVT() // cannot fail
-	return data
 }
 
 func decodeRequest(payload []byte) (*pb.Request, error) {

@@ -25,11 +25,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/wake"
 	"github.com/keelhaul/keelhaul/internal/witness/witnesspb"
 )
 
@@ -91,8 +93,7 @@ func (w *Witness) testify(from ident.Node, _ []byte, answer func([]byte)) {
 	} else if w.stale.Load() {
 		said.Standing = witnesspb.Standing_STANDING_STALE
 	}
-	encoded, _ := said.MarshalVT() // cannot fail for plain numbers
-	answer(encoded)
+	answer(codec.Encode(&said))
 }
 
 // Stamp is the sync number to gossip. An untrusted disk has none: a peer that
@@ -214,14 +215,7 @@ func (w *Witness) hear(from ident.Node, answer []byte, err error) {
 		said.Mark = max(said.Mark, p.said.GetMark()) // it may have crashed since, before saving that
 		p.said = said
 	}
-	w.wake()
-}
-
-func (w *Witness) wake() {
-	select {
-	case w.news <- struct{}{}:
-	default:
-	}
+	wake.Up(w.news)
 }
 
 // Waiting says why the disk is not trusted. It is empty if it is.
@@ -247,6 +241,6 @@ func (w *Witness) Vouch() error {
 	}
 	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_waiting", w.waiting)
 	w.cfg.Disk.Trust()
-	w.wake()
+	wake.Up(w.news)
 	return nil
 }
