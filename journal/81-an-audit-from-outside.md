@@ -68,7 +68,7 @@ We also recorded five more clusters, for promises that the audit had left out. T
 | Three rolling restarts by SIGTERM | Every exit was 0, and every check held. |
 | Growing from three nodes to seven and from 12 shards to 48, then draining and removing three | Every check held. |
 
-One check failed in both runs, and we changed the document and not the code. Three forbidden requests in all got 503 where
+One check failed in both runs. At first we changed the document, and later the code. Three forbidden requests in all got 503 where
 [security](../docs/security.md) said 401 or 403, from a node that was opening its data folder and served nobody. The first run also showed three mistakes
 in the new recorder: it wanted a drained node to be `alive`, left stray sends out of its totals, and killed a node only after the backup had ended.
 A fourth correction accepts 422 for cents that are not positive. A second reader found that none loosens a check, though the sends that

@@ -23,7 +23,7 @@ const (
 	admins      audience = iota
 	readers              // of every type, since the answer may speak of any actor
 	typeReaders          // of the type in the path
-	senders              // of some type; checkEnvelope looks at each send's
+	senders              // of some type; checkAddress looks at each send's
 	anyToken             // what a client needs to find its way
 	anyone               // what gives nothing away
 )

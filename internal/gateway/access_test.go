@@ -43,6 +43,17 @@ func guarded(t *testing.T) (*gateway.Gateway, *fake) {
 
 func TestWhoMayDoWhat(t *testing.T) {
 	g, _ := guarded(t)
+	testWhoMayDoWhat(t, g)
+}
+
+func TestWhoMayDoWhatWhileTheNodeOpens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, _ := guarded(t)
+		testWhoMayDoWhat(t, gateway.NewFront(g.Types, g.Keys))
+	})
+}
+
+func testWhoMayDoWhat(t *testing.T, g http.Handler) {
 	tokens := []string{"", "wrong", "read", "read/shipment", "read/account", "send", "send/shipment", "send/account", "admin"}
 	for line, verdicts := range map[string]string{ // for each token: 401, 403, or let through
 		"GET /healthz":                        ".........",

@@ -5,7 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/env"
 )
 
 // maxOpeningWait is short because these requests are outside any budget, and
@@ -17,16 +21,23 @@ var errOpening = api.Errorf(api.CodeUnavailable, "this node is opening its data 
 // Front stands before a [Gateway] that is not always there: a node listens before
 // it opens its disk, which may take a while after a crash.
 //
-// Meanwhile health checks are answered at once, and other requests wait, within
-// their time-out. So a script that has seen /healthz pass can go straight on to init.
+// Meanwhile health checks are answered at once, and so is a request that may not be
+// made at all. Others wait, within their time-out. So a script that has seen /healthz
+// pass can go straight on to init.
 type Front struct {
+	door *Gateway // has no node behind it: it judges requests, and serves none
+
 	mu      sync.RWMutex
 	gateway *Gateway
 	set     chan struct{} // closed by the next Set
 }
 
-// NewFront returns a front with no gateway behind it.
-func NewFront() *Front { return &Front{set: make(chan struct{})} }
+// NewFront returns a front with no gateway behind it. The types and keys are those
+// that its gateways will have.
+func NewFront(types app.Registry, keys Keys) *Front {
+	door := New(Config{Env: env.Env{Metrics: prometheus.NewRegistry()}, Types: types, Keys: keys})
+	return &Front{door: door, set: make(chan struct{})}
+}
 
 // Set replaces the gateway; nil while there is none.
 func (f *Front) Set(g *Gateway) {
@@ -45,28 +56,48 @@ func (f *Front) current() (*Gateway, <-chan struct{}) {
 func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start := time.Now()
 	g, set := f.current()
-	if g == nil && r.URL.Path != "/healthz" && r.URL.Path != "/readyz" {
-		timeout, _ := timeoutOf(r.Header) // a bad one is reported below
-		select {
-		case <-set:
-			g, _ = f.current()
-		case <-time.After(min(timeout/2, maxOpeningWait)):
-		case <-r.Context().Done():
-		}
-	}
 	if g != nil {
 		g.serve(w, r, start)
 		return
 	}
 
 	x := &exchange{w: w, r: r, start: start, claim: claim{budget: new(budget)}}
-	switch err := x.begin(); {
+	switch err := f.judge(x); {
 	case err != nil:
 		x.fail(err)
 	case r.URL.Path == "/healthz":
 		_ = healthz(x) // cannot fail
+	case r.URL.Path == "/readyz":
+		x.fail(errOpening)
 	default:
+		if g = f.await(r, set); g != nil {
+			g.serve(w, r, start)
+			return
+		}
 		x.fail(errOpening)
 	}
 	x.discardBody()
+}
+
+// judge gives the verdicts that need neither the disk nor the request's body.
+func (f *Front) judge(x *exchange) error {
+	route, err := f.door.receive(x)
+	if err == nil && route == f.door.routes.send {
+		if denied := f.door.checkAddress(x, x.actor, x.message); denied != nil {
+			return denied
+		}
+	}
+	return err
+}
+
+// await returns the next gateway, or nil if none comes in time.
+func (f *Front) await(r *http.Request, set <-chan struct{}) (g *Gateway) {
+	timeout, _ := timeoutOf(r.Header) // it has been judged
+	select {
+	case <-set:
+		g, _ = f.current()
+	case <-time.After(min(timeout/2, maxOpeningWait)):
+	case <-r.Context().Done():
+	}
+	return g
 }

@@ -11,7 +11,8 @@ import (
 
 func TestFrontHoldsRequestsWhileTheNodeOpens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		front, start := gateway.NewFront(), time.Now()
+		c := config(t, new(fake))
+		front, start := gateway.NewFront(c.Types, nil), time.Now()
 		if w := call(front, "GET /healthz", ""); w.Code != 200 {
 			t.Errorf("/healthz got %d", w.Code)
 		}
@@ -21,7 +22,7 @@ func TestFrontHoldsRequestsWhileTheNodeOpens(t *testing.T) {
 			t.Errorf("those took %v", took)
 		}
 
-		g := gateway.New(config(t, new(fake)))
+		g := gateway.New(c)
 		time.AfterFunc(time.Second, func() { front.Set(g) })
 		if w := call(front, "POST /v1/cluster/init", `{"nodes":1}`); w.Code != 200 {
 			t.Errorf("init got %d %s", w.Code, w.Body)

@@ -92,11 +92,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	defer x.claim.release()
 	defer g.turnstile.leave(x)
 
-	route := g.routes.find(x)
-	err := x.begin()
-	if denied := g.authorize(x, route.audience); denied != nil {
-		err = denied
-	}
+	route, err := g.receive(x)
 	if err == nil {
 		err = route.serve(x)
 	}
@@ -107,4 +103,14 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 		route.observe(x.status, time.Since(x.start))
 	}
 	x.discardBody()
+}
+
+// receive finds a request's route, starts its clock, and says if it may not go on.
+func (g *Gateway) receive(x *exchange) (*route, error) {
+	route := g.routes.find(x)
+	err := x.begin()
+	if denied := g.authorize(x, route.audience); denied != nil {
+		return route, denied
+	}
+	return route, err
 }

@@ -52,20 +52,29 @@ func (g *Gateway) checkActor(a ident.Actor) (*app.Type, *api.Error) {
 	return typ, nil
 }
 
-// checkEnvelope checks all of a send but its body.
-func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
-	if err := x.needType(s.Type); err != nil {
+// checkAddress checks that an actor has such a message, and that the client may send it.
+func (g *Gateway) checkAddress(x *exchange, a ident.Actor, message string) *api.Error {
+	if err := x.needType(a.Type); err != nil {
 		return err
 	}
-	typ, err := g.checkActor(s.Actor())
+	typ, err := g.checkActor(a)
 	if err != nil {
 		return err
 	}
-	switch handler := typ.Handlers[s.Message]; {
+	switch handler := typ.Handlers[message]; {
 	case handler == nil:
-		return api.Errorf(api.CodeUnknownMessage, "%s has no message %.64q; clients may send %q", typ.Name, s.Message, openMessages(typ))
+		return api.Errorf(api.CodeUnknownMessage, "%s has no message %.64q; clients may send %q", typ.Name, message, openMessages(typ))
 	case !handler.Open:
-		return api.Errorf(api.CodeForbidden, "%s takes %q only from actors and timers", typ.Name, s.Message)
+		return api.Errorf(api.CodeForbidden, "%s takes %q only from actors and timers", typ.Name, message)
+	}
+	return nil
+}
+
+// checkEnvelope checks all of a send but its body.
+func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
+	switch err := g.checkAddress(x, s.Actor(), s.Message); {
+	case err != nil:
+		return err
 	case !validID(s.ID):
 		return invalid("a send needs an id (%s) of 1 to %d bytes of UTF-8, the same on every attempt", api.HeaderID, api.MaxIDBytes)
 	case s.After != "" && !validID(s.After):
