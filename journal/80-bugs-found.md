@@ -70,3 +70,6 @@ The bugs that were found in code that we had thought finished. Where a number li
 | One message failed everyone else's in its batch. | Its body, nested 9,999 deep, was valid JSON only by itself. | The Go client applies the limit of 100 too. |
 | A saturated node exited when it was handed a shard. | The log was truncated past what Raft counted as applied. | Truncate by Raft's count ([83](83-thirty-minutes-at-full-cpu.md)). |
 | Three times too much load left under a tenth of the goodput. | Queues were bounded by bytes alone. | The turnstile ([82](82-overload.md)). |
+| A cut-off host could tell an operator 404 for a parked message, or a client 500 for an id that its successor had applied. | Both came of its own state, and commit nothing. | A majority confirms the host first. |
+| A cut-off node could accept a drain or a resume that did not happen, or refuse one wrongly. | The name was looked up in a copy of the table, and an edit that changed nothing was answered without a commit. | The directory's leader looks it up, once a majority has confirmed it. |
+| A node that was opening its disk said 503 where 401 or 403 was due. | Tokens were judged by a part that did not exist yet. | The listener's front judges them too. |

@@ -25,9 +25,13 @@ func (d *Directory) ChangeNode(ctx context.Context, change api.NodeChange) error
 	if err != nil {
 		return err
 	}
+	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Name: change.Name, State: uint32(state)}}})
+}
+
+func (g *governor) setState(t *placement.Table, change *pb.StateChange) (placement.Rows, error) {
 	m := t.Named(change.Name)
 	if m == nil {
-		return api.Errorf(api.CodeNotFound, "no member is named %.100q; `keelhaul status` lists them", change.Name)
+		return placement.Rows{}, api.Errorf(api.CodeNotFound, "no member is named %.100q; `keelhaul status` lists them", change.Name)
 	}
-	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Node: uint64(m.ID), State: uint32(state)}}})
+	return conflictIf(t.SetState(m.ID, placement.State(change.State), g.members.View().Willing))
 }

@@ -145,6 +145,14 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 	g.reports, g.edits = make(map[ident.Shard]placement.Report), nil
 	g.inbox.Unlock()
 
+	// An edit that is refused, or that changes nothing, is answered without a commit.
+	// A leader that has been replaced would judge it by an old table.
+	if len(edits) > 0 {
+		if err := g.lead.Barrier(ctx); err != nil {
+			return err // and their callers see the lead end
+		}
+	}
+
 	// The draft keeps the old version until the end; its new rows bear the next.
 	old, draft := g.state, g.state
 	write := func(rows placement.Rows) {
@@ -251,9 +259,7 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		m.ID = from
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m) })
 	case *pb.Request_SetState:
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) {
-			return conflictIf(t.SetState(ident.Node(r.SetState.Node), placement.State(r.SetState.State), g.members.View().Willing))
-		})
+		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState) })
 	case *pb.Request_Amend:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
 	case *pb.Request_FinishRestore:

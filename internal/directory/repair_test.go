@@ -142,6 +142,27 @@ func TestGrowAndShrink(t *testing.T) {
 	})
 }
 
+// What such a node has of the table may have been changed since, by the others.
+func TestCutOffNodeJudgesNoOrder(t *testing.T) {
+	for name, change := range map[string]api.NodeChange{
+		"nothing to do": {Name: "n1", Action: api.Resume},
+		"refused":       {Name: "n1", Action: api.Drain},
+		"no member":     {Name: "n4", Action: api.Drain},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFounded(t, 3, func(c *testCluster) {
+				leader := c.directoryLeader()
+				for _, n := range c.nodes {
+					if n != leader {
+						c.net.Cut([]string{leader.ip}, []string{n.ip})
+					}
+				}
+				c.mustFail(leader.ChangeNode(c.Context(), change), api.CodeUnavailable)
+			})
+		})
+	}
+}
+
 func (c *testCluster) recoverOn(n *testNode) api.Recovery {
 	c.Helper()
 	before := n.Table().Version

@@ -131,6 +131,20 @@ func (a *activation) answerWhenSaved(j *job, ack api.Ack, err error) {
 	})
 }
 
+// answerWhenConfirmed gives an answer that commits nothing and that a later turn
+// could make untrue, such as "not applied" or "not parked". A host that has been
+// replaced would give it from a state that its successor has left behind, so a
+// majority must first confirm that there is none. The caller must be a worker.
+func (a *activation) answerWhenConfirmed(j *job, denial error) {
+	sh := a.shard
+	sh.workers.all.Go(func() {
+		if sh.session.Log.Barrier(sh.session.Context()) != nil {
+			denial = ErrNotHost
+		}
+		a.answerWhenSaved(j, api.Ack{}, denial)
+	})
+}
+
 // load reads the actor from the journal, unless an earlier job has.
 func (a *activation) load() error {
 	if a.journal != nil {

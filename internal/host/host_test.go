@@ -239,6 +239,23 @@ func TestCutOffHostCallsNoPredecessorMissing(t *testing.T) {
 	})
 }
 
+// A failure says "not applied". Its successor, with a later state or a later
+// program, may have applied that very id.
+func TestCutOffHostReportsNoFailure(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Isolate(w.node)
+		unknown := make(chan answer, 1)
+		s := &api.Send{Type: "diary", Key: "c", Message: "newer", ID: "id", Body: []byte("{}")}
+		w.host.Load().Send(s, 1, time.Now().Add(time.Second), func(ack api.Ack, err error) { unknown <- answer{ack, err} })
+		for i, answered := range []<-chan answer{unknown, w.begin("a", "id", "", note{Panic: true}), w.begin("b", "id", "", note{Hang: 3 * time.Second})} {
+			if a := <-answered; !errors.Is(a.err, host.ErrNotHost) {
+				t.Errorf("send %d got %+v", i, a)
+			}
+		}
+		time.Sleep(3 * time.Second) // the hung one returns
+	})
+}
+
 func TestBusyActorIsNotHeldToOneTurnARoundTrip(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		before := w.node.Store.Replicas()[0].Applied

@@ -103,7 +103,7 @@ func (a *activation) turnAway(j *job, why error) {
 		sh.answer(j, api.Ack{}, why)
 		return
 	} else if j.id != "" {
-		a.answerWhenSaved(j, api.Ack{}, why) // a failure may come of an unsaved turn, and quote it
+		a.answerWhenConfirmed(j, why) // a failure may come of an old state, or quote an unsaved one
 		return
 	}
 	p := j.parked
@@ -137,7 +137,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	if err != nil {
 		return false, err
 	} else if p == nil {
-		a.answerWhenSaved(j, api.Ack{}, errNotParked(a.actor, j.order.id))
+		a.answerWhenConfirmed(j, errNotParked(a.actor, j.order.id))
 		return false, nil
 	}
 	r := p.Record

@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -178,6 +179,16 @@ func TestOverloadAndFailoverParkNothing(t *testing.T) {
 		time.Sleep(90 * time.Minute)
 		if refused := w.list(journal.RefusedList); len(refused) != 0 {
 			t.Errorf("%d refusals outlived the retention", len(refused))
+		}
+	})
+}
+
+// Its successor may have parked the message since.
+func TestCutOffHostCallsNoMessageUnparked(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Isolate(w.node)
+		if a := w.unpark(api.Stuck{Actor: "diary/a", ID: "any"}, true); !errors.Is(a.err, host.ErrNotHost) {
+			t.Errorf("got %+v", a)
 		}
 	})
 }

@@ -74,7 +74,7 @@ func FuzzPeer(f *testing.F) {
 		{Kind: &dir.Request_Reserve{Reserve: 1}},
 		{Kind: &dir.Request_Admit{Admit: &dir.Member{Id: peer, Name: "n2"}}},
 		{Kind: &dir.Request_Report{Report: &dir.Report{Shard: 1, Generation: 2}}},
-		{Kind: &dir.Request_SetState{SetState: &dir.StateChange{Node: self, State: 1}}},
+		{Kind: &dir.Request_SetState{SetState: &dir.StateChange{Name: "n1", State: 1}}},
 		{Kind: &dir.Request_Amend{Amend: &dir.Update{}}},
 	} {
 		add(transport.KindDirectory, wire(r), wire(&dir.Request{Kind: &dir.Request_Survey{}}))

@@ -114,6 +114,20 @@ var safeguards = []safeguard{
 		unseen: "the checker takes a 425 as speaking of one attempt",
 	},
 	{
+		name: "a majority before any other denial",
+		file: "internal/host/activation.go",
+		find: "if sh.session.Log.Barrier(", put: "if !BROKEN && sh.session.Log.Barrier(",
+		test:   "TestCutOffHostCallsNoMessageUnparked",
+		unseen: "nothing in it is parked",
+	},
+	{
+		name: "a majority before judging an order",
+		file: "internal/directory/govern.go",
+		find: "if len(edits) > 0 {", put: "if len(edits) > 0 && !BROKEN {",
+		test:   "TestCutOffNodeJudgesNoOrder",
+		unseen: "the checker does not judge an operator's orders to the directory",
+	},
+	{
 		name: "mail numbers: no repeat",
 		file: "internal/journal/mail.go",
 		find: "case number <= count.Last:", put: "case number <= count.Last && BROKEN: return Next, nil\ncase number <= count.Last:",

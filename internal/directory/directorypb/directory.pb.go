@@ -779,7 +779,7 @@ func (*Request_FinishRestore) isRequest_Kind() {}
 
 type StateChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint64                 `protobuf:"fixed64,1,opt,name=node,proto3" json:"node,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // not the id, which the caller would have from a table that may be old
 	State         uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -815,11 +815,11 @@ func (*StateChange) Descriptor() ([]byte, []int) {
 	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *StateChange) GetNode() uint64 {
+func (x *StateChange) GetName() string {
 	if x != nil {
-		return x.Node
+		return x.Name
 	}
-	return 0
+	return ""
 }
 
 func (x *StateChange) GetState() uint32 {
@@ -1111,7 +1111,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	" \x01(\bH\x00R\rfinishRestoreB\x06\n" +
 	"\x04kind\"7\n" +
 	"\vStateChange\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\x06R\x04node\x12\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\"\xf0\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
