@@ -99,11 +99,10 @@ func failureOf(base string, resp *http.Response, answer []byte) (retryAfter time
 	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil && seconds > 0 {
 		retryAfter = time.Duration(min(seconds, maxRetryAfter)) * time.Second
 	}
-	var problem api.Error
-	if json.Unmarshal(answer, &problem) != nil || problem.Code == "" {
-		return retryAfter, fmt.Errorf("%s answered %q, and not as a Keelhaul node would", base, resp.Status)
+	if problem := api.DecodeError(answer); problem != nil {
+		return retryAfter, problem
 	}
-	return retryAfter, &problem
+	return retryAfter, fmt.Errorf("%s answered %q, and not as a Keelhaul node would", base, resp.Status)
 }
 
 // pauseAsked is how much of a Retry-After concerns a message that failed with

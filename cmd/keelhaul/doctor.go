@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // watchFor is the time between the doctor's two looks, over which rates are measured.
@@ -44,15 +45,13 @@ It changes nothing. It exits 1 if it finds anything worse than a note.`,
 	}
 }
 
+// examine looks twice, because the nodes measure rates from one look to the next.
 func (c *cli) examine(ctx context.Context) (v api.Vitals, err error) {
 	const path = "/v1/cluster/vitals"
 	if err := c.call(ctx, http.MethodGet, path, nil, nil); err != nil {
 		return v, err
 	}
-	select {
-	case <-time.After(watchFor):
-	case <-ctx.Done():
-	}
+	wake.After(ctx, watchFor)
 	err = c.call(ctx, http.MethodGet, path, nil, &v)
 	return v, err
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const initPoll = 200 * time.Millisecond
@@ -76,9 +76,8 @@ func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) 
 			waiting = fmt.Sprintf("%d nodes to meet (%d so far)", request.Nodes, alive(cluster))
 		default:
 			err := c.call(ctx, http.MethodPost, "/v1/cluster/init", request, nil)
-			problem, _ := errors.AsType[*api.Error](err)
 			switch {
-			case err == nil, asked && problem != nil && problem.Code == api.CodeAlreadyInitialized:
+			case err == nil, asked && api.HasCode(err, api.CodeAlreadyInitialized):
 				waiting = said
 			case transient(err):
 				waiting = fmt.Sprintf("the nodes to agree (%v)", err)
@@ -92,9 +91,7 @@ func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) 
 			fmt.Fprintln(c.log, "Waiting for", waiting)
 			said = waiting
 		}
-		select {
-		case <-time.After(initPoll):
-		case <-ctx.Done():
+		if !wake.After(ctx, initPoll) {
 			return cluster, fmt.Errorf("gave up waiting for %s: %w; check the nodes' logs and --join flags, or raise --wait", said, ctx.Err())
 		}
 	}

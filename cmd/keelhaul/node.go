@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const drainPoll = 250 * time.Millisecond
@@ -73,9 +74,7 @@ func (c *cli) follow(ctx context.Context, cluster api.Cluster, name string, rema
 			fmt.Fprintln(c.log, "Waiting:", left)
 			said = left
 		}
-		select {
-		case <-time.After(drainPoll):
-		case <-ctx.Done():
+		if !wake.After(ctx, drainPoll) {
 			return cluster, fmt.Errorf("stopped watching (%w); the cluster carries on by itself", ctx.Err())
 		}
 		if latest, err := c.view(ctx); err == nil {
@@ -100,8 +99,10 @@ func undrained(cluster api.Cluster, name string) (string, error) {
 }
 
 func unrebuilt(cluster api.Cluster, name string) (string, error) {
+	// A node that has been removed knows no more of the cluster. And if nothing is
+	// moving, a shard that lacks a replica does so for another reason.
 	if cluster.Node == name || cluster.Shards.UnderReplicated == 0 || cluster.Shards.Moving == 0 {
-		return "", nil // or what is still short is short for another reason
+		return "", nil
 	}
 	return count(cluster.Shards.UnderReplicated, "shard") + " to be rebuilt", nil
 }

@@ -47,14 +47,14 @@ func (c *cli) parkedList() *cobra.Command {
 			if refused {
 				kind = "refused"
 			}
-			list, cut, err := c.listStuck(cmd.Context(), kind, limit)
+			list, more, err := c.listStuck(cmd.Context(), kind, limit)
 			if err != nil {
 				return err
 			}
 			if err := c.print(list, func(w io.Writer) { writeStuck(w, kind, list.Messages) }); err != nil {
 				return err
 			}
-			if cut {
+			if more {
 				fmt.Fprintln(c.log, "There may be more; raise --limit to see them.")
 			}
 			if len(list.Unreachable) > 0 {
@@ -68,7 +68,7 @@ func (c *cli) parkedList() *cobra.Command {
 	return cmd
 }
 
-func (c *cli) listStuck(ctx context.Context, kind string, limit int) (all api.StuckList, cut bool, err error) {
+func (c *cli) listStuck(ctx context.Context, kind string, limit int) (all api.StuckList, more bool, err error) {
 	all.Messages = []api.Stuck{}
 	for after := ""; ; {
 		var page api.StuckList
@@ -76,9 +76,12 @@ func (c *cli) listStuck(ctx context.Context, kind string, limit int) (all api.St
 			return all, false, err
 		}
 		all.Messages, all.Unreachable = append(all.Messages, page.Messages...), append(all.Unreachable, page.Unreachable...)
-		if after = page.Next; len(all.Messages) > limit || after == "" {
-			cut, all.Messages = len(all.Messages) > limit, all.Messages[:min(len(all.Messages), limit)]
-			return all, cut, nil
+		if len(all.Messages) > limit {
+			all.Messages = all.Messages[:limit]
+			return all, true, nil
+		}
+		if after = page.Next; after == "" {
+			return all, false, nil
 		}
 	}
 }

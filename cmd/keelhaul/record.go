@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/chaos"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
@@ -39,8 +37,8 @@ grow meanwhile, or be given to 'chaos check' later.
 			if r.Rate < 1 || r.Rate > 100_000 {
 				return usagef("--rate must be from 1 to 100000")
 			}
-			var view api.Cluster
-			if err := c.call(cmd.Context(), http.MethodGet, "/v1/cluster", nil, &view); err != nil {
+			view, err := c.view(cmd.Context())
+			if err != nil {
 				return err
 			}
 			for _, n := range view.Nodes {

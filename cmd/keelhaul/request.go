@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -50,18 +51,17 @@ func (c *cli) callNode(ctx context.Context, method, base, path string, body []by
 	}
 	defer resp.Body.Close()
 
-	decoder := json.NewDecoder(resp.Body)
 	if resp.StatusCode/100 != 2 {
-		var problem api.Error
-		if decoder.Decode(&problem) != nil || problem.Code == "" {
-			return fmt.Errorf("%s answered %q, and not as Keelhaul would; --url takes a node's --http address, with https:// if it has keys", base, resp.Status)
+		answer, _ := io.ReadAll(io.LimitReader(resp.Body, api.MaxBodyBytes)) // half of one does not decode
+		if problem := api.DecodeError(answer); problem != nil {
+			return problem
 		}
-		return &problem
+		return fmt.Errorf("%s answered %q, and not as Keelhaul would; --url takes a node's --http address, with https:// if it has keys", base, resp.Status)
 	}
 	if out == nil {
 		return nil
 	}
-	if err := decoder.Decode(out); err != nil {
+	if err := json.NewDecoder(resp.Body).Decode(out); err != nil {
 		return fmt.Errorf("reading the answer of %s: %w", base, err)
 	}
 	return nil

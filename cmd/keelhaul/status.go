@@ -69,7 +69,7 @@ func health(cluster api.Cluster) string {
 
 func alive(cluster api.Cluster) (n int) {
 	for _, node := range cluster.Nodes {
-		if node.State == "alive" {
+		if node.State == api.NodeAlive {
 			n++
 		}
 	}

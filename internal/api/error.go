@@ -1,6 +1,8 @@
 package api
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -80,6 +82,22 @@ type Error struct {
 // Errorf makes an error whose detail says what failed and what to do.
 func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Status: code.Status(), Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+// DecodeError reads the body of an answer that is not 200. It returns nil if that
+// is no Keelhaul node's, but a proxy's for instance.
+func DecodeError(body []byte) *Error {
+	e := new(Error)
+	if json.Unmarshal(body, e) != nil || e.Code == "" {
+		return nil
+	}
+	return e
+}
+
+// HasCode reports whether err is, or wraps, an [*Error] with that code.
+func HasCode(err error, code Code) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Code == code
 }
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -36,7 +37,7 @@ type Cluster struct {
 	HTTP *http.Client // with an admin's credentials
 
 	routes atomic.Pointer[api.Routes]
-	asked  atomic.Int64 // counts the nodes that failed to give routes
+	next   atomic.Int64 // which of the URLs anyNode asks; each failure moves it on
 }
 
 // post makes one request. A refusal is an [*api.Error].
@@ -70,11 +71,10 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		problem := new(api.Error)
-		if json.Unmarshal(answer, problem) != nil || problem.Code == "" {
-			return fmt.Errorf("%s answered %q", url, response.Status)
+		if problem := api.DecodeError(answer); problem != nil {
+			return problem
 		}
-		return problem
+		return fmt.Errorf("%s answered %q", url, response.Status)
 	}
 	if rows, ok := out.(*api.Rows); ok {
 		*rows = answer
@@ -99,9 +99,7 @@ func retry(ctx context.Context, step func() error) error {
 		if time.Since(start) > patience {
 			return api.Errorf(api.CodeUnavailable, "gave up after %v: %v", patience, err)
 		}
-		select {
-		case <-time.After(retryPause):
-		case <-ctx.Done():
+		if !wake.After(ctx, retryPause) {
 			return context.Cause(ctx)
 		}
 	}
@@ -114,10 +112,10 @@ func (c *Cluster) anyNode(ctx context.Context, method, path string, in, out any)
 	if routes := c.routes.Load(); routes != nil {
 		urls = slices.Concat(urls, slices.Sorted(maps.Values(routes.URLs)))
 	}
-	turn := c.asked.Load()
-	err := c.request(ctx, method, urls[turn%int64(len(urls))]+path, in, out)
+	i := c.next.Load()
+	err := c.request(ctx, method, urls[i%int64(len(urls))]+path, in, out)
 	if err != nil {
-		c.asked.CompareAndSwap(turn, turn+1)
+		c.next.CompareAndSwap(i, i+1)
 	}
 	return err
 }
@@ -139,8 +137,8 @@ func (c *Cluster) atHost(ctx context.Context, slice ident.Slice, request func(ur
 	return retry(ctx, func() (err error) {
 		routes := c.routes.Load()
 		route := routes.Shards[sort.Search(len(routes.Shards), func(i int) bool { return slice < routes.Shards[i].End })]
-		names := append([]string{route.Host}, route.Replicas...) // the host is only gossip's choice
-		for i, name := range names {
+		// The routes give gossip's choice of host, and any other replica may be the real one.
+		for i, name := range append([]string{route.Host}, route.Replicas...) {
 			if name == "" || i > 0 && name == route.Host {
 				continue
 			}

@@ -11,10 +11,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
-	// holdEvery is well within the minutes for which a node keeps a cut unasked.
+	// holdEvery is far less than the minutes after which a node drops a cut that nobody asks about.
 	holdEvery   = 10 * time.Second
 	holdTimeout = 3 * time.Second
 )
@@ -29,7 +30,8 @@ type holders struct {
 	urls   map[api.Cut][]string // as of the last poll
 }
 
-// poll asks every node. One that does not answer holds nothing for now.
+// poll asks every node which cuts it has, and so to keep them, or else to release
+// them. One that does not answer counts as having none until the next poll.
 func (h *holders) poll(ctx context.Context, release bool) {
 	urls := slices.Sorted(maps.Values(h.cluster.routes.Load().URLs))
 	answers := make([]api.Held, len(urls))
@@ -59,15 +61,10 @@ func (h *holders) poll(ctx context.Context, release bool) {
 
 // keep polls until ctx ends, and then lets the cuts go.
 func (h *holders) keep(ctx context.Context) {
-	for {
-		select {
-		case <-time.After(holdEvery):
-			h.poll(ctx, false)
-		case <-ctx.Done():
-			h.poll(context.WithoutCancel(ctx), true)
-			return
-		}
+	for wake.After(ctx, holdEvery) {
+		h.poll(ctx, false)
 	}
+	h.poll(context.WithoutCancel(ctx), true)
 }
 
 func (h *holders) of(cut api.Cut) []string {

@@ -78,8 +78,8 @@ func (m *Manifest) Summary() Summary {
 	return s
 }
 
-// sealed is the manifest's file.
-type sealed struct {
+// manifestFile is a manifest as it is stored, with its checksum.
+type manifestFile struct {
 	SHA256 string          `json:"sha256"`
 	Backup json.RawMessage `json:"backup"`
 }
@@ -98,7 +98,7 @@ func (m *Manifest) encode() []byte {
 var validID = regexp.MustCompile(`^[0-9A-Za-z-]{1,64}$`)
 
 func decodeManifest(data []byte) (*Manifest, error) {
-	var s sealed
+	var s manifestFile
 	if json.Unmarshal(data, &s) != nil || checksum(s.Backup) != s.SHA256 {
 		return nil, damaged("%s does not match its checksum", manifestName)
 	}

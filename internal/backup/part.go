@@ -13,10 +13,10 @@ import (
 )
 
 const (
-	// partBytes of rows end a part. It is held in memory whole, so that none of it
+	// partBytes is the size at which a part takes no more rows. It is held in memory whole, so that none of it
 	// is used before all of it is checked.
 	partBytes = 32 << 20
-	// maxPartBytes allows for the page, with the largest of rows, that ends it.
+	// maxPartBytes leaves room for the last page, which may hold one very large row.
 	maxPartBytes = partBytes + api.MaxBatchBytes
 )
 

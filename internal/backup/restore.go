@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -13,8 +12,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-// recoveriesSince is how many forced recoveries a shard of the old cluster may
-// have had after the backup, and its tokens still be below the new cluster's.
+// recoveriesSince sets the new cluster's tokens above the old one's, provided that no
+// shard there has had more forced recoveries than this since the backup.
 const recoveriesSince = 63
 
 // Verify reads a whole backup, and returns its manifest if nothing is amiss.
@@ -26,6 +25,7 @@ func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
 	return m, m.everyPart(ctx, store, o, "Verifying", func(context.Context, api.Rows) error { return nil })
 }
 
+// everyPart reads and checks the parts, several at a time, and gives each to use.
 func (m *Manifest) everyPart(ctx context.Context, store Store, o Options, step string, use func(context.Context, api.Rows) error) error {
 	progress := o.begin(step, m.Summary().Files, "files")
 	all, ctx := errgroup.WithContext(ctx)
@@ -56,7 +56,7 @@ type Target struct {
 	// Shape has its nodes, shards and replicas. The retention is the backup's,
 	// because rows are filed by fractions of it.
 	Shape api.Init
-	// Found makes that request of one of the nodes, once they have met.
+	// Found waits for the nodes to meet, and sends one of them the init.
 	Found func(context.Context, api.Init) error
 	// TokensAbove is the highest token known from elsewhere, such as an earlier
 	// restore of the same backup.
@@ -107,8 +107,7 @@ func (t Target) found(ctx context.Context, m *Manifest) (restoring bool, err err
 		Backup: m.ID, ClusterVersion: m.ClusterVersion,
 		Recoveries: uint32(min(highest/api.TokensPerRecovery, api.MaxRecoveries)) + recoveriesSince + 1,
 	}
-	err = t.Found(ctx, request)
-	if problem, ok := errors.AsType[*api.Error](err); err != nil && (!ok || problem.Code != api.CodeAlreadyInitialized) {
+	if err := t.Found(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return false, err
 	}
 	var view api.Cluster

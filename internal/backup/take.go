@@ -96,17 +96,18 @@ type copier struct {
 	paces    sync.Map // a node's URL to its *rate.Limiter
 }
 
-// copy reads a cut a page at a time. Its place is a key, which means the same on
-// every replica, so any page may come from any holder. turn picks the first.
-func (k *copier) copy(ctx context.Context, s *Shard, turn int) error {
+// copy reads a cut a page at a time, and writes its parts. A page is asked for by the
+// key that it follows, which means the same on every replica, so any page may come
+// from any holder. It begins with the given one, and takes the next after a failure.
+func (k *copier) copy(ctx context.Context, s *Shard, holder int) error {
 	request := api.CutPage{Epoch: k.epoch, Cut: s.Cut}
 	var part api.Rows
 	var rows int64
 	for more := true; more; {
 		var page api.Rows
 		if err := retry(ctx, func() (err error) {
-			if page, err = k.fetch(ctx, request, turn); err != nil {
-				turn++
+			if page, err = k.fetch(ctx, request, holder); err != nil {
+				holder++
 			}
 			return err
 		}); err != nil {
@@ -117,7 +118,8 @@ func (k *copier) copy(ctx context.Context, s *Shard, turn int) error {
 			return fmt.Errorf("a node sent malformed rows for slices %d to %d", s.Start, s.End-1)
 		}
 		k.meter.add(0, len(page))
-		part, rows, request.After, more = append(part, page...), rows+count, last, count > 0
+		part, rows = append(part, page...), rows+count
+		request.After, more = last, count > 0
 		if len(part) >= partBytes || !more && rows > 0 {
 			if err := k.writePart(ctx, k.store, s, part, rows); err != nil {
 				return err
@@ -129,12 +131,13 @@ func (k *copier) copy(ctx context.Context, s *Shard, turn int) error {
 	return nil
 }
 
-func (k *copier) fetch(ctx context.Context, request api.CutPage, turn int) (page api.Rows, err error) {
+// fetch reads one page, and then waits for as long as the limit on that node's rate requires.
+func (k *copier) fetch(ctx context.Context, request api.CutPage, holder int) (page api.Rows, err error) {
 	urls := k.of(request.Cut)
 	if len(urls) == 0 {
 		return nil, errors.New("every node that took the cut is out of reach, or has restarted; take the backup again")
 	}
-	url := urls[turn%len(urls)]
+	url := urls[holder%len(urls)]
 	if err := k.cluster.post(ctx, url+"/v1/backup/rows", request, &page); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -52,7 +53,7 @@ func (r *run) measureCPU(ctx context.Context, urls []string) *CPU {
 	}
 	var readings [2][]float64
 	for end, at := range []time.Time{r.meter.zero, r.meter.zero.Add(r.Duration)} {
-		if pause(ctx, time.Until(at)) != nil {
+		if !wake.After(ctx, time.Until(at)) {
 			return nil
 		}
 		readings[end] = make([]float64, len(urls))

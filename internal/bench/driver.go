@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // driver carries the load. Both kinds keep trying until they are closed.
@@ -38,7 +39,7 @@ const (
 type httpDriver struct {
 	urls      []string
 	transport http.RoundTripper
-	turn      atomic.Uint64
+	next      atomic.Uint64
 	avoid     []atomic.Int64 // for each node, the Unix nanosecond until which it is passed over
 
 	ctx      context.Context
@@ -86,9 +87,7 @@ func (d *httpDriver) do(method, path, id string, body []byte, answer any) error 
 		} else if problem.Code == api.CodeOverloaded {
 			wait = 2 * time.Second // halved at most, which still honours Retry-After
 		}
-		select {
-		case <-time.After(wait/2 + rand.N(wait/2)):
-		case <-d.ctx.Done():
+		if !wake.After(d.ctx, wait/2+rand.N(wait/2)) {
 			return fmt.Errorf("%w (before that: %v)", client.ErrClosed, err)
 		}
 	}
@@ -97,7 +96,7 @@ func (d *httpDriver) do(method, path, id string, body []byte, answer any) error 
 func (d *httpDriver) nextNode() (node int) {
 	now := time.Now().UnixNano()
 	for range d.urls {
-		if node = int(d.turn.Add(1) % uint64(len(d.urls))); d.avoid[node].Load() < now {
+		if node = int(d.next.Add(1) % uint64(len(d.urls))); d.avoid[node].Load() < now {
 			break
 		}
 	}
@@ -128,9 +127,8 @@ func (d *httpDriver) attempt(method, url, id string, body []byte, answer any) er
 	if resp.StatusCode == http.StatusOK {
 		return json.Unmarshal(data, answer)
 	}
-	var problem api.Error
-	if json.Unmarshal(data, &problem) != nil || problem.Code == "" {
-		return fmt.Errorf("%s answered %q", url, resp.Status)
+	if problem := api.DecodeError(data); problem != nil {
+		return problem
 	}
-	return &problem
+	return fmt.Errorf("%s answered %q", url, resp.Status)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // meter times a run. The rate counts what was answered during the measured time,
@@ -92,7 +94,7 @@ func (r *run) showProgress(ctx context.Context, start time.Time) {
 		interval = 10 * time.Second
 	}
 	r.say("%6s %10s %9s %9s %9s %11s %6s", "time", "events/s", "p50 ms", "p99 ms", "max ms", "unanswered", "wrong")
-	for at := start.Add(interval); pause(ctx, time.Until(at)) == nil; at = at.Add(interval) {
+	for at := start.Add(interval); wake.After(ctx, time.Until(at)); at = at.Add(interval) {
 		fresh := newHistogram()
 		r.meter.mu.Lock()
 		lately := r.meter.lately

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // fillWindow is the most events that a preload or a touch has unanswered.
@@ -50,8 +51,8 @@ func (r *run) touch(ctx context.Context) error {
 	})
 }
 
-// fill calls send for each of n shipments until it takes, as fast as the cluster
-// answers, and waits for the last answer.
+// fill calls send for each of n shipments, as fast as the cluster answers, and waits
+// for the last answer. If send reports false, it is called again for the same one.
 func (r *run) fill(ctx context.Context, verb string, n int, send func(i int) bool) error {
 	defer func(w *window) { r.window = w }(r.window)
 	r.window = newWindow(min(r.Window, fillWindow))
@@ -71,7 +72,7 @@ func (r *run) fill(ctx context.Context, verb string, n int, send func(i int) boo
 		}
 		if send(i) {
 			i++
-		} else if pause(ctx, 100*time.Millisecond) != nil {
+		} else if !wake.After(ctx, 100*time.Millisecond) {
 			return stuck(i)
 		}
 		if i%1024 == 0 && time.Since(said) >= 2*time.Second {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -168,7 +169,9 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 		return r.Start, fmt.Errorf("this part was ready %v after the common start; give a later --start, and a new --run", -wait.Round(time.Millisecond))
 	}
 	r.say("Starting in %v", wait.Round(time.Second))
-	return time.Now().Add(wait), pause(ctx, wait) // from here on, a step of the wall clock does not matter
+	start := time.Now().Add(wait) // by the monotonic clock, so that a step of the wall clock does not matter
+	wake.After(ctx, wait)
+	return start, ctx.Err()
 }
 
 // generate issues the load from start until the measured time is over.
@@ -275,13 +278,4 @@ func readState[S any](ctx context.Context, d driver, actorType, key string) (sta
 		err = json.Unmarshal(read.State, &state)
 	}
 	return state, err
-}
-
-func pause(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -20,7 +22,7 @@ const (
 func (r *run) checkTotals(ctx context.Context) int64 {
 	// A second firing would follow the first, so do not look before all are due.
 	if r.Mix.Deadline > 0 {
-		_ = pause(ctx, 2*deadlineLead)
+		wake.After(ctx, 2*deadlineLead)
 	}
 	// One watchdog for all: any state not seen before is progress.
 	ctx, giveUp := context.WithCancel(ctx)
@@ -73,7 +75,7 @@ func await[S comparable](ctx context.Context, r *run, watchdog *time.Timer, acto
 		if last == want {
 			return
 		}
-		if err != nil || !behind(last) || pause(ctx, recheckPause) != nil {
+		if err != nil || !behind(last) || !wake.After(ctx, recheckPause) {
 			r.ledger.fail("%s %s ended as %s, and should be %s", actorType, key, asJSON(last), asJSON(want))
 			return
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // window bounds the operations that are unanswered.
@@ -44,7 +46,7 @@ func (w *window) release() {
 // patience. It returns the number of operations left.
 func (w *window) drain(ctx context.Context, patience time.Duration) int64 {
 	left, since := w.used.Load(), time.Now()
-	for left > 0 && time.Since(since) < patience && pause(ctx, 10*time.Millisecond) == nil {
+	for left > 0 && time.Since(since) < patience && wake.After(ctx, 10*time.Millisecond) {
 		if now := w.used.Load(); now < left {
 			left, since = now, time.Now()
 		}

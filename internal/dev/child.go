@@ -12,13 +12,15 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
 	restartDelay = 5 * time.Second // long enough to watch a failover
 	stopTimeout  = 8 * time.Second // from SIGTERM to SIGKILL
 
-	// childVariable tells a node that its standard input is its lifeline.
+	// childVariable tells a node that dev started it, and so to stop when its standard input closes.
 	childVariable = "KEELHAUL_DEV_CHILD"
 )
 
@@ -64,8 +66,8 @@ func newChild(cfg Config, plan []place, i int) *child {
 	}
 }
 
-// keep keeps the node running until ctx ends. An exit before startup has ended
-// goes to abort instead.
+// keep restarts the node whenever it exits, until ctx ends. But a node that exits
+// while the cluster is still starting up would do so again, so that is told to abort.
 func (c *child) keep(ctx, startup context.Context, abort func(error)) {
 	for {
 		err := c.run(ctx)
@@ -77,10 +79,8 @@ func (c *child) keep(ctx, startup context.Context, abort func(error)) {
 			return
 		}
 		fmt.Fprintf(c.out, "%v\nStarting %s again in %v.\n", err, c.Name, restartDelay)
-		select {
-		case <-ctx.Done():
+		if !wake.After(ctx, restartDelay) {
 			return
-		case <-time.After(restartDelay):
 		}
 	}
 }

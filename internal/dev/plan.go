@@ -28,7 +28,25 @@ func (p place) url() string { return "http://" + p.HTTP }
 // folder, so that a resumed cluster is where it was unless a port was taken.
 func loadPlan(cfg Config) ([]place, error) {
 	path := filepath.Join(cfg.Data, "dev.json")
-	var plan []place
+	plan, err := readPlan(cfg, path)
+	if err != nil {
+		return nil, err
+	}
+	if err := choosePorts(plan, cfg.HTTP); err != nil {
+		return nil, err
+	}
+	encoded, err := json.MarshalIndent(plan, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.WriteFile(path+".new", append(encoded, '\n'), 0o600); err != nil {
+		return nil, err
+	}
+	return plan, os.Rename(path+".new", path)
+}
+
+// readPlan returns the saved plan, or for a new cluster one that has only names.
+func readPlan(cfg Config, path string) (plan []place, _ error) {
 	switch saved, err := os.ReadFile(path); {
 	case errors.Is(err, fs.ErrNotExist):
 		for i := range cfg.Nodes {
@@ -41,17 +59,22 @@ func loadPlan(cfg Config) ([]place, error) {
 	case cfg.NodesGiven && len(plan) != cfg.Nodes:
 		return nil, fmt.Errorf("%s holds a cluster of %d nodes, not %d; leave out --nodes, or choose another --data", cfg.Data, len(plan), cfg.Nodes)
 	}
+	return plan, nil
+}
 
+// choosePorts gives each place free ports: the ones that it has, if it can.
+// firstAPI is the address that was asked for the first node's API.
+func choosePorts(plan []place, firstAPI string) error {
 	var held ports
 	defer held.release()
-	anyPort := strings.HasSuffix(cfg.HTTP, ":0")
+	anyPort := strings.HasSuffix(firstAPI, ":0")
 	if !anyPort {
-		if err := held.claim(cfg.HTTP, 1); err != nil {
-			return nil, fmt.Errorf("cannot use --http %s; if another cluster has it, port 0 finds a free one: %w", cfg.HTTP, err)
+		if err := held.claim(firstAPI, 1); err != nil {
+			return fmt.Errorf("cannot use --http %s; if another cluster has it, port 0 finds a free one: %w", firstAPI, err)
 		}
-		plan[0].HTTP = cfg.HTTP
+		plan[0].HTTP = firstAPI
 		// The others try the ports that follow, so that their addresses can be guessed.
-		host, digits, _ := net.SplitHostPort(cfg.HTTP)
+		host, digits, _ := net.SplitHostPort(firstAPI)
 		port, _ := strconv.Atoi(digits)
 		for i := range plan {
 			plan[i].HTTP = cmp.Or(plan[i].HTTP, net.JoinHostPort(host, strconv.Itoa(port+i)))
@@ -63,18 +86,10 @@ func loadPlan(cfg Config) ([]place, error) {
 			err = held.keepOrFind(&plan[i].HTTP, 1)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-
-	encoded, err := json.MarshalIndent(plan, "", "  ")
-	if err != nil {
-		return nil, err
-	}
-	if err := os.WriteFile(path+".new", append(encoded, '\n'), 0o600); err != nil {
-		return nil, err
-	}
-	return plan, os.Rename(path+".new", path)
+	return nil
 }
 
 // ports holds sockets open while a plan is made, so that no port is chosen twice.

@@ -3,12 +3,15 @@ package dev
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -45,47 +48,49 @@ func bringUp(ctx context.Context, plan []place) error {
 
 // insist repeats a request until it succeeds, fails for good, or ctx ends.
 func insist(ctx context.Context, method, url, body string, answer any) error {
-	for last := error(context.DeadlineExceeded); ; {
-		problem, err := request(ctx, method, url, body, answer)
-		switch {
-		case problem == nil && err == nil:
+	last := error(context.DeadlineExceeded)
+	for {
+		err := request(ctx, method, url, body, answer)
+		if err == nil || api.HasCode(err, api.CodeAlreadyInitialized) { // by an earlier attempt
 			return nil
-		case problem != nil && problem.Code == api.CodeAlreadyInitialized: // by an earlier attempt
-			return nil
-		case problem != nil && !problem.Code.Retryable():
-			return fmt.Errorf("%s %s: %w", method, url, problem)
-		case problem != nil:
-			last = problem
-		case ctx.Err() == nil:
+		}
+		if problem, ok := errors.AsType[*api.Error](err); ok && !problem.Code.Retryable() {
+			return fmt.Errorf("%s %s: %w", method, url, err)
+		}
+		if ctx.Err() == nil {
 			last = err
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
-			if cause := context.Cause(ctx); cause != context.DeadlineExceeded {
-				return cause
-			}
-			return fmt.Errorf("the cluster was not ready after %v: %w", startTimeout, last)
+		if !wake.After(ctx, pollEvery) {
+			break
 		}
 	}
+	if cause := context.Cause(ctx); cause != context.DeadlineExceeded {
+		return cause
+	}
+	return fmt.Errorf("the cluster was not ready after %v: %w", startTimeout, last)
 }
 
-func request(ctx context.Context, method, url, body string, answer any) (*api.Error, error) {
+func request(ctx context.Context, method, url, body string, answer any) error {
 	req, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusOK {
-		problem := new(api.Error)
-		return problem, json.NewDecoder(resp.Body).Decode(problem)
+	data, err := io.ReadAll(resp.Body)
+	switch {
+	case err != nil:
+		return err
+	case resp.StatusCode != http.StatusOK:
+		if problem := api.DecodeError(data); problem != nil {
+			return problem
+		}
+		return fmt.Errorf("%s answered %q", url, resp.Status)
+	case answer == nil:
+		return nil
 	}
-	if answer == nil {
-		return nil, nil
-	}
-	return nil, json.NewDecoder(resp.Body).Decode(answer)
+	return json.Unmarshal(data, answer)
 }

@@ -224,25 +224,13 @@ func (m *Membership) run(ctx context.Context) {
 			m.refresh()
 		case <-m.stirred:
 			m.refresh()
-			sleep(ctx, viewInterval(len(m.View().members)))
+			wake.After(ctx, viewInterval(len(m.View().members)))
 		}
 	}
 }
 
 // signal wakes all who wait on Changed.
 func (m *Membership) signal() { close(*m.changed.Swap(new(make(chan struct{})))) }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	t := time.NewTimer(d)
-	defer t.Stop()
-	select {
-	case <-t.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // TransportAddr returns the address of a node's transport, which listens one
 // port above its gossip. It returns "" for a malformed address.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // memberlist joins once, stops talking to the dead, and repairs lost rumours
@@ -65,7 +66,7 @@ func (m *Membership) reconcileLists(ctx context.Context) {
 			return
 		case addr := <-m.reconcile:
 			_ = m.exchange(addr) // if it still matters, we are asked again
-			sleep(ctx, exchangeInterval(len(m.View().members)))
+			wake.After(ctx, exchangeInterval(len(m.View().members)))
 		}
 	}
 }
@@ -85,7 +86,7 @@ func (m *Membership) seek(ctx context.Context) {
 		if m.cfg.Env.Rand.IntN(max(len(m.View().members), 1)) < seekers {
 			m.seekOnce(ctx, resting)
 		}
-		if !sleep(ctx, m.cfg.Env.Jitter(seekInterval)) {
+		if !wake.After(ctx, m.cfg.Env.Jitter(seekInterval)) {
 			return
 		}
 	}

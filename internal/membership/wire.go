@@ -13,6 +13,7 @@ import (
 	"github.com/hashicorp/memberlist"
 
 	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -68,7 +69,7 @@ func (w *wire) readPackets() {
 	for w.ctx.Err() == nil {
 		n, from, err := w.udp.ReadFrom(buf)
 		if err != nil {
-			sleep(w.ctx, errorPause)
+			wake.After(w.ctx, errorPause)
 			continue
 		}
 		w.metrics.received.Add(float64(n))
@@ -83,7 +84,7 @@ func (w *wire) acceptStreams() {
 	for w.ctx.Err() == nil {
 		conn, err := w.tcp.Accept()
 		if err != nil {
-			sleep(w.ctx, errorPause)
+			wake.After(w.ctx, errorPause)
 			continue
 		}
 		select {
