@@ -105,6 +105,7 @@ func (c Collection[S, K, V]) Scan(t *Turn[S], from K, limit int) iter.Seq2[K, V]
 	}
 }
 
+// held reports whether the actor's type has this collection, and fails the turn if not.
 func (c Collection[S, K, V]) held(t *Turn[S]) bool {
 	if t.collections[string(c)] == reflect.TypeFor[V]() {
 		return true
@@ -148,8 +149,8 @@ func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 	t.rows.Set(length)
 }
 
-// misread notes that the handler has been shown something untrue. Whatever it
-// concludes is then worthless, be it a refusal.
+// misread notes a failed read, for which the handler got a zero value. Whatever it
+// decided from that is worthless, so the turn fails even if the handler refuses.
 func (e *effects) misread(err error) {
 	if e.misled == nil {
 		e.misled = err

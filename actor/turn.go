@@ -41,8 +41,8 @@ type effects struct {
 	rows        app.Overlay
 	ends        bool
 
-	refusal error
-	failure error
+	refusal error // an effect that data made impossible
+	failure error // an effect that code made impossible
 	misled  error // see misread
 }
 
@@ -62,18 +62,18 @@ func (t *Turn[S]) Now() time.Time { return t.now }
 // If the key is not [Key.Valid], the turn's own message is refused.
 func Send[S, T any](t *Turn[S], to Key[T], m Message[T]) { send(&t.effects, to, m, "") }
 
-func send[T any](t *effects, to Key[T], m any, exchange string) {
+func send[T any](e *effects, to Key[T], m any, exchange string) {
 	if !to.Valid() {
-		t.refusal = fmt.Errorf("cannot send %T to the key %.40q: a key is 1 to %d bytes of UTF-8", m, to, ident.MaxKeyBytes)
+		e.refusal = fmt.Errorf("cannot send %T to the key %.40q: a key is 1 to %d bytes of UTF-8", m, to, ident.MaxKeyBytes)
 		return
 	}
-	typ, err := t.names.Type(reflect.TypeFor[T]())
+	typ, err := e.names.Type(reflect.TypeFor[T]())
 	if err != nil {
-		t.failure = err
+		e.failure = err
 		return
 	}
-	if name, body, ok := t.encode(m); ok {
-		t.sends = append(t.sends, app.Send{To: ident.Actor{Type: typ, Key: string(to)}, Message: name, Body: body, Exchange: exchange})
+	if name, body, ok := e.encode(m); ok {
+		e.sends = append(e.sends, app.Send{To: ident.Actor{Type: typ, Key: string(to)}, Message: name, Body: body, Exchange: exchange})
 	}
 }
 

@@ -47,8 +47,6 @@ func (w *World) keep(owner ident.Actor, s *stored, out app.Output) {
 	}
 	if out.Ends {
 		s.rows = app.Overlay{}
-		is := func(a alarm) bool { return a.to == owner && a.timer != "" && a.exchange == "" }
-		w.timers = slices.DeleteFunc(w.timers, is)
-		w.parked = slices.DeleteFunc(w.parked, func(p *Parked) bool { return is(p.alarm) })
+		w.cancelIf(func(a alarm) bool { return a.to == owner && a.timer != "" && a.exchange == "" })
 	}
 }

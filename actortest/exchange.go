@@ -50,7 +50,8 @@ func (w *World) attempt(a alarm) {
 	w.set(a)
 }
 
-// claim finds the sequel that an answer is for, unless its time-out was first.
+// claim makes an answer into the message of its sequel. It reports false if that
+// has already had its turn, with a time-out.
 func (w *World) claim(answer *delivery) bool {
 	waiting := slices.Clone(w.timers)
 	for _, p := range w.parked {
@@ -65,7 +66,8 @@ func (w *World) claim(answer *delivery) bool {
 	return false
 }
 
-// conclude does what is owed to a consumed message, whatever became of it.
+// conclude does what follows a turn even if it was refused: it deletes a sequel's
+// timer, answers a question, or sets a repeating timer again.
 func (w *World) conclude(a alarm, out *app.Output, refusal error) {
 	switch {
 	case a.result.Ending != 0:

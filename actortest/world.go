@@ -45,9 +45,10 @@ type delivery struct {
 	result      app.Result // of the last two
 }
 
+// answers reports whether the delivery is another actor's answer to a question.
 func (d delivery) answers() bool { return d.result.Ending != 0 && d.timer == "" }
 
-// alarm is a delivery with what its timer knows, if it has one.
+// alarm is a delivery and, if it comes from a timer, that timer's settings.
 type alarm struct {
 	delivery
 	due      time.Time
@@ -121,7 +122,7 @@ func (w *World) settle() {
 		switch i := slices.IndexFunc(w.mail, func(d delivery) bool { return !w.holds(d) }); {
 		case i >= 0:
 			next = alarm{delivery: w.mail[i]}
-			copy(w.mail[1:], w.mail[:i])
+			copy(w.mail[1:], w.mail[:i]) // unlike slices.Delete, this moves nothing for the first
 			w.mail = w.mail[1:]
 		case len(w.timers) > 0 && !w.timers[0].due.After(w.now):
 			next, w.timers = w.timers[0], w.timers[1:]
@@ -153,6 +154,7 @@ func (w *World) deliver(a alarm) {
 	}
 }
 
+// failed reports whether a handler's error is something other than a refusal.
 func failed(err error) bool {
 	_, refused := errors.AsType[*app.Refusal](err)
 	return err != nil && !refused
@@ -193,6 +195,7 @@ func (w *World) commit(d alarm, out app.Output, refusal error) {
 	w.release(d.to, out)
 }
 
+// release queues a turn's mail, and sets or cancels its timers.
 func (w *World) release(from ident.Actor, out app.Output) {
 	for _, s := range out.Sends {
 		d := delivery{to: s.To, message: s.Message, body: s.Body, from: from.String(), exchange: s.Exchange}
@@ -202,12 +205,13 @@ func (w *World) release(from ident.Actor, out app.Output) {
 		w.mail = append(w.mail, d)
 	}
 	for _, t := range out.Timers {
-		if w.cancel(from, t.Name); t.Message == "" {
+		w.cancel(from, t.Name)
+		if t.Message == "" {
 			continue
 		}
 		d := delivery{to: from, message: t.Message, body: t.Body, timer: t.Name, exchange: app.ExchangeOf(t.Name)}
 		if d.exchange != "" {
-			d.result.Ending = app.TimedOut // unless something better comes first
+			d.result.Ending = app.TimedOut // unless an answer or a call's result comes first
 		}
 		w.set(alarm{delivery: d, due: time.UnixMilli(t.DueMs).UTC(), everyMs: t.EveryMs, call: t.Call})
 	}
@@ -219,9 +223,13 @@ func (w *World) set(a alarm) {
 }
 
 func (w *World) cancel(owner ident.Actor, timer string) {
-	is := func(a alarm) bool { return a.to == owner && a.timer == timer }
-	w.timers = slices.DeleteFunc(w.timers, is)
-	w.parked = slices.DeleteFunc(w.parked, func(p *Parked) bool { return is(p.alarm) })
+	w.cancelIf(func(a alarm) bool { return a.to == owner && a.timer == timer })
+}
+
+// cancelIf deletes timers, whether they are waiting or parked.
+func (w *World) cancelIf(match func(alarm) bool) {
+	w.timers = slices.DeleteFunc(w.timers, match)
+	w.parked = slices.DeleteFunc(w.parked, func(p *Parked) bool { return match(p.alarm) })
 }
 
 func (w *World) must(err error) {

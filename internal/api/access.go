@@ -10,8 +10,8 @@ import (
 	"strings"
 )
 
-// Role is a kind of thing that a token may do. To send does not include to
-// read, so that a feed of events can be given no sight of anyone's state.
+// Role is a kind of thing that a token may do. Sending does not include
+// reading, so that a feed of events need not be shown any actor's state.
 type Role string
 
 const (

@@ -25,7 +25,7 @@ type Hold struct {
 	Release bool   `json:"release,omitempty"`
 }
 
-// Held is what a node has to give to the backup of an epoch.
+// Held answers a [Hold] with the cuts of that epoch that the node has.
 type Held struct {
 	Origin
 	Cuts []Cut `json:"cuts"`
@@ -38,7 +38,7 @@ type Origin struct {
 	RetentionMs    int64  `json:"retention_ms"`
 }
 
-// Cut is a shard as it stood on the threshold of a backup epoch. Equal cuts of
+// Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
 // one epoch have the same rows, whichever replica took them.
 type Cut struct {
 	Start      ident.Slice `json:"start"`
@@ -68,11 +68,11 @@ type Restore struct {
 }
 
 const (
-	// TokensPerRecovery is the room that a forced recovery leaves for the fences
-	// that it may have lost.
+	// TokensPerRecovery is how far a forced recovery moves a shard's tokens on, so
+	// that they exceed those of any fences that it has lost.
 	TokensPerRecovery = 1 << 32
-	// MaxRecoveries keeps tokens where any JSON parser reads them exactly, with
-	// room for as many recoveries again.
+	// MaxRecoveries bounds the count that a restore starts from. Tokens stay below
+	// 2^53, where any JSON parser reads them exactly, for as many recoveries again.
 	MaxRecoveries = 1 << 20
 )
 

@@ -45,7 +45,7 @@ type Item struct {
 	Value json.RawMessage `json:"value"`
 }
 
-// Pending is what an actor's committed turns have set going. Each list stops at
+// Pending is an actor's committed timers and undelivered mail. Each list stops at
 // a hundred, and then says that there is more.
 type Pending struct {
 	Timers     []PendingTimer `json:"timers"`

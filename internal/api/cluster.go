@@ -28,7 +28,8 @@ type Cluster struct {
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`
-	// Backup names the one that the cluster was restored from, or is being.
+	// Backup is the id of the backup that the cluster began as, if any. While
+	// Restoring, its rows are still being loaded.
 	Backup    string `json:"backup,omitempty"`
 	Restoring bool   `json:"restoring,omitempty"`
 }
@@ -52,7 +53,7 @@ type Node struct {
 	Zone     string `json:"zone,omitempty"`
 	Replicas int    `json:"replicas"`
 	Hosts    int    `json:"hosts"`
-	// Speaks is its newest cluster version, while it is alive.
+	// Speaks is the newest cluster version that its program knows. It is zero if the node is dead.
 	Speaks uint32 `json:"speaks,omitempty"`
 	// Directory says whether it also keeps a replica of the directory.
 	Directory bool `json:"directory"`

@@ -6,8 +6,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-// Stuck is a message from an actor or a timer that needs a person's eye. Either it
-// is parked, and has an ID, or it was refused, at a Position.
+// Stuck is a message from an actor or a timer that an operator should know of.
+// Either it is parked, and has an ID, or it was refused, at a Position.
 type Stuck struct {
 	Actor    string         `json:"actor"` // type/key
 	ID       string         `json:"id,omitempty"`

@@ -65,7 +65,8 @@ type Output struct {
 	Sends  []Send
 	Timers []Timer // at most one for each name
 	Rows   []*Row  // likewise
-	// Ends deletes the actor's rows, and its timers but for sequels. State is then zero.
+	// Ends deletes the actor's collections, and all its timers except those that hold
+	// sequels. State is then zero.
 	Ends bool
 }
 
@@ -91,7 +92,8 @@ type Timer struct {
 }
 
 // Repeat sets a repeating timer again after it has fired, unless the turn has
-// set or cancelled it. It keeps to its beat, and leaves out the beats that it missed.
+// set or cancelled it. The new due time is a whole number of intervals after the old
+// one: the first such that is still to come.
 func (o *Output) Repeat(fired Timer, nowMs int64) {
 	if fired.EveryMs > 0 && !o.Ends && !slices.ContainsFunc(o.Timers, func(t Timer) bool { return t.Name == fired.Name }) {
 		fired.DueMs += (max(nowMs-fired.DueMs, 0)/fired.EveryMs + 1) * fired.EveryMs

@@ -12,8 +12,7 @@ import (
 // one turn of the actor that began it, the sequel.
 //
 // Until then the sequel waits as a timer: for a question, one that is due at the
-// time-out. Whichever turn resumes the actor deletes that timer, and so there
-// can be no second.
+// time-out. The sequel's turn deletes that timer, and so it cannot have another.
 
 // NewExchange draws an exchange's id, in the form of a random UUID, which is what
 // services expect of an idempotency key. An id made from the actor and its

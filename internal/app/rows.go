@@ -6,8 +6,8 @@ import (
 	"github.com/google/btree"
 )
 
-// An actor's collections lie in one ordered set of rows, and the journal knows
-// nothing of them but that. Each has a row for its length and one for each item.
+// An actor's collections lie in one ordered set of rows, and that is all that the
+// journal knows of them. Each collection has a row for its length and one for each item.
 // These names are part of the disk format.
 
 // LengthRow names the row that holds a collection's length.
@@ -104,7 +104,8 @@ func (o *Overlay) Get(name string) ([]byte, error) {
 	return o.Below.Get(name)
 }
 
-// Scan implements [Rows].
+// Scan implements [Rows]. It merges two ordered lists: before each row from below,
+// it visits the changes that sort ahead of that row.
 func (o *Overlay) Scan(from, to string, visit func(Row) bool) (err error) {
 	more := true
 	changesUpTo := func(end string) {
@@ -118,7 +119,7 @@ func (o *Overlay) Scan(from, to string, visit func(Row) bool) (err error) {
 	}
 	if o.Below != nil {
 		err = o.Below.Scan(from, to, func(r Row) bool {
-			// A change to this very row is the first of the next stretch.
+			// If this very row has a change, the next call of changesUpTo visits that instead.
 			if changesUpTo(r.Name); more && o.find(r.Name) == nil {
 				more = visit(r)
 			}

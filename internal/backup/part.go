@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// partBytes is the size at which a part takes no more rows. It is held in memory whole, so that none of it
-	// is used before all of it is checked.
+	// partBytes is the size at which a part takes no more rows. It is held in memory
+	// whole, so that none of it is used before all of it is checked.
 	partBytes = 32 << 20
 	// maxPartBytes leaves room for the last page, which may hold one very large row.
 	maxPartBytes = partBytes + api.MaxBatchBytes

@@ -16,7 +16,7 @@ type absences struct {
 	since map[ident.Node]time.Time
 }
 
-// observe brings the clocks up to date, and reads them.
+// observe notes who is absent now, and returns for how long each has been.
 func (a *absences) observe(t *placement.Table, view *membership.View) map[ident.Node]time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()

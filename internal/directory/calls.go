@@ -83,7 +83,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	return &a, err
 }
 
-// asProblem gives any error a code. One without is taken to be passing.
+// asProblem gives any error a code. One without is taken to be transient.
 func asProblem(err error) *api.Error {
 	if problem, ok := errors.AsType[*api.Error](err); ok {
 		return problem
@@ -91,8 +91,8 @@ func asProblem(err error) *api.Error {
 	return api.Errorf(api.CodeUnavailable, "%v", err)
 }
 
-// passing reports whether err may go away by itself, or on another node.
-func passing(err error) bool { return err != nil && asProblem(err).Code == api.CodeUnavailable }
+// transient reports whether err may go away by itself, or on another node.
+func transient(err error) bool { return err != nil && asProblem(err).Code == api.CodeUnavailable }
 
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -143,7 +143,7 @@ func (d *Directory) callLeader(ctx context.Context, t *placement.Table, request 
 		if !view.Alive(n) || slices.Contains(candidates[:i], n) {
 			continue
 		}
-		if _, err := d.call(ctx, n, request); !passing(err) {
+		if _, err := d.call(ctx, n, request); !transient(err) {
 			d.leader.Store(uint64(n))
 			return n, err
 		}

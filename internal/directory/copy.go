@@ -17,7 +17,8 @@ import (
 )
 
 // askInterval is how often a node that is outside the majority asks for the table.
-// It may be outside because its roster is old, and then it hears no stamps.
+// It may be outside because its roster is old, and then gossip does not tell it of
+// a newer table.
 const askInterval = time.Second
 
 // A rumour is the newest table that a peer is known to have.
@@ -147,7 +148,8 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 	})
 }
 
-// seat hands the roster to the lease, and acts on what it says of this node.
+// seat hands the roster to the lease. If the roster shows that this disk has been
+// replaced, or was never admitted, seat fails the disk as stale.
 func (d *Directory) seat(t *placement.Table) {
 	var seats []membership.Seat
 	for _, m := range t.Members {

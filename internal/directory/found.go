@@ -91,7 +91,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 		switch {
 		case err == nil:
 			return d.awaitFounders(ctx, t)
-		case !passing(err):
+		case !transient(err):
 			return err
 		case !pause(ctx, d.Env.Jitter(initRetry), changed, nil):
 			return api.Errorf(api.CodeUnavailable, "no cluster was founded: %s", asProblem(err).Detail)
@@ -127,7 +127,7 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 			version = min(version, visible[i].Version)
 		case asProblem(o.err).Code == api.CodeAlreadyInitialized:
 			return nil, o.err
-		case !passing(o.err) || everyone[i] == d.Self.ID:
+		case !transient(o.err) || everyone[i] == d.Self.ID:
 			return nil, errors.New(asProblem(o.err).Detail)
 		}
 		// Any other is dead, though gossip has yet to notice, or will join later.

@@ -29,11 +29,11 @@ const (
 	watchfulRound = time.Second
 	idleRound     = time.Minute
 
-	// A newcomer counts towards the roster before it can vouch for anyone, so it is
-	// given this long to turn up before another may put the majority at stake.
+	// A newcomer raises the roster's majority before it can help to make one up. So
+	// if one more could cost the majority, the last is given this long to turn up.
 	admissionGap = 3 * time.Second
 
-	// Up to this many members, each hears of every version directly.
+	// With fewer members than this, each is told of every version directly.
 	nudgeAllBelow = 32
 )
 
@@ -64,7 +64,7 @@ func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
 	defer d.governor.CompareAndSwap(g, nil)
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	watching.Go(func() { g.takeTemperatures(ctx) })
+	watching.Go(func() { g.watchHeat(ctx) })
 	for {
 		err := g.load(ctx)
 		if err == nil {
@@ -110,7 +110,7 @@ func (g *governor) commit(ctx context.Context, next *placement.Table) error {
 	if err != nil {
 		return err
 	}
-	if fitted != true {
+	if fitted != true { // an any, from Machine.Apply
 		return errors.New("the table changed under its leader")
 	}
 	g.state = next
@@ -170,7 +170,7 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 			continue
 		}
 		write(rows)
-		defer func() { e.done <- err }()
+		defer func() { e.done <- err }() // with the outcome of the commit
 	}
 	var reported placement.Rows
 	for _, shard := range slices.Sorted(maps.Keys(reports)) {
@@ -268,6 +268,7 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 	return api.Errorf(api.CodeInvalid, "the directory does not know this request; is the caller of a newer version?")
 }
 
+// conflictIf gives a refusal by package placement its code.
 func conflictIf(rows placement.Rows, err error) (placement.Rows, error) {
 	if err != nil {
 		return rows, api.Errorf(api.CodeConflict, "%v", err)
@@ -290,6 +291,7 @@ func (g *governor) receive(r placement.Report) error {
 	return nil
 }
 
+// submit has the next round make a change, and waits for its commit.
 func (g *governor) submit(ctx context.Context, change func(*placement.Table) (placement.Rows, error)) error {
 	e := edit{ctx, change, make(chan error, 1)}
 	g.inbox.Lock()

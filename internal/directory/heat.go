@@ -13,9 +13,9 @@ import (
 // so that a burst is over before anything has moved for it.
 const heatEvery = 30 * time.Second
 
-// takeTemperatures asks every node how busy its shards are, and keeps their Heat
-// up to date. Nothing of it needs to survive this leader.
-func (g *governor) takeTemperatures(ctx context.Context) {
+// watchHeat asks every node how busy its shards are, and keeps their Heat
+// up to date. A new leader of the directory just starts to measure again.
+func (g *governor) watchHeat(ctx context.Context) {
 	var before map[ident.Shard]*pb.Tally
 	for pause(ctx, heatEvery, nil, nil) {
 		now := make(map[ident.Shard]*pb.Tally)
@@ -32,7 +32,7 @@ func (g *governor) takeTemperatures(ctx context.Context) {
 		}
 		before = now
 
-		// A shard that has changed hands has no rate, and must not pass for cool.
+		// A shard that has changed hosts has no rate, and must not be taken for idle.
 		if t := g.Table(); len(rates) == len(t.Shards) && len(t.Reheat(rates)) > 0 {
 			asking, cancel := context.WithTimeout(ctx, callTimeout)
 			_ = g.submit(asking, func(t *placement.Table) (placement.Rows, error) { // the next round tries again

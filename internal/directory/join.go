@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/api"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -43,8 +44,8 @@ func (d *Directory) tryJoining(peer ident.Node, seen *placement.Table) (*placeme
 		return nil, err
 	}
 	if t.Member(d.Self.ID) == nil {
-		if _, err := conflictIf(placement.Rows{}, t.CheckVersion(d.Self.Version)); err != nil {
-			return t, err
+		if err := t.CheckVersion(d.Self.Version); err != nil {
+			return t, api.Errorf(api.CodeConflict, "%v", err)
 		}
 		self := encodeMember(describedBy(placement.Member{}, d.Self))
 		leader, err := d.callLeader(d.ctx, t, &pb.Request{Kind: &pb.Request_Admit{Admit: self}})

@@ -38,7 +38,8 @@ func (d *Directory) Status() api.Cluster {
 	status.DirectoryLost = !t.Directory.Quorate(kept)
 	for i := range t.Shards {
 		if s := &t.Shards[i]; !s.Quorate(kept) {
-			if status.Shards.Lost++; len(status.LostShards) < maxListed {
+			status.Shards.Lost++
+			if len(status.LostShards) < maxListed {
 				status.LostShards = append(status.LostShards, s.ID)
 			}
 		}
@@ -46,7 +47,7 @@ func (d *Directory) Status() api.Cluster {
 	return status
 }
 
-// wipedMembers lists the dead members whose names are now worn by nodes without a cluster.
+// wipedMembers lists the dead members whose names now belong to nodes without a cluster.
 func wipedMembers(t *placement.Table, view *membership.View) (wiped []ident.Node) {
 	for _, m := range view.Members() {
 		if m.Cluster != 0 {

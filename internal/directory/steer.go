@@ -55,6 +55,7 @@ func (d *Directory) steer(ctx context.Context, l *replication.Lead) {
 	}
 }
 
+// step takes the group one step towards what its row asks for: a move, or a split.
 func (d *Directory) step(ctx context.Context, l *replication.Lead, t *placement.Table, row *placement.Shard, facts placement.Report) {
 	switch {
 	case facts.Epoch != row.Epoch || facts.Range != row.Range:

@@ -17,8 +17,8 @@ type Cluster uint64
 func (c Cluster) String() string { return fmt.Sprintf("%016x", uint64(c)) }
 
 // Node identifies a node by its disk, not by its name or address. It is drawn
-// at random for an empty disk, so a node that lost its data is a stranger to
-// every vote that it once cast. Zero means no node.
+// at random for an empty disk, so a node that lost its data comes back as a new
+// member, and cannot contradict a vote that it has forgotten. Zero means no node.
 type Node uint64
 
 func (n Node) String() string { return fmt.Sprintf("%016x", uint64(n)) }

@@ -7,8 +7,8 @@
 //
 // All nodes are equally trusted, since any of them may be handed any actor. So
 // they share one secret, and each issues its own certificates from it, in memory,
-// for the addresses that it has. Adding a node takes no ceremony, and nothing
-// expires in the night.
+// for the addresses that it has. So a new node needs only a copy of the files, and
+// no certificate has to be renewed by hand.
 //
 // A [Folder] is the operator's side, which changes the files. A [Ring] is the
 // node's, which follows them while it runs.
@@ -118,7 +118,7 @@ func (f Folder) writeJSON(file string, document any) error {
 	return f.write(file, append(text, '\n'), 0o600)
 }
 
-// write replaces a file at one stroke, since a node may be reading it.
+// write replaces a file atomically, since a node may be reading it.
 func (f Folder) write(file string, data []byte, mode fs.FileMode) error {
 	temp, err := os.CreateTemp(string(f), "."+file)
 	if err != nil {

@@ -19,7 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 )
 
-// rereadEvery paces the watch on the files. Reading them needs no signal, and
+// rereadEvery is how often the files are read again. That needs no signal, and
 // works however they are replaced, as by Kubernetes' swap of a symbolic link.
 const rereadEvery = time.Second
 
@@ -111,8 +111,10 @@ func (s *state) load(hosts []string) error {
 			return err
 		}
 		trusted.AddCert(a.certificate)
-		if s.authorities = append(s.authorities, a); g.Number == secret.Use {
-			slices.Reverse(s.authorities) // there are two at most
+		if g.Number == secret.Use {
+			s.authorities = slices.Insert(s.authorities, 0, a)
+		} else {
+			s.authorities = append(s.authorities, a)
 		}
 	}
 	own, err := s.authorities[0].issuePeer()
@@ -148,8 +150,8 @@ func (s *state) load(hosts []string) error {
 // Fingerprint names the keys and tokens in force, and gives nothing away.
 func (r *Ring) Fingerprint() string { return r.state.Load().fingerprint() }
 
-// Grant returns what a token may do, or nil. The time that it takes can tell a
-// stranger something of a hash, but nothing of a token.
+// Grant returns what a token may do, or nil. It need not take constant time: the
+// look-up is by hash, so its timing says nothing of any token.
 func (r *Ring) Grant(token string) *api.Grant {
 	t := r.state.Load().byDigest[sha256.Sum256([]byte(token))]
 	if t == nil || !t.Expires.IsZero() && !r.env.Now().Before(t.Expires) {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// reviewEvery paces the watch on what sends no signal: a stalling disk, and
-	// more briskly, shards that are finding their hosts.
+	// Two things send no signal, and are polled for: a stalling disk, and at the
+	// shorter interval, shards that are finding their hosts.
 	reviewEvery, reviewBriskly = 250 * time.Millisecond, 20 * time.Millisecond
 
 	// warmUpLimit bounds the wait for every shard to have a host. One that
@@ -32,7 +32,7 @@ type condition struct {
 	active  atomic.Bool // enrolled and trusted, so the store runs
 	stalled atomic.Bool
 	leaving atomic.Bool
-	warm    atomic.Bool // the shards had hosts when last this node became fit
+	warm    atomic.Bool // since this node became fit, the shards have found hosts, or warmUpLimit has passed
 }
 
 // Fit reports whether this node may lead shards. With Willing and Preference it

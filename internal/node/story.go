@@ -30,6 +30,7 @@ type story struct {
 	short    bool // it has told of missing replicas, and not yet of their return
 }
 
+// scene is who is alive and what this node hosts, at one moment.
 type scene struct {
 	view    *membership.View
 	hosting []api.Hosted
@@ -65,7 +66,8 @@ func (s *story) tellNodes(level slog.Level, msg string, names []string) {
 	}
 }
 
-// tellHosting needs no table until there is a shard to tell of.
+// tellHosting logs the shards that this node has taken over or given up. t may be nil
+// only if there are none.
 func (s *story) tellHosting(t *placement.Table) {
 	var took, gave tale
 	for _, shard := range shardsOnlyIn(t, s.seen.hosting, s.told.hosting) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 )
 
+// heaviestFirst sorts a copy of the sites by their replicas.
 func heaviestFirst(sites []*site) []*site {
 	return slices.SortedStableFunc(slices.Values(sites), func(a, b *site) int { return cmp.Compare(b.replicas, a.replicas) })
 }
@@ -38,7 +39,7 @@ func (p *planner) balanceReplicas() {
 		return open[r]
 	}
 
-	// feed starts one move to a site, from the first donor that has a shard to suit.
+	// feed starts one move to a site, from the fullest donor that has a suitable shard.
 	feed := func(to *site) bool {
 		for _, from := range donors {
 			if !worthMoving(from, to) {
@@ -95,6 +96,7 @@ func (p *planner) bestToMove(shards []*Shard, from, to *site) (best *Shard) {
 			continue
 		}
 		score := count(rest, func(peer *site) bool { return to.shared[peer] > 0 })
+		// Hosting moves with the replica, which is wanted only if from hosts too much.
 		if hosting := s.Replicas[0] == from.ID; hosting == (from.hosts > to.hosts+1) {
 			score += len(s.Replicas)
 		}
@@ -107,7 +109,7 @@ func (p *planner) bestToMove(shards []*Shard, from, to *site) (best *Shard) {
 
 // balanceHosts reorders replicas until hosting is as even as their places allow.
 // That copies nothing. The node with too little may share no shard with the node
-// that has too much, so a shard's worth is passed along a chain of peers.
+// that has too much, so each node in a chain of peers passes one shard to the next.
 func (p *planner) balanceHosts() {
 	kept := p.resting()
 	for passed := true; passed; {
@@ -125,7 +127,7 @@ func (p *planner) balanceHosts() {
 }
 
 // passHosting searches breadth first for a site that hosts at least two shards
-// fewer than from, and shifts one cool shard along each link of the way there.
+// fewer than from, and shifts one shard without Heat along each link of the way there.
 // It notes in reached the shard by which it came to each site.
 func (p *planner) passHosting(from *site, kept map[*site][]*Shard, reached map[*site]*Shard) bool {
 	reached[from] = nil

@@ -21,9 +21,9 @@ const (
 	DefaultRetention = 7 * 24 * time.Hour
 )
 
-// DefaultPeers is few in a large cluster, where packets are the cost and those to
-// few peers travel together. Small clusters, and groups of five, need more for a
-// dead node's work to spread evenly.
+// DefaultPeers is the default of [Charter.Peers]. It is low in a large cluster, where
+// packets are the main cost, and messages to the same peer share one. Small clusters,
+// and groups of five, need more for a dead node's work to spread evenly.
 func DefaultPeers(nodes, replicas int) int {
 	if nodes >= 100 && replicas <= 3 {
 		return 6
@@ -49,7 +49,8 @@ type Charter struct {
 	// With many, a dead node's work spreads thinly.
 	Peers int
 
-	// Backup, if set, is to be restored, into shards that begin with this Epoch.
+	// Backup, if set, is the id of a backup that is to be restored. The shards then
+	// begin with this Epoch.
 	Backup string
 	Epoch  uint32
 }
@@ -139,8 +140,9 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 	}
 	sets = max(1, min(sets, t.Pieces))
 
-	// Sets recur in a cycle, and so would hosts, each always beside the same peers
-	// and leaving them all of its work. Ties go against that.
+	// A shard's host is the member of its set that hosts least. By that alone, a node
+	// could host only beside the same few peers, who would get all of its work when
+	// it died. So a tie goes to the one that has hosted least beside these peers.
 	hosted := make(map[[2]*site]int)
 	hostedAmong := func(host *site, set []*site) (n int) {
 		for _, peer := range set {

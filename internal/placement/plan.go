@@ -21,8 +21,8 @@ type Outlook struct {
 // under way is in the table, so a new leader of the directory carries on where
 // the last one stopped. Applied again and again, it comes to rest.
 //
-// Repair comes first. Tidiness waits until every replica is on a node that is
-// there, since a restart or a pause must not cause any copying.
+// Repair comes first. Splitting and balancing wait until no replica is on a node
+// that is absent or draining, since a restart or a pause must not cause any copying.
 func Plan(t *Table, o Outlook) Rows {
 	p := newPlanner(t, o)
 	calm := true
@@ -69,6 +69,7 @@ func newPlanner(t *Table, o Outlook) *planner {
 	return p
 }
 
+// present reports whether a node is a member, alive and willing.
 func (p *planner) present(n ident.Node) bool {
 	_, absent := p.Absent[n]
 	return !absent && p.table.Seated(n)
@@ -76,6 +77,7 @@ func (p *planner) present(n ident.Node) bool {
 
 func (p *planner) troubled(n ident.Node) bool { return !p.present(n) || p.sites[n].State != Active }
 
+// busy reports whether a shard is moving, splitting or being recovered.
 func busy(s *Shard) bool { return s.Target != nil || s.SplitTo != 0 || s.Recovering }
 
 // movable reports whether the group could act on a new Target.

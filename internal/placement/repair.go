@@ -12,9 +12,9 @@ const (
 	// When more than a fifth of the members vanish, the likelier cause is a cut or
 	// a zone without power, and their disks will be back. Copying all of that would
 	// load the survivors when they have least to spare, so the grace is stretched.
-	massAbsenceShare = 5
-	massAbsenceLeast = 3
-	massAbsenceGrace = 10
+	massAbsenceShare = 5  // one member in so many
+	massAbsenceLeast = 3  // members
+	massAbsenceGrace = 10 // times the usual
 
 	// A node that was only to receive a replica has nothing worth waiting long for.
 	targetPatience = 10 * time.Second
@@ -53,6 +53,7 @@ func (p *planner) repair(s *Shard) {
 	p.aim(s, goal)
 }
 
+// mustLeave reports whether a site is draining or retired, or has been absent for too long.
 func (p *planner) mustLeave(s *Shard, site *site) bool {
 	patience := p.Grace
 	if !slices.Contains(s.Replicas, site.ID) {
@@ -86,12 +87,11 @@ func (p *planner) mostDispensable(set []*site) (worst int) {
 func (p *planner) replace(s *Shard, old *site, rest []*site, size int) *site {
 	if old.State == Retired {
 		if m := p.table.Named(old.Name); m != nil {
-			switch heir := p.sites[m.ID]; {
-			case slices.Contains(rest, heir) || p.mustLeave(s, heir):
-			case p.present(heir.ID):
+			if heir := p.sites[m.ID]; !slices.Contains(rest, heir) && !p.mustLeave(s, heir) {
+				if !p.present(heir.ID) {
+					return nil // it was admitted a moment ago
+				}
 				return heir
-			default:
-				return nil // it was admitted a moment ago
 			}
 		}
 	}

@@ -80,7 +80,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 }
 
 // toGiveUp lists the silent members that voted in a group which is now lost. The
-// other silent ones may yet return, unless the survivors are no majority beside them.
+// other silent ones keep their seats, unless they would deny the survivors a majority.
 func (t *Table) toGiveUp(survives func(ident.Node) bool) []Member {
 	implicated := make(map[ident.Node]bool)
 	for s := range t.Groups {

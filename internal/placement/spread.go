@@ -94,9 +94,10 @@ func tally(set []*site, n int) {
 	}
 }
 
-// Where replicas may go is one number, the risk of a set of them. Each weight
-// outweighs any sum of those below it, so a cluster that cannot meet every wish,
-// such as one that runs on a single machine, gives up the least important first.
+// All rules for where replicas may go are summed up in one number, the risk of a set
+// of them. Each weight outweighs any sum of those below it, so a cluster that cannot
+// meet every wish, such as one that runs on a single machine, gives up the least
+// important first.
 const (
 	riskMachineMajority = 100_000 // losing one machine would lose the majority
 	riskZoneMajority    = 2_000   // so would losing one of three zones, or the smaller of two
@@ -119,6 +120,8 @@ func (l *layout) addedRisk(set []*site, c *site, size int) int {
 	}
 	spare := (size - 1) / 2 // replicas that the group can do without
 	risk := riskMachineMajority*max(0, machine+1-spare) + riskSharedMachine*machine
+	// With two zones one must hold the majority. It is always the larger, so that
+	// losing the smaller loses nothing.
 	switch {
 	case l.zones > 2:
 		risk += riskZoneMajority*max(0, zone+1-spare) + riskSharedZone*zone

@@ -42,12 +42,12 @@ type Settings struct {
 	Replicas       int           // wanted for each shard: 1, 3 or 5
 	Retention      time.Duration // of message ids and history
 
-	// The key space is to be cut into at least Pieces shards, and that number
-	// doubles whenever it falls below PiecesPerNode for each member, or fewer in a
-	// cluster too small to spread them.
+	// Shards split until there are at least Pieces of them. As the cluster grows,
+	// Pieces doubles so as to give each member PiecesPerNode shards or, if that is
+	// fewer, one for each other member.
 	Pieces, PiecesPerNode int
 
-	// Backup names the one that the cluster began as, if any. While Restoring is
+	// Backup is the id of the backup that the cluster began as, if any. While Restoring is
 	// set its rows are still being loaded, and no shard may have a host.
 	Backup    string
 	Restoring bool
@@ -190,8 +190,9 @@ func (t *Table) Copies(id ident.Shard) int {
 
 func copies(id ident.Shard, wanted, nodes int) int {
 	if id == ident.Directory {
-		// It is small, and no repair happens without it, so it takes all the care it can.
-		if wanted = 3; nodes >= 5 {
+		// It is small, and no repair happens without it, so it gets five replicas where it can.
+		wanted = 3
+		if nodes >= 5 {
 			wanted = 5
 		}
 	}

@@ -18,7 +18,7 @@ import (
 
 // HTTPS prepares a server for the open network, and returns the listener to
 // serve it on. That speaks TLS, and keeps a connection in a [Lobby] until it has
-// carried a good token. It keeps at most so many other connections open. What a
+// carried a good token. Beside those it keeps up to most connections open. What a
 // request may do is still for the server's handler to decide.
 func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, most int, out *slog.Logger) net.Listener {
 	d := &door{Listener: inner, most: int64(most + LobbySize), out: out, warnings: rate.Sometimes{Interval: warnEvery}}
@@ -51,6 +51,7 @@ type visit struct {
 
 type visitKey struct{}
 
+// door is the API's listener, below TLS. It counts the connections, and puts each in the lobby.
 type door struct {
 	net.Listener
 	lobby    Lobby

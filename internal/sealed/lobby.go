@@ -10,7 +10,7 @@ import (
 const (
 	// LobbySize is how many connections a port keeps that have proved nothing.
 	LobbySize = 1024
-	// grace is how long each of them is safe from being put out.
+	// grace is how long each of them is safe from being closed to make room.
 	grace     = time.Second
 	lobbyPoll = 10 * time.Millisecond
 )
@@ -18,8 +18,8 @@ const (
 // Lobby holds the connections of one port that have yet to show a key or a token.
 //
 // When it is full the oldest is closed: to turn away the newest would let a few
-// slow strangers lock everyone out. But a burst of honest clients must not put
-// each other out either, so a newcomer waits until the oldest has had its grace.
+// slow strangers lock everyone out. But a burst of honest clients must not close
+// each other's either, so a newcomer waits until the oldest has had its grace.
 // The zero Lobby is empty.
 type Lobby struct {
 	mu     sync.Mutex

@@ -76,7 +76,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// Close skips TLS's farewell, which waits up to five seconds for a peer that
+// Close skips TLS's close_notify, which waits up to five seconds for a peer that
 // does not read. The protocols above know where their messages end.
 func (c *conn) Close() error { return c.NetConn().Close() }
 

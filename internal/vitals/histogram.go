@@ -42,7 +42,9 @@ func (h histogram) plus(other histogram, sign float64) histogram {
 		h = histogram{}
 	}
 	for to, b := range other {
-		if h[to] = (bucket{b.From, h[to].Count + sign*b.Count}); h[to].Count <= 0 {
+		if sum := h[to].Count + sign*b.Count; sum > 0 {
+			h[to] = bucket{b.From, sum}
+		} else {
 			delete(h, to)
 		}
 	}

@@ -63,14 +63,14 @@ type Monitor struct {
 	stop   chan struct{}
 	done   sync.WaitGroup
 
-	turn       chan struct{} // held while gathering; guards the rest
+	gathering  chan struct{} // a lock that a caller can stop waiting for; guards the rest
 	gathered   *api.Vitals
 	gatheredAt time.Time
 }
 
 // New makes a monitor, and registers it with the transport.
 func New(c Config) *Monitor {
-	m := &Monitor{Config: c, askers: make(chan func([]byte), maxAskers), stop: make(chan struct{}), turn: make(chan struct{}, 1)}
+	m := &Monitor{Config: c, askers: make(chan func([]byte), maxAskers), stop: make(chan struct{}), gathering: make(chan struct{}, 1)}
 	c.Transport.HandleCall(transport.KindStats, func(_ ident.Node, _ []byte, answer func([]byte)) {
 		select {
 		case m.askers <- answer:
@@ -92,8 +92,8 @@ func (m *Monitor) Close() {
 func (m *Monitor) Vitals(ctx context.Context) (*api.Vitals, error) {
 	asked := time.Now()
 	select {
-	case m.turn <- struct{}{}:
-		defer func() { <-m.turn }()
+	case m.gathering <- struct{}{}:
+		defer func() { <-m.gathering }()
 	case <-ctx.Done():
 		return nil, api.Errorf(api.CodeUnavailable, "the nodes' reports were not in yet; allow a few seconds")
 	}
@@ -113,7 +113,7 @@ func (m *Monitor) askAll() map[string]*answer {
 		askedMs, arrivedMs int64
 	}
 	nodes := m.Alive()
-	if t := m.Table(); t != nil { // a stranger may wear a member's name
+	if t := m.Table(); t != nil { // a node that is no member may have a member's name
 		for id, name := range nodes {
 			if member := t.Named(name); member != nil && member.ID != id {
 				delete(nodes, id)
@@ -150,7 +150,7 @@ func (m *Monitor) assemble(answers map[string]*answer) *api.Vitals {
 			hot.Node = name
 			v.Load.Hot = append(v.Load.Hot, hot)
 		}
-		a.Load.Hot = nil // most of a large cluster's picture, and nobody's concern
+		a.Load.Hot = nil // the cluster's list is enough, and these would be most of the document
 	}
 	v.Load.SendDuration, v.Load.SyncDuration, v.Load.Hot = sends.spread(), syncs.spread(), hottest(v.Load.Hot)
 	v.Shards = shardsOf(m.Table(), v.Reports)
