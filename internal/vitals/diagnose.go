@@ -10,7 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 )
 
-// Thresholds. The alert rules under deploy/ use the same.
+// Thresholds. Those for disks are also in deploy/monitoring/alerts.yaml.
 const (
 	minDiskFree  = 0.1 // of its size
 	maxSyncMs    = 100 // at the median
