@@ -15,14 +15,8 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/test/must"
 )
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func rowsIn(slices ...ident.Slice) (rows api.Rows) {
 	for _, s := range slices {
@@ -36,10 +30,10 @@ func writeSample(t testing.TB, store Store) *Manifest {
 	m := &Manifest{Format: format, ID: "c-1", Shards: []Shard{{Cut: api.Cut{End: 100}}, {Cut: api.Cut{Start: 100, End: ident.Slices}}}}
 	for i := range m.Shards {
 		s := &m.Shards[i]
-		must(t, m.writePart(t.Context(), store, s, rowsIn(s.Start, s.Start+1), 2))
-		must(t, m.writePart(t.Context(), store, s, rowsIn(s.Start+2, s.End-1), 2))
+		must.Do(t, m.writePart(t.Context(), store, s, rowsIn(s.Start, s.Start+1), 2))
+		must.Do(t, m.writePart(t.Context(), store, s, rowsIn(s.Start+2, s.End-1), 2))
 	}
-	must(t, store.Put(t.Context(), manifestName, m.encode()))
+	must.Do(t, store.Put(t.Context(), manifestName, m.encode()))
 	return m
 }
 
@@ -56,36 +50,36 @@ func TestAnyDamageIsRefusedBeforeAClusterIsFounded(t *testing.T) {
 		}
 	}
 	other, err := os.ReadFile(filepath.Join(dir, m.partName(&m.Shards[0], 0)))
-	must(t, err)
+	must.Do(t, err)
 	for _, name := range []string{manifestName, m.partName(&m.Shards[0], 1), m.partName(&m.Shards[1], 0)} {
 		path := filepath.Join(dir, name)
 		good, err := os.ReadFile(path)
-		must(t, err)
-		must(t, os.Remove(path))
+		must.Do(t, err)
+		must.Do(t, os.Remove(path))
 		refused(name + " removed")
-		must(t, os.WriteFile(path, other, 0o600))
+		must.Do(t, os.WriteFile(path, other, 0o600))
 		refused(name + " replaced by another part")
 		for i := range good {
-			must(t, os.WriteFile(path, good[:i], 0o600))
+			must.Do(t, os.WriteFile(path, good[:i], 0o600))
 			refused(fmt.Sprint(name, " cut at ", i))
 			good[i] ^= 1
-			must(t, os.WriteFile(path, good, 0o600))
+			must.Do(t, os.WriteFile(path, good, 0o600))
 			refused(fmt.Sprint(name, " changed at ", i))
 			good[i] ^= 1
 		}
-		must(t, os.WriteFile(path, good, 0o600))
+		must.Do(t, os.WriteFile(path, good, 0o600))
 	}
 	_, err = Verify(t.Context(), folder(dir), Options{})
-	must(t, err)
+	must.Do(t, err)
 
 	m.Shards = m.Shards[1:]
-	must(t, folder(dir).Put(t.Context(), manifestName, m.encode()))
+	must.Do(t, folder(dir).Put(t.Context(), manifestName, m.encode()))
 	refused("a manifest that lacks a shard")
 }
 
 func TestStores(t *testing.T) {
 	objects := s3mem.New()
-	must(t, objects.CreateBucket("backups"))
+	must.Do(t, objects.CreateBucket("backups"))
 	server := httptest.NewServer(gofakes3.New(objects).Server())
 	defer server.Close()
 	t.Setenv("AWS_ENDPOINT_URL_S3", server.URL)
@@ -94,13 +88,13 @@ func TestStores(t *testing.T) {
 
 	for _, place := range []string{filepath.Join(t.TempDir(), "new", "folder"), "s3://backups/some/prefix"} {
 		store, err := OpenStore(place)
-		must(t, err)
+		must.Do(t, err)
 		if _, err := Verify(t.Context(), store, Options{}); !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s, empty: %v", place, err)
 		}
 		writeSample(t, store)
 		m, err := Verify(t.Context(), store, Options{})
-		must(t, err)
+		must.Do(t, err)
 		if s := m.Summary(); s.Files != 4 || s.Rows != 8 {
 			t.Errorf("%s: %+v", place, s)
 		}
@@ -109,7 +103,7 @@ func TestStores(t *testing.T) {
 		}
 	}
 	store, err := OpenStore("s3://misspelt/prefix")
-	must(t, err)
+	must.Do(t, err)
 	if _, err := store.Open(t.Context(), manifestName); err == nil || errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("a bucket that does not exist passes for an empty place: %v", err)
 	}

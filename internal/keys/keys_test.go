@@ -12,37 +12,31 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/test/must"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func create(t testing.TB) (Folder, *Ring) {
 	f := Folder(t.TempDir() + "/keys")
 	if err := f.Create(); err != nil {
 		t.Fatal(err)
 	}
-	return f, must(Open(env.System(slog.New(slog.DiscardHandler)), f, []string{"n1.example", "10.0.0.1"}))
+	return f, must.Get(Open(env.System(slog.New(slog.DiscardHandler)), f, []string{"n1.example", "10.0.0.1"}))
 }
 
-func served(r *Ring) *tls.Certificate { return must(r.APIConfig().GetCertificate(nil)) }
+func served(r *Ring) *tls.Certificate { return must.Get(r.APIConfig().GetCertificate(nil)) }
 
 func TestANewFolder(t *testing.T) {
 	f, ring := create(t)
-	admin := must(f.Admin())
+	admin := must.Get(f.Admin())
 	for _, secret := range []string{ClusterFile, TokensFile, AdminTokenFile} {
-		if mode := must(os.Stat(f.Path(secret))).Mode(); mode&0o077 != 0 {
+		if mode := must.Get(os.Stat(f.Path(secret))).Mode(); mode&0o077 != 0 {
 			t.Errorf("%s has the mode %v", secret, mode)
 		}
 	}
-	if !ring.Grant(admin.Token).Has(api.RoleAdmin) || strings.Contains(string(must(os.ReadFile(f.Path(TokensFile)))), admin.Token) {
+	if !ring.Grant(admin.Token).Has(api.RoleAdmin) || strings.Contains(string(must.Get(os.ReadFile(f.Path(TokensFile)))), admin.Token) {
 		t.Error("nodes must know the token, and not have it")
 	}
-	if f.Create() == nil || must(f.Fingerprint()) != ring.Fingerprint() {
+	if f.Create() == nil || must.Get(f.Fingerprint()) != ring.Fingerprint() {
 		t.Error("the keys were overwritten")
 	}
 	for host, good := range map[string]bool{"n1.example": true, "10.0.0.1": true, "n2.example": false, peerName: false} {
@@ -76,7 +70,7 @@ func TestAnAPICertificateOfOnesOwn(t *testing.T) {
 	if write(APICertFile, "CERTIFICATE", own.Certificate[0]) == nil {
 		t.Error("a certificate was taken without its key")
 	}
-	if err := write(APIKeyFile, "PRIVATE KEY", must(x509.MarshalPKCS8PrivateKey(own.PrivateKey))); err != nil || !served(ring).Leaf.Equal(own.Leaf) {
+	if err := write(APIKeyFile, "PRIVATE KEY", must.Get(x509.MarshalPKCS8PrivateKey(own.PrivateKey))); err != nil || !served(ring).Leaf.Equal(own.Leaf) {
 		t.Errorf("the certificate is not served: %v", err)
 	}
 }

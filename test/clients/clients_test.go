@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/keys"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 const (
@@ -41,12 +42,12 @@ func TestTypeScript(t *testing.T) {
 	t.Parallel()
 	clustertest.Need(t, "Node.js 20 or later", exec.Command("node", "-e", "process.exit(parseInt(process.versions.node) < 20 ? 1 : 0)").Run())
 	modules, err := filepath.Abs("../../clients/typescript/node_modules")
-	must(t, err)
+	must.Do(t, err)
 	_, err = os.Stat(filepath.Join(modules, "typescript"))
 	clustertest.Need(t, "the TypeScript compiler, which 'make clients' installs", err)
 
 	dir := workspace(t, "typescript", "src", "test", "package.json", "tsconfig.json")
-	must(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
+	must.Do(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
 	tests := exec.CommandContext(t.Context(), "npm", "test") // which checks the types first
 	program := exec.CommandContext(t.Context(), "node", "build/under_faults.js")
 	tests.Dir, program.Dir = dir, dir
@@ -61,9 +62,9 @@ func workspace(t *testing.T, client string, parts ...string) string {
 	for _, part := range parts {
 		from, to := filepath.Join("../../clients", client, part), filepath.Join(dir, part)
 		if data, err := os.ReadFile(from); err == nil {
-			must(t, os.WriteFile(to, data, 0o600))
+			must.Do(t, os.WriteFile(to, data, 0o600))
 		} else {
-			must(t, os.CopyFS(to, os.DirFS(from)))
+			must.Do(t, os.CopyFS(to, os.DirFS(from)))
 		}
 	}
 	return dir
@@ -79,10 +80,10 @@ func killNodesUnder(t *testing.T, program *exec.Cmd) {
 	}
 	program.Stderr = t.Output()
 	stdin, err := program.StdinPipe()
-	must(t, err)
+	must.Do(t, err)
 	stdout, err := program.StdoutPipe()
-	must(t, err)
-	must(t, program.Start())
+	must.Do(t, err)
+	must.Do(t, program.Start())
 
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	context.AfterFunc(ctx, func() { _ = program.Process.Kill() })
@@ -102,10 +103,10 @@ func killNodesUnder(t *testing.T, program *exec.Cmd) {
 		turns.await(ctx, t, "before "+n.Name+" was killed")
 		n.Kill()
 		turns.await(ctx, t, "while "+n.Name+" was dead")
-		must(t, n.Start())
-		must(t, c.AwaitWhole(ctx))
+		must.Do(t, n.Start())
+		must.Do(t, c.AwaitWhole(ctx))
 	}
-	must(t, stdin.Close())
+	must.Do(t, stdin.Close())
 	reader.Wait()
 }
 
@@ -151,12 +152,5 @@ func run(t *testing.T, cmd *exec.Cmd) {
 	t.Helper()
 	if output, err := cmd.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", cmd, err, output)
-	}
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

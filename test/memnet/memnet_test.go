@@ -14,24 +14,18 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/memnet"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 const a, b = "10.0.0.1", "10.0.0.2"
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // withStream runs a test on a stream from host a to host b.
 func withStream(t *testing.T, test func(t *testing.T, n *memnet.Net, near, far net.Conn)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := memnet.New(1)
-		l := must(n.Host(b).Listen(b + ":80"))
-		near := must(n.Host(a).Dial(t.Context(), b+":80"))
-		test(t, n, near, must(l.Accept()))
+		l := must.Get(n.Host(b).Listen(b + ":80"))
+		near := must.Get(n.Host(a).Dial(t.Context(), b+":80"))
+		test(t, n, near, must.Get(l.Accept()))
 	})
 }
 
@@ -62,7 +56,7 @@ func TestStreamLosesNothingOnALossyLink(t *testing.T) {
 			}
 			near.Close()
 		}()
-		if got := must(io.ReadAll(far)); !bytes.Equal(got, sent) {
+		if got := must.Get(io.ReadAll(far)); !bytes.Equal(got, sent) {
 			t.Fatalf("got %d bytes that differ from the %d sent", len(got), len(sent))
 		}
 	})
@@ -130,7 +124,7 @@ func TestPacketsAreLostRepeatedAndReorderedByTheSeed(t *testing.T) {
 		synctest.Test(t, func(*testing.T) {
 			n := memnet.New(seed)
 			n.SetConditions(memnet.Conditions{Jitter: time.Second, Loss: 0.2, Repeat: 0.2})
-			from, to := must(n.Host(a).ListenPacket(":0")), must(n.Host(b).ListenPacket(":53"))
+			from, to := must.Get(n.Host(a).ListenPacket(":0")), must.Get(n.Host(b).ListenPacket(":53"))
 			for i := range byte(sent) {
 				from.WriteTo([]byte{i}, to.LocalAddr())
 			}

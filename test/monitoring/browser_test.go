@@ -15,6 +15,7 @@ import (
 	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 var screenshots = flag.String("screenshots", "", "a folder to save the console's views in, light and dark")
@@ -35,7 +36,7 @@ func browse(t *testing.T, chromium, origin string) browser {
 
 	var mu sync.Mutex
 	var faults []string
-	must(t, chromedp.Listen(ctx, func(event any) {
+	must.Do(t, chromedp.Listen(ctx, func(event any) {
 		mu.Lock()
 		defer mu.Unlock()
 		switch e := event.(type) {
@@ -66,13 +67,13 @@ func browse(t *testing.T, chromium, origin string) browser {
 
 func (b browser) do(steps ...chromedp.Action[chromedp.Void]) {
 	b.Helper()
-	must(b.T, chromedp.Do(b.ctx, steps...))
+	must.Do(b.T, chromedp.Do(b.ctx, steps...))
 }
 
 func (b browser) eval(script string, args ...any) string {
 	b.Helper()
 	result, err := chromedp.Run(b.ctx, chromedp.Evaluate[string]("String("+fmt.Sprintf(script, args...)+")"))
-	must(b.T, err)
+	must.Do(b.T, err)
 	return result
 }
 
@@ -111,9 +112,9 @@ func (b browser) show(name string) {
 	}
 	for _, scheme := range []string{"dark", "light"} {
 		_, err := chromedp.Call(b.ctx, emulation.SetEmulatedMedia, emulation.SetEmulatedMediaParams{Features: []*emulation.MediaFeature{{Name: "prefers-color-scheme", Value: scheme}}})
-		must(b.T, err)
+		must.Do(b.T, err)
 		png, err := chromedp.Run(b.ctx, chromedp.FullScreenshot(100))
-		must(b.T, err)
-		must(b.T, os.WriteFile(filepath.Join(*screenshots, name+"-"+scheme+".png"), png, 0o644))
+		must.Do(b.T, err)
+		must.Do(b.T, os.WriteFile(filepath.Join(*screenshots, name+"-"+scheme+".png"), png, 0o644))
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 const (
@@ -96,7 +97,7 @@ func TestConsole(t *testing.T) {
 	b.sees(".finding", "Down or cut off: n3")
 	b.sees("#verdict", "Degraded")
 	b.show("failover")
-	must(t, c.Nodes[2].Start())
+	must.Do(t, c.Nodes[2].Start())
 	b.sees(".event", "to n3", "Every shard has all its replicas")
 	b.sees("#verdict", "Healthy")
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 func TestDoctorAndLogsTellAFailover(t *testing.T) {
@@ -33,7 +34,7 @@ func TestDoctorAndLogsTellAFailover(t *testing.T) {
 	n3.Kill()
 	doctorSays(1, "Down or cut off: n3", "A replica is missing for 120 of 120 shards", "Stop no other node")
 	logSays("nodes are down", "took over shards", "in_place_of=[n3]", "some lack a replica")
-	must(t, n3.Start())
+	must.Do(t, n3.Start())
 	logSays("nodes are up", "gave up shards", "to=[n3]", "all its replicas again")
 	story := read(t, n1.Log)[before:]
 	t.Log("\n" + story)

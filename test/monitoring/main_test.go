@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // patience is generous, because a busy machine must not fail a test.
@@ -71,13 +72,6 @@ func (mend) Apply(t *actor.Turn[note]) error {
 	return nil
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // eventually retries until check passes.
 func eventually(t *testing.T, check func() error) {
 	t.Helper()
@@ -126,7 +120,7 @@ func send(t *testing.T, c *cluster.Cluster, s api.Send, body any) {
 	defer client.CloseIdleConnections()
 	eventually(t, func() error {
 		req, err := http.NewRequest(http.MethodPost, c.Nodes[0].URL+api.ActorPath(ident.Actor{Type: s.Type, Key: s.Key})+"/"+s.Message, bytes.NewReader(s.Body))
-		must(t, err)
+		must.Do(t, err)
 		req.Header.Set(api.HeaderID, s.ID)
 		req.Header.Set("Traceparent", s.Trace)
 		resp, err := client.Do(req)

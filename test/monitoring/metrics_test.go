@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 const deploy = "../../deploy/monitoring/"
@@ -33,7 +34,7 @@ func promtool(t *testing.T, in []byte, args ...string) {
 func read(t *testing.T, path string) string {
 	t.Helper()
 	data, err := os.ReadFile(path)
-	must(t, err)
+	must.Do(t, err)
 	return string(data)
 }
 
@@ -55,7 +56,7 @@ func TestDashboardQueriesParse(t *testing.T) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	must(t, json.Unmarshal([]byte(read(t, deploy+"dashboard.json")), &dashboard))
+	must.Do(t, json.Unmarshal([]byte(read(t, deploy+"dashboard.json")), &dashboard))
 	rules := "groups:\n- name: dashboard\n  rules:\n"
 	for i, panel := range dashboard.Panels {
 		for j, target := range panel.Targets {
@@ -63,17 +64,17 @@ func TestDashboardQueriesParse(t *testing.T) {
 		}
 	}
 	path := filepath.Join(t.TempDir(), "rules.yaml")
-	must(t, os.WriteFile(path, []byte(rules), 0o644))
+	must.Do(t, os.WriteFile(path, []byte(rules), 0o644))
 	promtool(t, nil, "check", "rules", path)
 }
 
 func scrape(t *testing.T, n *cluster.Node) string {
 	t.Helper()
 	resp, err := http.Get(n.URL + "/metrics")
-	must(t, err)
+	must.Do(t, err)
 	defer resp.Body.Close()
 	text, err := io.ReadAll(resp.Body)
-	must(t, err)
+	must.Do(t, err)
 	return string(text)
 }
 
@@ -124,10 +125,10 @@ func TestMetricsOfARealNode(t *testing.T) {
 	t.Run("a wiped node says nothing of the cluster", func(t *testing.T) {
 		n := c.Nodes[0]
 		n.Kill()
-		must(t, errors.Join(n.EmptyDisk(), n.Start()))
+		must.Do(t, errors.Join(n.EmptyDisk(), n.Start()))
 		var v api.Vitals
 		eventually(t, func() error { return n.Get(t.Context(), "/v1/cluster/vitals", &v) })
-		must(t, says(fmt.Sprint(v.Findings), "keelhaul init"))
+		must.Do(t, says(fmt.Sprint(v.Findings), "keelhaul init"))
 		if found := regexp.MustCompile(`(?m)^keelhaul_cluster_.*`).FindAllString(scrape(t, n), -1); found != nil {
 			t.Errorf("it has %q", found)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 type span struct {
@@ -31,20 +32,20 @@ func startCollector(t *testing.T) (url, spans string) {
 		t.Fatalf("building the collector: %v\n%s", err, out)
 	}
 	free, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	must(t, free.Close())
+	must.Do(t, err)
+	must.Do(t, free.Close())
 	out, err := os.Create(filepath.Join(dir, "spans"))
-	must(t, err)
+	must.Do(t, err)
 	defer out.Close()
 
 	cmd := exec.Command(filepath.Join(dir, "collector"), free.Addr().String())
 	cmd.Stdout, cmd.Stderr = out, os.Stderr
 	leash, err := cmd.StdinPipe()
-	must(t, err)
-	must(t, cmd.Start())
+	must.Do(t, err)
+	must.Do(t, cmd.Start())
 	t.Cleanup(func() {
 		leash.Close()
-		must(t, cmd.Wait())
+		must.Do(t, cmd.Wait())
 	})
 	eventually(t, func() error {
 		conn, err := net.Dial("tcp", free.Addr().String())
@@ -93,7 +94,7 @@ func TestTraceFollowsAnEvent(t *testing.T) {
 
 	traced(1, "shipment/box-1", "customs_fee", freight.CustomsFee{Account: "acme", Cents: 900, Note: secret})
 	charge := follows(1, "send shipment customs_fee", "turn shipment customs_fee", "turn account charge")
-	must(t, says(fmt.Sprint(charge), "Consumer", "keelhaul.actor:account/acme", "keelhaul.from:shipment/box-1", "keelhaul.position:1", "service.instance.id:n"))
+	must.Do(t, says(fmt.Sprint(charge), "Consumer", "keelhaul.actor:account/acme", "keelhaul.from:shipment/box-1", "keelhaul.position:1", "service.instance.id:n"))
 	if !charge.End.After(charge.Start) || time.Since(charge.Start).Abs() > time.Hour {
 		t.Errorf("the charge lasted from %v to %v", charge.Start, charge.End)
 	}
@@ -105,7 +106,7 @@ func TestTraceFollowsAnEvent(t *testing.T) {
 	// The trace is in the journal, so it outlives the node that began it.
 	traced(3, "shipment/box-1", "set_deadline", freight.SetDeadline{Name: "eta", DueMs: time.Now().Add(3 * time.Second).UnixMilli()})
 	host := follows(3, "send shipment set_deadline", "turn shipment set_deadline").Resource["service.instance.id"]
-	must(t, c.Node(host.(string)).Terminate(t.Context()))
+	must.Do(t, c.Node(host.(string)).Terminate(t.Context()))
 	follows(3, "send shipment set_deadline", "turn shipment set_deadline", "turn shipment deadline")
 
 	if text := read(t, file); strings.Contains(text, "untraced") || strings.Contains(text, secret) {

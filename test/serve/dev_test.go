@@ -13,15 +13,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // capture starts cmd, and returns a way to read its output so far.
 func capture(t *testing.T, cmd *exec.Cmd) (output func() string) {
 	file, err := os.CreateTemp(t.TempDir(), "output")
-	must(t, err)
+	must.Do(t, err)
 	defer file.Close()
 	cmd.Stdout, cmd.Stderr = file, file
-	must(t, cmd.Start())
+	must.Do(t, cmd.Start())
 	t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
@@ -54,7 +55,7 @@ func TestDevResumesAndTakesItsNodesDownWithIt(t *testing.T) {
 			t.Fatalf("run %d: %v: %s", run+1, err, answer)
 		}
 
-		must(t, dev.Process.Signal(end))
+		must.Do(t, dev.Process.Signal(end))
 		if err := dev.Wait(); end == syscall.SIGINT && err != nil {
 			t.Fatalf("dev answered Ctrl-C with %v", err)
 		}

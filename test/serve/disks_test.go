@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // start gives a whole cluster that has taken one round of fees.
@@ -25,7 +26,7 @@ func startFaulty(t *testing.T) (*cluster.Cluster, *ledger) {
 		t.Skip("skipped under -short: it runs real processes")
 	}
 	self, err := os.Executable()
-	must(t, err)
+	must.Do(t, err)
 	return start(t, cluster.Config{Program: self})
 }
 
@@ -41,7 +42,7 @@ func awaitFailure(t *testing.T, n *cluster.Node, message string) {
 	if n.ExitCode() != 1 {
 		t.Fatalf("%s exited with %d, want 1", n.Name, n.ExitCode())
 	}
-	must(t, logged(n, message))
+	must.Do(t, logged(n, message))
 }
 
 // leanOn proves that n has caught up: the cluster has to manage without a peer.
@@ -67,16 +68,16 @@ func TestEmptyDiskNeverVotesUnderItsOldIdentity(t *testing.T) {
 	fees.send(keeper)
 	keeper.Kill()
 	wiped.Kill()
-	must(t, wiped.EmptyDisk())
-	must(t, wiped.Start())
-	must(t, laggard.Start())
+	must.Do(t, wiped.EmptyDisk())
+	must.Do(t, wiped.Start())
+	must.Do(t, laggard.Start())
 	if identity(t, wiped) == old {
 		t.Fatal("an empty disk has the old identity")
 	}
 
 	// Take away the old-disk check, so that only the identity stands in the way.
 	awaitNotReady(t, laggard, "keelhaul vouch")
-	must(t, laggard.Post(t.Context(), "/v1/cluster/vouch", nil, nil))
+	must.Do(t, laggard.Post(t.Context(), "/v1/cluster/vouch", nil, nil))
 	for until := time.Now().Add(8 * time.Second); time.Now().Before(until); time.Sleep(50 * time.Millisecond) {
 		for _, n := range []*cluster.Node{wiped, laggard} {
 			var state api.State
@@ -86,9 +87,9 @@ func TestEmptyDiskNeverVotesUnderItsOldIdentity(t *testing.T) {
 		}
 	}
 
-	must(t, keeper.Start())
+	must.Do(t, keeper.Start())
 	awaitNotReady(t, keeper, "none yet from n2;")
-	must(t, keeper.Post(t.Context(), "/v1/cluster/vouch", nil, nil))
+	must.Do(t, keeper.Post(t.Context(), "/v1/cluster/vouch", nil, nil))
 	leanOn(t, c, wiped, fees)
 }
 
@@ -97,26 +98,26 @@ func TestOldDiskWaitsForItsWitnessAndIsRebuilt(t *testing.T) {
 	restored, witness, laggard := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	old := identity(t, restored)
 	restored.Kill()
-	must(t, restored.CopyDisk())
-	must(t, restored.Start())
+	must.Do(t, restored.CopyDisk())
+	must.Do(t, restored.Start())
 	awaitWhole(t, c)
 	laggard.Kill()
 	fees.send(witness)
 	witness.Kill()
 	restored.Kill()
-	must(t, restored.RestoreDisk())
+	must.Do(t, restored.RestoreDisk())
 
 	// These two would be a majority, and neither has the last round.
-	must(t, restored.Start())
-	must(t, laggard.Start())
+	must.Do(t, restored.Start())
+	must.Do(t, laggard.Start())
 	awaitNotReady(t, laggard, "none yet from n2;")
 	if err := restored.Get(t.Context(), "/v1/actors/shipment/1", nil); err == nil {
 		t.Fatal("an old disk answered")
 	}
 
-	must(t, witness.Start())
+	must.Do(t, witness.Start())
 	leanOn(t, c, restored, fees)
-	must(t, logged(restored, "the disk is out of date"))
+	must.Do(t, logged(restored, "the disk is out of date"))
 	if identity(t, restored) == old {
 		t.Fatal("the old disk kept its identity")
 	}
@@ -129,7 +130,7 @@ func TestCrashOfAllIsNotTakenForOldDisks(t *testing.T) {
 			n.Kill()
 		}
 		for _, n := range c.Nodes {
-			must(t, n.Start())
+			must.Do(t, n.Start())
 		}
 		awaitWhole(t, c)
 		fees.send(c.Nodes[0])
@@ -145,19 +146,19 @@ func TestCrashOfAllIsNotTakenForOldDisks(t *testing.T) {
 // corruptTables restarts a node so that its rows are in tables, and damages those.
 func corruptTables(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
 	n.Kill()
-	must(t, n.Start())
+	must.Do(t, n.Start())
 	awaitWhole(t, c)
 	n.Kill()
 	tables, _ := filepath.Glob(filepath.Join(n.Data(), "store-v1", "*.sst"))
 	for _, path := range tables {
 		table, err := os.ReadFile(path)
-		must(t, err)
+		must.Do(t, err)
 		if len(table) > 100 {
 			table[100] ^= 1
 		}
-		must(t, os.WriteFile(path, table, 0o600))
+		must.Do(t, os.WriteFile(path, table, 0o600))
 	}
-	must(t, n.Start())
+	must.Do(t, n.Start())
 }
 
 func TestCorruptFileStopsTheNodeWhichIsThenRebuilt(t *testing.T) {
@@ -167,7 +168,7 @@ func TestCorruptFileStopsTheNodeWhichIsThenRebuilt(t *testing.T) {
 	awaitFailure(t, n, "the disk is corrupt")
 	fees.send(c.Nodes[1])
 
-	must(t, n.Start())
+	must.Do(t, n.Start())
 	leanOn(t, c, n, fees)
 	if !exists(filepath.Join(n.Data(), "set-aside", "1", "CONDEMNED")) {
 		t.Fatal("the corrupt store was not kept")
@@ -179,7 +180,7 @@ func TestCorruptClusterOfOneRefusesToStartEmpty(t *testing.T) {
 	n := c.Nodes[0]
 	corruptTables(t, c, n)
 	awaitFailure(t, n, "restore the folder from a backup")
-	must(t, n.Start())
+	must.Do(t, n.Start())
 	awaitFailure(t, n, "as an earlier run found")
 }
 
@@ -187,17 +188,17 @@ func TestFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 	c, fees := start(t, cluster.Config{Isolate: true})
 	n := c.Nodes[0]
 	id := identity(t, n)
-	must(t, n.FillDisk())
+	must.Do(t, n.FillDisk())
 	for n.Running() && fees.rounds < 1000 { // a log has some space set aside
 		fees.send(c.Nodes[1])
 	}
 	awaitFailure(t, n, "the disk is full")
-	must(t, os.Truncate(n.Log, 0))
-	must(t, n.Start())
+	must.Do(t, os.Truncate(n.Log, 0))
+	must.Do(t, n.Start())
 	awaitFailure(t, n, "no space left")
 
-	must(t, n.FreeDisk())
-	must(t, n.Start())
+	must.Do(t, n.FreeDisk())
+	must.Do(t, n.Start())
 	leanOn(t, c, n, fees)
 	if identity(t, n) != id {
 		t.Fatal("a full disk cost the node its data")
@@ -207,23 +208,23 @@ func TestFullDiskStopsTheNodeAndLosesNothing(t *testing.T) {
 func TestFailedSyncStopsTheNodeAndLosesNothing(t *testing.T) {
 	c, fees := startFaulty(t)
 	n := c.Nodes[0]
-	must(t, os.WriteFile(n.Data()+failSyncs, nil, 0o600))
+	must.Do(t, os.WriteFile(n.Data()+failSyncs, nil, 0o600))
 	fees.send(c.Nodes[1])
 	awaitFailure(t, n, "input/output error; check the device")
 
-	must(t, os.Remove(n.Data()+failSyncs))
-	must(t, n.Start())
+	must.Do(t, os.Remove(n.Data()+failSyncs))
+	must.Do(t, n.Start())
 	leanOn(t, c, n, fees)
 }
 
 func TestStalledDiskGivesUpItsShardsUntilItRecovers(t *testing.T) {
 	c, fees := startFaulty(t)
 	n := c.Nodes[0]
-	must(t, os.WriteFile(n.Data()+stallSyncs, nil, 0o600))
+	must.Do(t, os.WriteFile(n.Data()+stallSyncs, nil, 0o600))
 	fees.send(c.Nodes[1])
 	awaitNotReady(t, n, "its disk has stalled")
 	fees.audit(n) // it still passes sends on
 
-	must(t, os.Remove(n.Data()+stallSyncs))
+	must.Do(t, os.Remove(n.Data()+stallSyncs))
 	leanOn(t, c, n, fees)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 func TestWrongCommandLinesGetClearErrors(t *testing.T) {
@@ -52,7 +53,7 @@ func TestWrongCommandLinesGetClearErrors(t *testing.T) {
 			t.Errorf("%s: %v, want status %d; %v", wrong.args, cmd.ProcessState, wrong.status, err)
 		}
 	}
-	must(t, stopped.Start())
+	must.Do(t, stopped.Start())
 	fees.audit(stopped)
 }
 
@@ -68,7 +69,7 @@ func TestGarbageOnThePortsHarmsNothing(t *testing.T) {
 			source.Read(garbage)
 			garbage[0] = byte(first)
 			conn, err := net.Dial(port[0], port[1])
-			must(t, err)
+			must.Do(t, err)
 			_, _ = conn.Write(garbage) // the node may have hung up already
 			if first%16 == 0 {
 				defer conn.Close() // and some callers just stay on the line
@@ -97,7 +98,7 @@ func TestNodeOfAnotherClusterIsKeptOut(t *testing.T) {
 	fees.audit(ours.Nodes[1])
 	awaitWhole(t, ours)
 	var view api.Cluster
-	must(t, stranger.Get(t.Context(), "/v1/cluster", &view))
+	must.Do(t, stranger.Get(t.Context(), "/v1/cluster", &view))
 	if len(view.Nodes) != 1 {
 		t.Fatalf("the stranger sees %v", view.Nodes)
 	}
@@ -108,7 +109,7 @@ func TestSIGTERMExitsCleanlyDownToTheLastNode(t *testing.T) {
 	for _, n := range c.Nodes {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		began := time.Now()
-		must(t, n.Terminate(ctx))
+		must.Do(t, n.Terminate(ctx))
 		cancel()
 		t.Logf("%s exited after %v", n.Name, time.Since(began).Round(time.Millisecond))
 		if n == c.Nodes[0] {
@@ -116,7 +117,7 @@ func TestSIGTERMExitsCleanlyDownToTheLastNode(t *testing.T) {
 		}
 	}
 	for _, n := range c.Nodes {
-		must(t, n.Start())
+		must.Do(t, n.Start())
 	}
 	fees.audit(c.Nodes[0])
 }

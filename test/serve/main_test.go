@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // patience is generous, because a busy machine must not fail a test.
@@ -21,13 +22,6 @@ func TestMain(m *testing.M) {
 		serveOnFaultyDisk(os.Args[2:])
 	}
 	os.Exit(m.Run())
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // eventually retries until check passes.
@@ -47,7 +41,7 @@ func awaitWhole(t *testing.T, c *cluster.Cluster) {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	start := time.Now()
-	must(t, c.AwaitWhole(ctx))
+	must.Do(t, c.AwaitWhole(ctx))
 	t.Logf("whole after %v", time.Since(start).Round(time.Millisecond))
 }
 

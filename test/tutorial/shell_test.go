@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // shell is a terminal that starts in an empty folder. Each command has a process
@@ -22,7 +24,7 @@ func newShell(t *testing.T) shell {
 	}
 	sh := shell{t, filepath.Join(t.TempDir(), "session")}
 	// The repository's go.sum has vouched for these modules, so this works offline.
-	must(t, os.WriteFile(sh.session, fmt.Appendf(nil, "export GONOSUMDB='*' GOWORK=off\ncd '%s'\n", t.TempDir()), 0o600))
+	must.Do(t, os.WriteFile(sh.session, fmt.Appendf(nil, "export GONOSUMDB='*' GOWORK=off\ncd '%s'\n", t.TempDir()), 0o600))
 	return sh
 }
 
@@ -49,25 +51,25 @@ func (sh shell) run(line string) (string, error) {
 func (sh shell) must(line string) string {
 	sh.t.Helper()
 	output, err := sh.run(line)
-	must(sh.t, step{command: line}.check(output, err))
+	must.Do(sh.t, step{command: line}.check(output, err))
 	return output
 }
 
 func (sh shell) save(name, text string) {
 	path := filepath.Join(strings.TrimSpace(sh.must("pwd")), name)
-	must(sh.t, os.MkdirAll(filepath.Dir(path), 0o700))
-	must(sh.t, os.WriteFile(path, []byte(text), 0o600))
+	must.Do(sh.t, os.MkdirAll(filepath.Dir(path), 0o700))
+	must.Do(sh.t, os.WriteFile(path, []byte(text), 0o600))
 }
 
 // start runs a command in another terminal, which gets Ctrl-C when the test ends.
 func (sh shell) start(line string) (output func() string) {
 	file, err := os.CreateTemp(sh.t.TempDir(), "output")
-	must(sh.t, err)
+	must.Do(sh.t, err)
 	defer file.Close()
 	cmd := sh.command("exec " + line)
 	cmd.Stdout, cmd.Stderr = file, file
 	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) }
-	must(sh.t, cmd.Start())
+	must.Do(sh.t, cmd.Start())
 	sh.t.Cleanup(func() { _ = cmd.Wait() }) // the error only repeats that it was interrupted
 	return func() string {
 		text, _ := os.ReadFile(file.Name())

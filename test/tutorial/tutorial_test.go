@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+	"github.com/keelhaul/keelhaul/test/must"
 	"github.com/keelhaul/keelhaul/test/solo"
 )
 
@@ -50,7 +51,7 @@ func TestTutorial(t *testing.T) {
 				eventually(t, func() error { return s.check(sh.run(s.command)) })
 			default:
 				last, err = sh.run(s.command)
-				must(t, s.check(last, err))
+				must.Do(t, s.check(last, err))
 			}
 		}
 	}
@@ -140,13 +141,13 @@ func (s step) check(output string, err error) error {
 
 func clone(t *testing.T) string {
 	path, err := filepath.Abs("../..")
-	must(t, err)
+	must.Do(t, err)
 	return path
 }
 
 func read(t *testing.T, name string) string {
 	text, err := os.ReadFile(filepath.Join(clone(t), name))
-	must(t, err)
+	must.Do(t, err)
 	return string(text)
 }
 
@@ -165,12 +166,5 @@ func eventually(t *testing.T, try func() error) {
 	for deadline := time.Now().Add(patience); err != nil && time.Now().Before(deadline); err = try() {
 		time.Sleep(100 * time.Millisecond)
 	}
-	must(t, err)
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
+	must.Do(t, err)
 }
