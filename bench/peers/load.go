@@ -1,16 +1,11 @@
 package main
 
 import (
-	"bufio"
 	"encoding/json"
 	"flag"
-	"fmt"
-	"io"
 	"log"
 	"math"
 	"math/rand/v2"
-	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"slices"
@@ -29,91 +24,6 @@ const (
 	giveUp  = 60 * time.Second       // a send is retried for this long
 	slow    = 500 * time.Millisecond // after a fault, a slower send counts as not served
 )
-
-// client is one keep-alive HTTP/1.1 connection, moved to the next address on failure.
-type client struct {
-	addrs   []string
-	at      int
-	timeout time.Duration
-	conn    net.Conn
-	in      *bufio.Reader
-}
-
-func (c *client) attempt(request []byte) (_ int64, err error) {
-	if c.conn == nil {
-		if c.conn, err = net.DialTimeout("tcp", c.addrs[c.at%len(c.addrs)], c.timeout); err != nil {
-			return 0, err
-		}
-		c.in = bufio.NewReader(c.conn)
-	}
-	c.conn.SetDeadline(time.Now().Add(c.timeout))
-	if _, err := c.conn.Write(request); err != nil {
-		return 0, err
-	}
-	resp, err := http.ReadResponse(c.in, nil)
-	if err != nil {
-		return 0, err
-	}
-	body, err := io.ReadAll(resp.Body)
-	if err != nil || resp.StatusCode != http.StatusOK {
-		return 0, fmt.Errorf("%s: %s (%v)", resp.Status, body, err)
-	}
-	if !keelhaul {
-		return strconv.ParseInt(strings.TrimSpace(string(body)), 10, 64)
-	}
-	var answer struct{ Reply, State struct{ Events int64 } } // a send fills one, a read the other
-	err = json.Unmarshal(body, &answer)
-	return answer.Reply.Events + answer.State.Events, err
-}
-
-func (c *client) close() {
-	if c.conn != nil {
-		c.conn.Close()
-		c.conn = nil
-	}
-}
-
-var retries atomic.Int64
-
-// keelhaul selects Keelhaul's routes in place of the peers' own.
-var keelhaul bool
-
-// call repeats the same request until it is acknowledged, or ends the run.
-func (c *client) call(request []byte) int64 {
-	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
-		n, err := c.attempt(request)
-		if err == nil {
-			return n
-		}
-		if time.Since(start) > giveUp {
-			log.Fatalf("no acknowledgement in %v: %v", giveUp, err)
-		}
-		retries.Add(1)
-		c.close()
-		c.at++
-	}
-}
-
-func applyRequest(key int) []byte {
-	id := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
-	body := fmt.Sprintf(`{"id":%q,"kind":"customs-fee","cents":%d,"port":"NLRTM","note":"container %016x inspected at berth %d and released to the carrier once the fee is paid in full"}`,
-		id, rand.IntN(1e5), rand.Uint64(), rand.IntN(100))
-	path := fmt.Sprintf("/Shipment/s%d/apply", key)
-	if keelhaul { // the same number of bytes, in Parcelwise's fields
-		path = fmt.Sprintf("/v1/actors/shipment/s%d/payment", key)
-		head := fmt.Sprintf(`{"cents":%d,"note":"`, 1+rand.IntN(1e5))
-		body = head + strings.ReplaceAll(body, `"`, "'")[:len(body)-len(head)-2] + `"}`
-	}
-	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
-		path, id, len(body), body)
-}
-
-func countRequest(key int) []byte {
-	if keelhaul {
-		return fmt.Appendf(nil, "GET /v1/actors/shipment/s%d HTTP/1.1\r\nHost: localhost\r\n\r\n", key)
-	}
-	return fmt.Appendf(nil, "POST /Shipment/s%d/count HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n", key)
-}
 
 // sampled says which keys are checked: the 200 hottest and 1% of the rest.
 func sampled(key int) bool { return key < 200 || key%100 == 0 }
@@ -176,6 +86,21 @@ func quantileMs(d []time.Duration, q float64) float64 {
 	return round(d[int(q*float64(len(d)-1))].Seconds() * 1e3)
 }
 
+// run is one measurement, and what it has sent so far.
+type run struct {
+	length time.Duration
+	zero   time.Time // when the warm-up ends
+	pick   func() int
+	active sync.WaitGroup
+
+	mu     sync.Mutex
+	sends  []send
+	repeat [][]byte // acknowledged requests, sent again to test deduplication
+}
+
+// figures are the result, which is printed as one line of JSON.
+type figures map[string]any
+
 func load(args []string) {
 	fs := flag.NewFlagSet("load", flag.ExitOnError)
 	name := fs.String("name", "", "label for the result")
@@ -195,135 +120,155 @@ func load(args []string) {
 	if *fault != "" {
 		proto.timeout = time.Second
 	}
-	pick := picker(*dist)
-	want := readCounters(proto)
+	r := &run{length: *length, pick: picker(*dist)}
+	before := readCounters(proto)
 	retries.Store(0)
-	zero := time.Now().Add(warmup)
+	r.zero = time.Now().Add(warmup)
 
-	var (
-		mu     sync.Mutex
-		sends  []send
-		repeat [][]byte // acknowledged requests, sent again to test deduplication
-		wg     sync.WaitGroup
-	)
-	do := func(c *client, key int, due time.Duration) {
-		request := applyRequest(key)
-		c.call(request)
-		done := time.Since(zero)
-		mu.Lock()
-		defer mu.Unlock()
-		sends = append(sends, send{key, due, done})
-		if sampled(key) && len(repeat) < 100 {
-			repeat = append(repeat, request)
-		}
-	}
 	clients := make([]*client, *conns)
 	for i := range clients {
-		c := proto
-		c.at = i
-		clients[i] = &c
+		clients[i] = new(proto)
+		clients[i].at = i
 	}
 	if *rate == 0 {
 		for _, c := range clients {
-			wg.Go(func() {
-				for key := pick(); key >= 0 && time.Since(zero) < *length; key = pick() {
-					do(c, key, time.Since(zero))
-				}
-			})
+			r.active.Go(func() { r.closedLoop(c) })
 		}
 	} else {
-		// Latency counts from when a send was due, so a stall is not hidden.
-		// Idle clients form a stack, so only as many connect as are needed.
-		wg.Go(func() {
-			idle, slots := slices.Clone(clients), make(chan struct{}, *conns)
-			for due := -warmup; due < *length && time.Since(zero) < *length+time.Second; due += time.Second / time.Duration(*rate) {
-				for wait := due - time.Since(zero); wait > 0; wait = due - time.Since(zero) {
-					ts := syscall.NsecToTimespec(int64(wait)) // time.Sleep can be 1 ms late
-					syscall.Nanosleep(&ts, nil)
-				}
-				slots <- struct{}{}
-				mu.Lock()
-				c := idle[len(idle)-1]
-				idle = idle[:len(idle)-1]
-				mu.Unlock()
-				wg.Go(func() {
-					do(c, pick(), due)
-					mu.Lock()
-					idle = append(idle, c)
-					mu.Unlock()
-					<-slots
-				})
-			}
-		})
+		r.active.Go(func() { r.openLoop(clients, *rate) })
 	}
-	out := map[string]any{"name": *name}
-	groups := map[string]string{"server": *servers, "service": *service, "load": strconv.Itoa(os.Getpid())}
-	cpu := map[string]time.Duration{}
+	out := figures{"name": *name}
+	var cpu map[string]time.Duration
 	if *dist != "fill" {
-		time.Sleep(time.Until(zero))
-		if *fault != "" {
-			if b, err := exec.Command("bash", "-ec", *fault).CombinedOutput(); err != nil {
-				log.Fatalf("fault: %v: %s", err, b)
-			}
-		}
-		for g, pids := range groups {
-			_, cpu[g] = family(pids)
-		}
-		syncs := probeDisk(zero.Add(*length))
-		out["disk_sync_p50_ms"], out["disk_sync_p99_ms"] = quantileMs(syncs, 0.5), quantileMs(syncs, 0.99)
-		for g, pids := range groups {
-			_, now := family(pids)
-			cpu[g] = now - cpu[g]
-		}
+		cpu = r.observe(out, *fault, map[string]string{"server": *servers, "service": *service, "load": strconv.Itoa(os.Getpid())})
 	}
-	wg.Wait()
+	r.active.Wait()
 	for _, c := range clients {
 		c.close()
 	}
 
-	var latency []time.Duration
-	var turns float64
-	var lastSlowDue, lastSlowDone time.Duration
-	for _, s := range sends {
-		if sampled(s.key) {
-			want[s.key]++
+	out["acked"], out["retries"] = len(r.sends), retries.Load()
+	if turns, latency := r.measured(); *dist != "fill" && turns > 0 && len(latency) > 0 {
+		out["p50_ms"], out["p99_ms"], out["max_ms"] = quantileMs(latency, 0.5), quantileMs(latency, 0.99), quantileMs(latency, 1)
+		if *fault != "" {
+			due, done := r.lastSlow()
+			out["last_slow_send_due_s"], out["all_served_s"] = round(due.Seconds()), round(done.Seconds())
+		} else {
+			out["turns_per_s"] = math.Round(turns / length.Seconds())
+			for group, used := range cpu {
+				out[group+"_cpu_us"] = math.Round(used.Seconds() * 1e6 / turns)
+			}
+			out["server_mib"], out["service_mib"] = residentMiB(*servers), residentMiB(*service)
 		}
-		if s.done >= 0 && s.done < *length {
+	}
+	out["keys_checked"], out["keys_wrong"] = len(before), r.countWrong(proto, before)
+	json.NewEncoder(os.Stdout).Encode(out)
+}
+
+// send makes one event, and returns once it is acknowledged.
+func (r *run) send(c *client, key int, due time.Duration) {
+	request := applyRequest(key)
+	c.call(request)
+	done := time.Since(r.zero)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.sends = append(r.sends, send{key, due, done})
+	if sampled(key) && len(r.repeat) < 100 {
+		r.repeat = append(r.repeat, request)
+	}
+}
+
+// closedLoop sends each event as soon as the last is acknowledged.
+func (r *run) closedLoop(c *client) {
+	for key := r.pick(); key >= 0 && time.Since(r.zero) < r.length; key = r.pick() {
+		r.send(c, key, time.Since(r.zero))
+	}
+}
+
+// openLoop sends at a fixed rate. Latency counts from when a send was due, so a
+// stall is not hidden. Idle clients form a stack, so only as many connect as are needed.
+func (r *run) openLoop(clients []*client, rate int) {
+	idle, slots := slices.Clone(clients), make(chan struct{}, len(clients))
+	for due := -warmup; due < r.length && time.Since(r.zero) < r.length+time.Second; due += time.Second / time.Duration(rate) {
+		for wait := due - time.Since(r.zero); wait > 0; wait = due - time.Since(r.zero) {
+			ts := syscall.NsecToTimespec(int64(wait)) // time.Sleep can be 1 ms late
+			syscall.Nanosleep(&ts, nil)
+		}
+		slots <- struct{}{}
+		r.mu.Lock()
+		c := idle[len(idle)-1]
+		idle = idle[:len(idle)-1]
+		r.mu.Unlock()
+		r.active.Go(func() {
+			r.send(c, r.pick(), due)
+			r.mu.Lock()
+			idle = append(idle, c)
+			r.mu.Unlock()
+			<-slots
+		})
+	}
+}
+
+// observe waits out the warm-up, causes the fault if there is one, and probes the disk
+// for the measured time. It returns the processor time that each group of pids used.
+func (r *run) observe(out figures, fault string, groups map[string]string) map[string]time.Duration {
+	time.Sleep(time.Until(r.zero))
+	if fault != "" {
+		if b, err := exec.Command("bash", "-ec", fault).CombinedOutput(); err != nil {
+			log.Fatalf("fault: %v: %s", err, b)
+		}
+	}
+	cpu := map[string]time.Duration{}
+	for g, pids := range groups {
+		_, cpu[g] = family(pids)
+	}
+	syncs := probeDisk(r.zero.Add(r.length))
+	out["disk_sync_p50_ms"], out["disk_sync_p99_ms"] = quantileMs(syncs, 0.5), quantileMs(syncs, 0.99)
+	for g, pids := range groups {
+		_, now := family(pids)
+		cpu[g] = now - cpu[g]
+	}
+	return cpu
+}
+
+// measured counts the sends answered in the measured time, and times those due in it.
+func (r *run) measured() (turns float64, latency []time.Duration) {
+	for _, s := range r.sends {
+		if s.done >= 0 && s.done < r.length {
 			turns++
 		}
 		if s.due >= 0 {
 			latency = append(latency, s.done-s.due)
 		}
-		if s.done-s.due > slow {
-			lastSlowDue, lastSlowDone = max(lastSlowDue, s.due), max(lastSlowDone, s.done)
-		}
 	}
-	out["acked"], out["retries"] = len(sends), retries.Load()
-	if *dist != "fill" && turns > 0 && len(latency) > 0 {
-		for label, q := range map[string]float64{"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1} {
-			out[label] = quantileMs(latency, q)
-		}
-		if *fault != "" {
-			out["last_slow_send_due_s"], out["all_served_s"] = round(lastSlowDue.Seconds()), round(lastSlowDone.Seconds())
-		} else {
-			out["turns_per_s"] = math.Round(turns / length.Seconds())
-			for g := range groups {
-				out[g+"_cpu_us"] = math.Round(cpu[g].Seconds() * 1e6 / turns)
-			}
-			out["server_mib"], out["service_mib"] = residentMiB(*servers), residentMiB(*service)
-		}
-	}
+	return turns, latency
+}
 
+// lastSlow returns the latest times at which a slow send was due, and was answered.
+func (r *run) lastSlow() (due, done time.Duration) {
+	for _, s := range r.sends {
+		if s.done-s.due > slow {
+			due, done = max(due, s.due), max(done, s.done)
+		}
+	}
+	return due, done
+}
+
+// countWrong repeats some requests, and then counts the sampled keys whose counters
+// have not risen by exactly their acknowledged sends.
+func (r *run) countWrong(proto client, before map[int]int64) (wrong int) {
+	sent := map[int]int64{}
+	for _, s := range r.sends {
+		sent[s.key]++
+	}
 	again := proto
-	for _, request := range repeat {
+	for _, request := range r.repeat {
 		again.call(request)
 	}
-	wrong := 0
 	for key, n := range readCounters(proto) {
-		if n != want[key] {
+		if n != before[key]+sent[key] {
 			wrong++
 		}
 	}
-	out["keys_checked"], out["keys_wrong"] = len(want), wrong
-	json.NewEncoder(os.Stdout).Encode(out)
+	return wrong
 }

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// client is one keep-alive HTTP/1.1 connection, moved to the next address on failure.
+type client struct {
+	addrs   []string
+	at      int
+	timeout time.Duration
+	conn    net.Conn
+	in      *bufio.Reader
+}
+
+func (c *client) attempt(request []byte) (_ int64, err error) {
+	if c.conn == nil {
+		if c.conn, err = net.DialTimeout("tcp", c.addrs[c.at%len(c.addrs)], c.timeout); err != nil {
+			return 0, err
+		}
+		c.in = bufio.NewReader(c.conn)
+	}
+	c.conn.SetDeadline(time.Now().Add(c.timeout))
+	if _, err := c.conn.Write(request); err != nil {
+		return 0, err
+	}
+	resp, err := http.ReadResponse(c.in, nil)
+	if err != nil {
+		return 0, err
+	}
+	body, err := io.ReadAll(resp.Body)
+	if err != nil || resp.StatusCode != http.StatusOK {
+		return 0, fmt.Errorf("%s: %s (%v)", resp.Status, body, err)
+	}
+	if !keelhaul {
+		return strconv.ParseInt(strings.TrimSpace(string(body)), 10, 64)
+	}
+	var answer struct{ Reply, State struct{ Events int64 } } // a send fills one, a read the other
+	err = json.Unmarshal(body, &answer)
+	return answer.Reply.Events + answer.State.Events, err
+}
+
+func (c *client) close() {
+	if c.conn != nil {
+		c.conn.Close()
+		c.conn = nil
+	}
+}
+
+var retries atomic.Int64
+
+// keelhaul selects Keelhaul's routes in place of the peers' own.
+var keelhaul bool
+
+// call repeats the same request until it is acknowledged, or ends the run.
+func (c *client) call(request []byte) int64 {
+	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		n, err := c.attempt(request)
+		if err == nil {
+			return n
+		}
+		if time.Since(start) > giveUp {
+			log.Fatalf("no acknowledgement in %v: %v", giveUp, err)
+		}
+		retries.Add(1)
+		c.close()
+		c.at++
+	}
+}
+
+func applyRequest(key int) []byte {
+	id := fmt.Sprintf("%016x%016x", rand.Uint64(), rand.Uint64())
+	body := fmt.Sprintf(`{"id":%q,"kind":"customs-fee","cents":%d,"port":"NLRTM","note":"container %016x inspected at berth %d and released to the carrier once the fee is paid in full"}`,
+		id, rand.IntN(1e5), rand.Uint64(), rand.IntN(100))
+	path := fmt.Sprintf("/Shipment/s%d/apply", key)
+	if keelhaul { // the same number of bytes, in Parcelwise's fields
+		path = fmt.Sprintf("/v1/actors/shipment/s%d/payment", key)
+		head := fmt.Sprintf(`{"cents":%d,"note":"`, 1+rand.IntN(1e5))
+		body = head + strings.ReplaceAll(body, `"`, "'")[:len(body)-len(head)-2] + `"}`
+	}
+	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
+		path, id, len(body), body)
+}
+
+func countRequest(key int) []byte {
+	if keelhaul {
+		return fmt.Appendf(nil, "GET /v1/actors/shipment/s%d HTTP/1.1\r\nHost: localhost\r\n\r\n", key)
+	}
+	return fmt.Appendf(nil, "POST /Shipment/s%d/count HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n", key)
+}
