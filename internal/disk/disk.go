@@ -225,7 +225,7 @@ func (d *Disk) commit(b *pebble.Batch, numbered bool) error {
 func (d *Disk) Syncs() uint64 { return d.durable.Load() }
 
 // Trust declares that this is the newest copy of the disk. Until then the sync
-// number stands still, or an old copy could count its way past the evidence.
+// number stands still, or an old copy could raise it past the marks that expose it.
 func (d *Disk) Trust() { d.trusted.Store(true) }
 
 // Trusted reports whether the disk is new, or [Disk.Trust] was called.

@@ -113,8 +113,8 @@ func (g *guard) OpenDir(path string) (vfs.File, error) {
 	return g.open("open", path, func() (vfs.File, error) { return g.FS.OpenDir(path) })
 }
 
-// Open dawdles over a failed disk's tables. Those that were dropped cannot be
-// read, and Pebble retries a compaction of them without a pause.
+// Open is slow on purpose for a failed disk's tables. Those whose writes were dropped
+// cannot be read, and Pebble retries a compaction of them without a pause.
 func (g *guard) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if g.dead() && strings.HasSuffix(path, ".sst") {
 		time.Sleep(20 * time.Millisecond)

@@ -46,7 +46,8 @@ var (
 )
 
 // authorize finds the request's grant and holds it against the route. It comes
-// before any other verdict, so a stranger learns nothing and is lent no memory.
+// before any other verdict, so a request without a good token learns nothing and
+// claims no memory.
 func (g *Gateway) authorize(x *exchange, a audience) *api.Error {
 	if g.Keys == nil {
 		x.grant = everything

@@ -45,7 +45,8 @@ type flight struct {
 	then  []func(error) // answers that depend on it
 }
 
-// review does whatever the activation's state calls for. The caller holds the lock.
+// review gives the activation a worker if it has work, or lets it rest if it has
+// nothing left to wait for. The caller holds the lock.
 func (a *activation) review() {
 	switch {
 	case a.running || a.shard.over || a.idleAt != nil:
@@ -121,7 +122,7 @@ func (a *activation) whenSaved(then func(error)) {
 	}
 }
 
-// answerWhenSaved gives an answer that rests on the turns so far.
+// answerWhenSaved is for an answer that may depend on turns that are not yet saved.
 func (a *activation) answerWhenSaved(j *job, ack api.Ack, err error) {
 	a.whenSaved(func(unsaved error) {
 		if unsaved != nil {

@@ -25,7 +25,8 @@ func (a *activation) screenAnswer(j *job) (owed bool, err error) {
 	return true, nil
 }
 
-// resume makes a timer's job that of the sequel which it holds, if it holds one.
+// resume completes the job of a timer that holds a sequel: with the call's result or,
+// if there is none, with a time-out. It does nothing for any other timer.
 func (j *job) resume(timer *pb.Timer) {
 	if j.exchange = app.ExchangeOf(j.timer); j.exchange == "" {
 		return

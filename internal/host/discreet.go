@@ -20,7 +20,7 @@ func discreet(err error) string {
 	}
 	cause := errors.Unwrap(err)
 	if cause == nil {
-		return err.Error() // the runtime's own: it wraps all others
+		return err.Error() // the runtime wraps all errors but its own
 	}
 	ours, _, _ := strings.Cut(err.Error(), cause.Error())
 	return fmt.Sprintf("%sa %T", ours, cause)

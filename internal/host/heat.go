@@ -15,7 +15,7 @@ const (
 )
 
 // heat finds the busiest actors while somebody is looking, by the summary of Misra
-// and Gries: an actor that finds the tally full takes one from everybody instead.
+// and Gries: when the tally has no room for an actor, every count falls by one instead.
 // So a count is never too high, and too low by at most 1/maxTallied of all turns.
 type heat struct {
 	on atomic.Bool

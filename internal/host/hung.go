@@ -38,6 +38,7 @@ func (s *hung) count(a ident.Actor, j *job, delta int) {
 	s.any.Store(len(s.by) > 0)
 }
 
+// bars reports whether this very message still hangs, or too many of its kind do.
 func (s *hung) bars(a ident.Actor, j *job) bool {
 	if !s.any.Load() {
 		return false

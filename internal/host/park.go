@@ -19,16 +19,16 @@ import (
 // Only the program's own failures count towards that: a handler that panics,
 // overruns or is missing. A full mailbox or a lost shard never reaches a handler.
 // And the count lives in one session's memory, so a failover starts it again.
-// A starved machine can make a sound handler overrun, so that is borne for longer.
+// A starved machine can make a sound handler overrun, so overruns are tolerated for longer.
 const (
 	parkStrikes   = 5
 	parkAfter     = 15 * time.Second // from the first strike
 	parkSlowAfter = 2 * time.Minute
 
-	// maxSuspects is how many failing messages a shard keeps count of. More go on
-	// being tried, until parking has made room.
+	// maxSuspects is how many failing messages a shard keeps count of. Any beyond that
+	// are tried without being counted, until others have been parked.
 	maxSuspects = 4096
-	// forgiveAfter is the quiet that ends a run of failures.
+	// forgiveAfter is the time without a failure after which a count starts again.
 	forgiveAfter = time.Minute
 
 	// Parked messages are tried again whenever their shard gets a host, which

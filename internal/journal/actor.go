@@ -49,7 +49,7 @@ func (a *Actor) Position() ident.Position { return a.position }
 // State is as of the last turn.
 func (a *Actor) State() app.State { return a.state }
 
-// Bytes is the memory that differs from one Actor to another, once its turns are saved.
+// Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
 func (a *Actor) Bytes() int { return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) }
 
 // lookup reads one of the actor's rows. Only this Actor adds them to unsaved,

@@ -42,15 +42,16 @@ func (a Agenda) place(dueMs int64) (kind, []byte) {
 	return kindCallDue, append(appendText(nil, string(a)), dueOrder(dueMs)...)
 }
 
-// from spans the agenda's rows in a slice, from a due time on. The two bounds end
-// where a row's due time does.
+// from spans the agenda's rows in a slice, from a due time on. Each bound is as long as
+// a row's key up to the end of its due time, which [Session.Due] relies on.
 func (a Agenda) from(slice ident.Slice, dueMs int64) replication.Span {
 	k, first := a.place(dueMs)
 	_, last := a.place(Never)
 	return replication.Span{Start: append(appendSlice(nil, k, slice), first...), End: append(appendSlice(nil, k, slice), last...)}
 }
 
-// AgeMs is the clock that attempts are due by. No later host reads it as less.
+// AgeMs is the shard's age, the clock that attempts are due by. Each entry records it,
+// and the next host carries on from there.
 func (s *Session) AgeMs() int64 { return s.age().Milliseconds() }
 
 // FirstCalls visits the earliest call of each service in each slice.

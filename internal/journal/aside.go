@@ -9,8 +9,9 @@ type Aside func(*draft) error
 
 // AppendAside is [Actor.Append] for an aside.
 func (a *Actor) AppendAside(change Aside, done func(error)) error {
-	// The position stays, so it cannot show the next turn that this was lost.
-	// A new activation number does.
+	// If this is lost, the next turn must be rejected too. Its position cannot show
+	// that, since an aside takes none. So the aside takes a new activation number,
+	// which the next turn says that it follows.
 	a.activation = a.s.activations.Add(1)
 	d := draft{Actor: a, turn: &pb.Turn{
 		Actor: a.address, Position: uint64(a.position), Activation: a.activation, Follows: a.follows,

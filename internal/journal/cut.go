@@ -25,8 +25,10 @@ import (
 //     comes after the sender's cut. Mail that a backup has not applied, it has in an outbox.
 //
 // Both rest on a session's epoch being at least that of every committed entry, so
-// it starts from the fence's. An epoch that a host has only heard of may die with
-// it, but then so has all that it heard with it, and the repeat brings both again.
+// it starts from the fence's. A host may die before it commits an epoch that it has
+// heard of. But then it has not committed the mail or receipt that brought the epoch
+// either, and when that is repeated it brings the epoch again.
+//
 // The halves of a split inherit the epoch: either one cut covers both, or each
 // takes its own.
 
@@ -47,7 +49,7 @@ func (s *Session) Mark(ctx context.Context, epoch uint64) (uint64, error) {
 	return meta.BackupEpoch, nil
 }
 
-// Cuts is those that a node's replicas have taken. They are snapshots of the store,
+// Cuts holds the cuts that a node's replicas have taken. They are snapshots of the store,
 // so they outlive a replica that splits or moves away, but not the process. Every
 // replica takes the same ones, as does one that applies the entry again after a
 // crash, and any can finish what another began to give.
@@ -93,7 +95,7 @@ func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
 	cs.cuts = append(cs.cuts, c)
 }
 
-// Hold gives the cuts of an epoch a new lease of life, and lists them.
+// Hold keeps the cuts of an epoch for another cutLife, and lists them.
 func (cs *Cuts) Hold(epoch uint64) []api.Cut {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()

@@ -11,7 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// List is one of the two lists of messages that need a person's eye.
+// List is one of the two lists of messages that an operator should know of.
 type List byte
 
 // The lists.

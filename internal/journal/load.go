@@ -19,7 +19,7 @@ var (
 // Load puts rows from a backup into a shard. It may be repeated, since nothing
 // else writes to a shard before its first fence, and no load does after it.
 //
-// The shard takes the age of the backup's oldest: then new turns are filed after
+// The shard takes the age of the backup's oldest shard: then new turns are filed after
 // all old ones, and no pending call is due later than it was.
 func Load(ctx context.Context, log Log, l api.Cargo, retention time.Duration) error {
 	result, err := log.Commit(ctx, encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs, Restored: &pb.Restored{

@@ -16,8 +16,9 @@ import (
 // repeat itself as often as it likes, for as long as it likes.
 //
 // A forced recovery can set either end back. A sender that was recovered starts
-// a new block of numbers, or its new mail would be taken for repeats. A receiver
-// that was recovered forgives one gap, since the missing mail is long trimmed.
+// a new block of epochNumbers numbers, or its new mail would be taken for repeats. A
+// receiver that was recovered accepts one gap from each sender, since the mail that it
+// has forgotten was trimmed from the outbox long ago.
 const epochNumbers = 1 << 40
 
 // Limits on one run of mail, which is delivered and trimmed as a whole.
@@ -47,7 +48,7 @@ func (d *draft) send(t *Turn) error {
 		t.Mail = append(t.Mail, mail)
 		d.write(kindOutbox, nil, mailName(to, mail.Number), encode(mail), false)
 	}
-	for _, m := range t.Output.Sends { // not the map: its order would differ from run to run
+	for _, m := range t.Output.Sends { // not the map, whose order would differ from run to run
 		if count := counts[m.To]; count != nil {
 			d.put(kindSent, m.To.String(), count)
 			delete(counts, m.To)
@@ -60,7 +61,7 @@ func (d *draft) send(t *Turn) error {
 func (d *draft) receive(from string, number uint64, parked bool) {
 	count := &pb.Count{Last: number, Epoch: d.s.desc.Epoch}
 	if parked {
-		// The copy may be from before a recovery, so the one gap may be yet to come.
+		// It may have been parked before a recovery, so it must not use up the one gap.
 		count.Epoch = 0
 		d.put(kindParked, ParkedID(from, "", number), nil)
 	}

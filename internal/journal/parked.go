@@ -11,7 +11,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// A parked message is mail or a timer that is not consumed, and no longer tried.
+// A parked message is mail or a timer that is not consumed, and tried only now and then.
 // Its own row says so: the count of mail from its sender, or the timer. Every
 // turn reads that row anyway, so actors with nothing parked pay nothing. A second
 // row has a copy of the message, for operators and retries. The two are written

@@ -23,7 +23,8 @@ const (
 	sweepRest = 250 * time.Millisecond
 )
 
-// age is as coarse as the disk has it, or the next host could begin an era back.
+// age is in whole milliseconds, as the disk has it. Were it finer, this host could
+// enter an era that the next, starting from the stored age, has not yet reached.
 func (s *Session) age() time.Duration {
 	return s.bornAge + time.Since(s.born).Truncate(time.Millisecond)
 }
@@ -58,8 +59,8 @@ func (s *Session) Expire() {
 	}
 }
 
-// sweep takes one bounded step. Where it stands is in meta, so all replicas
-// take the same one.
+// sweep takes one bounded step. Its progress is kept in meta, so all replicas
+// take the same step.
 func (a *appender) sweep(meta *pb.Meta, before uint32) error {
 	if meta.Sweeping <= meta.Swept {
 		meta.Sweeping, meta.SweepFrom = before, nil

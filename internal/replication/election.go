@@ -58,13 +58,14 @@ type election struct {
 // fit reports whether this replica may lead.
 func (g *group) fit() bool { return g.store.fit.Load() && !g.removed }
 
-// heirless reports whether this replica leads though it may not, and gossip knows
-// of nobody who would. Gossip may be all that this node has lost. So it stops
-// beating, and any follower that is fit will say so by standing for election.
+// heirless reports whether this replica leads though it is unfit, and gossip knows of
+// nobody to hand over to. It may only be this node's gossip that has failed. So it
+// stops beating, and any follower that is fit will show it by standing for election.
 func (g *group) heirless() bool {
 	return g.role == raft.StateLeader && !g.fit() && len(g.candidates()) == 0 && !g.handingOver()
 }
 
+// become notes a change of role, or of leader.
 func (g *group) become(role raft.StateType, leader uint64) {
 	now := g.store.now()
 	switch {
@@ -88,8 +89,9 @@ func (g *group) become(role raft.StateType, leader uint64) {
 // failed, in case the disks are slow.
 //
 // Two replicas that each think themselves first in line split the vote, and
-// would do so for ever if both then waited equally long. So the lost leader gets
-// its place back, which makes the lines agree if gossip does, and chance sees to the rest.
+// would do so for ever if both then waited equally long. So the lost leader gets its
+// place in the line back, which makes all replicas' lines agree if their gossip does.
+// A random extra wait covers the case where it does not.
 func (g *group) awaitBallot(now tick) {
 	g.lost = 0
 	g.campaignAt = now + ballotTime<<min(g.ballots, 2) + tick(g.store.Env.Rand.IntN(1+5*min(g.ballots, 2)))

@@ -24,7 +24,8 @@ const (
 	// lateAfter is how long after the leader's own sync an acknowledgement is late.
 	lateAfter tick = 3
 
-	// A lateness rises when more than one tick in five is late, and falls otherwise.
+	// A late tick adds latePenalty to a lateness and any other takes one off, so it
+	// rises when more than one tick in five is late. At limpAt the leader hands over.
 	latePenalty = 4
 	limpAt      = 60  // 1.5 s of nothing but late ticks
 	maxLateness = 100 // forgiven after 10 s without one
@@ -33,7 +34,7 @@ const (
 	standBackFor = 3 * patience
 )
 
-// lateness scores how often something has been late, of late.
+// lateness scores how often something has recently been late.
 type lateness int
 
 func (l *lateness) note(late bool) {
@@ -74,6 +75,7 @@ func (g *group) linksPrompt(now tick) bool {
 	return g.desc.hasQuorum(func(id uint64) bool { return id == g.id || now-g.peers[id].echoed <= lateAfter })
 }
 
+// limps reports whether commits have been late for long enough to hand over.
 func (g *group) limps(now tick) bool { return g.gait.commits >= limpAt && now >= g.gait.restUntil }
 
 // resetGait runs at every change of leader.

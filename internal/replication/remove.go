@@ -9,7 +9,7 @@ import (
 )
 
 // errRemoved stops the applier of a replica that comes upon its own removal in
-// the log. It stays one generation short until the directory has it dropped. It
+// the log. It never applies that entry, and waits for the directory to have it dropped. It
 // no longer leads, but it still votes: the others count it until they too learn
 // that the removal is committed, and their leader may die before they do.
 var errRemoved = errors.New("removed from its group")

@@ -72,7 +72,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 
 // wants says why a snapshot must not replace g, which may be nil.
 //
-// A snapshot is committed state, so it matters not who sends it. What matters
+// A snapshot is committed state, so it does not matter who sends it. What matters
 // is that the replica forgets nothing that it acknowledged and that could still
 // commit. So if its log holds the snapshot's last entry, the log is kept.
 func (s *Store) wants(rows saved, g *group) error {
@@ -126,7 +126,7 @@ func (s *Store) install(rows saved, stage *staging) error {
 	defer after.Close()
 	if old != nil {
 		if self, _ := d.on(s.self); old.id == self.ID && old.epoch == d.Epoch && old.hard.term >= rows.hard.Term {
-			rows.hard.Term, rows.hard.Vote = old.hard.term, old.hard.vote // the same member keeps its word
+			rows.hard.Term, rows.hard.Vote = old.hard.term, old.hard.vote // the same member must not vote twice in a term
 		}
 		if split := old.desc; split.Range.End > d.Range.End {
 			// Slices that were split off meanwhile come with snapshots of their own.

@@ -124,8 +124,8 @@ func (c *call) finish(a *pb.Answer) {
 	c.done(a)
 }
 
-// speaksOfOneTry reports whether a code says "not applied" without the actor's
-// ids having shown it.
+// speaksOfOneTry reports whether a code says "not applied" of this try alone, because
+// the host did not find that out from the actor's saved ids.
 func speaksOfOneTry(code api.Code) bool {
 	return code.Retryable() && !code.Uncertain() || code == api.CodeUnknownType
 }
