@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/actortest"
+	"github.com/keelhaul/keelhaul/internal/app"
 )
 
 // Coins is a message, a request and a reply. A big.Int has MarshalJSON only on its pointer.
@@ -90,4 +91,31 @@ func TestAwkwardButSoundState(t *testing.T) {
 		}
 	)
 	compile(t, actor.Define[tree]("gauge"))
+}
+
+// Flags keeps the slice that it is decoded from, and encodes as that same slice.
+type Flags struct{ bits []byte }
+
+func (f *Flags) MarshalBinary() ([]byte, error) { return f.bits, nil }
+
+func (f *Flags) UnmarshalBinary(data []byte) error {
+	f.bits = data
+	return nil
+}
+
+type Raise struct{}
+
+func (Raise) Apply(t *actor.Turn[Flags]) error {
+	t.State.bits[0] = 1
+	return nil
+}
+
+// The journal compares the state before a turn with the state after it, and writes
+// none if they are equal. So a handler that could change the first would lose its turn.
+func TestBinaryStateIsTheHandlersOwnCopy(t *testing.T) {
+	before := app.State{Version: 1, Data: []byte{0}}
+	out, err := compile(t, actor.Define("gauge", actor.On[Raise]("raise"))).Handlers["raise"].Run(input(`{}`, before))
+	if err != nil || before.Data[0] != 0 || out.State.Data[0] != 1 {
+		t.Errorf("the state before is now %v, and the state after %v, %v", before.Data, out.State.Data, err)
+	}
 }

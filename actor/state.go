@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/json"
 	"fmt"
@@ -102,7 +103,8 @@ func (c *stateCodec[S]) view(stored app.State) ([]byte, error) {
 
 func unmarshalState(data []byte, state any) error {
 	if b, ok := state.(binaryForm); ok {
-		return b.UnmarshalBinary(data)
+		// If it kept the host's bytes, the handler would change the state that its turn began from.
+		return b.UnmarshalBinary(bytes.Clone(data))
 	}
 	return json.Unmarshal(data, state)
 }
