@@ -154,7 +154,7 @@ func (d *Directory) seat(t *placement.Table) {
 	var seats []membership.Seat
 	for _, m := range t.Members {
 		seats = append(seats, make([]membership.Seat, m.Seat-len(seats))...)
-		seats = append(seats, membership.Seat{ID: m.ID, Addr: m.Addr})
+		seats = append(seats, membership.Seat{ID: m.ID, Name: m.Name, Addr: m.Addr, URL: m.URL, Machine: m.Machine, Zone: m.Zone})
 	}
 	d.members.SetCluster(t.Cluster)
 	d.members.SetRoster(seats)

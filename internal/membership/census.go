@@ -27,7 +27,7 @@ func reprieveTime(n int, roundTrip time.Duration) time.Duration {
 
 // census is our copy of memberlist's list, from which views are made.
 //
-// It differs from that list in one way. When a cut heals, each side tells the
+// It differs from that list in one way, besides hearsay.go. When a cut heals, each side tells the
 // other that all of its members are dead, and hundreds of refutations do not
 // spread before the suspicions run out; an overloaded node spreads false deaths
 // too. So a member that memberlist condemns is reprieved for as long as the
@@ -39,9 +39,13 @@ func reprieveTime(n int, roundTrip time.Duration) time.Duration {
 type census struct {
 	listed    map[gossipName]entry
 	reprieved map[gossipName]entry
-	digest    uint32                        // of listed; equal lists have equal digests
-	addrs     map[ident.Node]netip.AddrPort // of the other members in the latest view
-	dirty     bool                          // the latest view may be out of date
+	digest    uint32 // of listed; equal lists have equal digests
+
+	// What the latest view was made of.
+	latest  map[ident.Node]profile        // of each other node's latest life
+	addrs   map[ident.Node]netip.AddrPort // of those among them that are present
+	hearsay []Member
+	dirty   bool // latest and addrs may be out of date
 }
 
 type entry struct {
@@ -55,6 +59,7 @@ func newCensus() census {
 	return census{
 		listed:    map[gossipName]entry{},
 		reprieved: map[gossipName]entry{},
+		latest:    map[ident.Node]profile{},
 		addrs:     map[ident.Node]netip.AddrPort{},
 	}
 }
@@ -97,8 +102,8 @@ func (c *census) endReprieves(now instant, inTouch func(ident.Node) bool) {
 	}
 }
 
-// members returns self and the latest life of every other live node.
-func (c *census) members(self Member) []Member {
+// resolve finds the latest life of every node but self.
+func (c *census) resolve(self Member) {
 	latest := make(map[ident.Node]gossipName, len(c.listed))
 	for name := range c.listed {
 		if other, ok := latest[name.id]; !ok || other.born < name.born {
@@ -119,19 +124,41 @@ func (c *census) members(self Member) []Member {
 	}
 	delete(latest, self.ID)
 
+	clear(c.latest)
 	clear(c.addrs)
-	members := append(make([]Member, 0, len(latest)+1), self)
 	for id, name := range latest {
 		e, ok := c.listed[name]
 		if !ok {
 			e = c.reprieved[name]
 		}
-		if !e.left && !foreign(self.Cluster, e.Cluster) {
-			members = append(members, e.Member)
+		c.latest[id] = e.profile
+		if e.present(self.Cluster) {
 			c.addrs[id] = e.addr
 		}
 	}
+	c.dirty = false
+}
+
+// members returns self and every other live node.
+func (c *census) members(self Member) []Member {
+	members := append(make([]Member, 0, 1+len(c.addrs)+len(c.hearsay)), self)
+	heardOf := make(map[ident.Node]bool, len(c.hearsay))
+	for _, m := range c.hearsay {
+		members, heardOf[m.ID] = append(members, m), true
+	}
+	for id := range c.addrs {
+		if !heardOf[id] {
+			members = append(members, c.latest[id].Member)
+		}
+	}
 	return members
+}
+
+// size is how many members memberlist itself has found, this one included.
+func (m *Membership) size() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return len(m.census.addrs) + 1
 }
 
 // refresh brings the view up to date with memberlist, and memberlist with our profile.
@@ -153,12 +180,17 @@ func (m *Membership) refresh() {
 func (m *Membership) publish(edited bool) {
 	old := m.View()
 	now := m.clock.now()
-	horizon := now.add(-reprieveTime(len(old.members), m.roundTrip))
-	m.census.endReprieves(now, func(id ident.Node) bool { return m.contacts.with(id) > horizon })
-	if !edited && !m.census.dirty && m.cfg.Lie == nil {
+	reprieve := reprieveTime(len(old.members), m.roundTrip)
+	m.census.endReprieves(now, func(id ident.Node) bool { return now.since(m.contacts.with(id)) < reprieve })
+	changed := edited || m.census.dirty
+	if changed {
+		m.census.resolve(m.self.Member)
+	}
+	hearsay := m.hearsay(now, reprieve)
+	if !changed && slices.Equal(hearsay, m.census.hearsay) && m.cfg.Lie == nil {
 		return
 	}
-	m.census.dirty = false
+	m.census.hearsay = hearsay
 	members := m.census.members(m.self.Member)
 	if m.cfg.Lie != nil {
 		members = m.cfg.Lie(members)

@@ -12,9 +12,11 @@ import (
 )
 
 const (
-	// An age is one byte, so that those of 1,000 seats fit in one packet.
-	ageUnit = 20 * time.Millisecond
-	tooOld  = math.MaxUint8 // 5.1 s or more, or never
+	// A contact is one byte, so that those of 1,000 seats fit in one packet: seven
+	// bits of age, and one that says whether the node was then willing to host.
+	ageUnit    = 32 * time.Millisecond
+	tooOld     = math.MaxInt8 // older than a lease, or never
+	willingBit = tooOld + 1
 
 	// rowSeats is how many seats share one hash of their identities.
 	rowSeats = 32
@@ -36,26 +38,30 @@ const (
 // good as one in both. Clocks need not agree; they need only run at about the
 // same rate for a few seconds.
 type contacts struct {
-	self  ident.Node
-	seats []Seat
-	last  []instant          // by seat
-	rows  []uint32           // a hash of the identities in each row of seats
-	index map[ident.Node]int // the taken seats
+	self    ident.Node
+	seats   []Seat
+	last    []instant          // by seat
+	willing []bool             // by seat, as of that contact
+	rows    []uint32           // a hash of the identities in each row of seats
+	index   map[ident.Node]int // the taken seats
 }
 
 // reseat changes the roster. A contact is with a node and not with a seat, so
 // whoever takes over a seat inherits nothing.
 func (c *contacts) reseat(seats []Seat) {
 	next := contacts{
-		self:  c.self,
-		seats: slices.Clone(seats),
-		last:  make([]instant, len(seats)),
-		index: make(map[ident.Node]int, len(seats)),
+		self:    c.self,
+		seats:   slices.Clone(seats),
+		last:    make([]instant, len(seats)),
+		willing: make([]bool, len(seats)),
+		index:   make(map[ident.Node]int, len(seats)),
 	}
 	for i, s := range seats {
 		if s.ID != 0 {
 			next.index[s.ID] = i
-			next.last[i] = c.with(s.ID)
+			if was, ok := c.index[s.ID]; ok {
+				next.last[i], next.willing[i] = c.last[was], c.willing[was]
+			}
 		}
 	}
 	for row := range slices.Chunk(seats, rowSeats) {
@@ -88,12 +94,22 @@ func (c *contacts) touch(id ident.Node, t instant) {
 	}
 }
 
-// ages returns how long ago each contact was, rounded up.
+// declare records whether this node is willing.
+func (c *contacts) declare(willing bool) {
+	if i, ok := c.index[c.self]; ok {
+		c.willing[i] = willing
+	}
+}
+
+// ages returns how long ago each contact was, rounded up, with its [willingBit].
 func (c *contacts) ages(now instant) []byte {
 	c.touch(c.self, now)
 	ages := make([]byte, len(c.last))
 	for i, t := range c.last {
 		ages[i] = byte(min((now.since(t)+ageUnit-1)/ageUnit, tooOld))
+		if c.willing[i] {
+			ages[i] |= willingBit
+		}
 	}
 	return ages
 }
@@ -102,9 +118,16 @@ func (c *contacts) ages(now instant) []byte {
 // at the given time. While a new roster spreads, the peer may mean other nodes
 // by some seats. The rows that hold those are skipped, and the rest still count.
 func (c *contacts) merge(asked instant, ages []byte, rows []uint32) {
-	for i, age := range ages[:min(len(ages), len(c.seats), len(rows)*rowSeats)] {
-		if row := i / rowSeats; age != tooOld && rows[row] == c.rows[row] && c.seats[i].ID != 0 {
-			c.last[i] = max(c.last[i], asked.add(-time.Duration(age)*ageUnit))
+	for i, b := range ages[:min(len(ages), len(c.seats), len(rows)*rowSeats)] {
+		age, row, id := b&^willingBit, i/rowSeats, c.seats[i].ID
+		if age == tooOld || rows[row] != c.rows[row] || id == 0 {
+			continue
+		}
+		if t := asked.add(-time.Duration(age) * ageUnit); t >= c.last[i] {
+			c.last[i] = t
+			if id != c.self {
+				c.willing[i] = b&willingBit != 0
+			}
 		}
 	}
 }
@@ -117,7 +140,7 @@ func (c *contacts) majority(now instant) instant {
 	}
 	var seatsByAge [tooOld + 1]int
 	for _, age := range c.ages(now) {
-		seatsByAge[age]++
+		seatsByAge[age&^willingBit]++
 	}
 	count := 0
 	for age, n := range seatsByAge[:tooOld] {

@@ -38,6 +38,7 @@ func (m *Membership) SetRoster(seats []Seat) {
 	m.mu.Lock()
 	wasSeated := m.contacts.seated()
 	m.contacts.reseat(seats)
+	m.contacts.declare(m.self.Willing)
 	newlySeated := m.contacts.seated() && !wasSeated
 	m.renew(m.clock.now())
 	m.mu.Unlock()
@@ -120,15 +121,26 @@ func (m *Membership) choosePeers(now instant) []netip.AddrPort {
 	for _, seats := range [][]Seat{inTouch, silent} {
 		for range min(fanout, len(seats)) {
 			i := m.cfg.Env.Rand.IntN(len(seats))
-			if addr, ok := m.census.addrs[seats[i].ID]; ok {
+			if addr, ok := m.addrOf(seats[i].ID); ok {
 				peers = append(peers, addr)
-			} else if addr, err := netip.ParseAddrPort(seats[i].Addr); err == nil {
-				peers = append(peers, addr)
-			} // else it has a host name, and is left to seek
+			}
 			seats[i], seats = seats[0], seats[1:]
 		}
 	}
 	return peers
+}
+
+// addrOf prefers gossip's address for a node to the roster's. A seat that has a
+// host name has none until seek has found it. The caller holds mu.
+func (m *Membership) addrOf(id ident.Node) (netip.AddrPort, bool) {
+	if addr, ok := m.census.addrs[id]; ok {
+		return addr, true
+	}
+	if i, ok := m.contacts.index[id]; ok {
+		addr, err := netip.ParseAddrPort(m.contacts.seats[i].Addr)
+		return addr, err == nil
+	}
+	return netip.AddrPort{}, false
 }
 
 // receive handles a lease packet.
@@ -169,6 +181,9 @@ func (m *Membership) receive(packet []byte) {
 
 	if answer != nil {
 		m.send(answer, addr)
+	}
+	if len(b.Note) > 0 {
+		m.noted(from, addr, b.Note)
 	}
 	if m.cfg.Heard != nil {
 		m.cfg.Heard(from, Stamp{Table: b.Table, Syncs: b.Syncs})

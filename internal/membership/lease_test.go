@@ -131,7 +131,7 @@ func TestARosterChangeKeepsTheLease(t *testing.T) {
 		grown, newcomers := slices.Clone(c.roster), group{}
 		for host := 3; host < 9; host++ {
 			newcomers = append(newcomers, c.start(host, ident.Node(host)))
-			grown = append(grown, Seat{ident.Node(host), addrOf(host)})
+			grown = append(grown, Seat{ID: ident.Node(host), Addr: addrOf(host)})
 		}
 		c.throughout(time.Second, "nodes without a seat have no lease", newcomers.unleased)
 		for _, n := range c.all { // and the news is slow
@@ -185,7 +185,7 @@ func FuzzBeat(f *testing.F) {
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		simulate(t, 1, func(c *cluster) {
 			n := c.start(1, 1)
-			n.SetRoster([]Seat{{1, addrOf(1)}, {2, addrOf(2)}, {3, addrOf(3)}})
+			n.SetRoster([]Seat{{ID: 1, Addr: addrOf(1)}, {ID: 2, Addr: addrOf(2)}, {ID: 3, Addr: addrOf(3)}})
 			n.receive(packet)
 			if n.InMajority() {
 				c.t.Error("a forged packet granted the lease")

@@ -13,8 +13,9 @@
 //
 // The same packets repair memberlist's weak spots. They keep knocking at seats
 // that have gone silent, so a healed cut is found at once; they reveal member
-// lists that differ, which are then reconciled (rejoin.go); and they overrule a
-// verdict of death on a member that is provably in touch (census.go).
+// lists that differ, which are then reconciled (rejoin.go); they overrule a
+// verdict of death on a member that is provably in touch (census.go); and they
+// fill the view while memberlist is still finding a large cluster (hearsay.go).
 package membership
 
 import (
@@ -51,6 +52,10 @@ type Config struct {
 	Stamp func() Stamp
 	Heard func(from ident.Node, s Stamp)
 
+	// Noted, if set, receives what peers send with [Membership.Note], and may return
+	// a note in reply. It must not block.
+	Noted func(from ident.Node, note []byte) (reply []byte)
+
 	// NoLease and Lie let a simulation show that safety rests on neither the
 	// lease nor the view. NoLease makes InMajority true for any node with a
 	// seat. Lie rewrites the list of members, several times a second.
@@ -66,8 +71,9 @@ type Stamp struct {
 
 // Seat is a place in the roster of admitted nodes. A zero ID is an empty seat.
 type Seat struct {
-	ID   ident.Node
-	Addr string // its gossip address when last recorded
+	ID ident.Node
+	// As last recorded. See [Member].
+	Name, Addr, URL, Machine, Zone string
 }
 
 // Membership is one node's part in the gossip. It is safe for concurrent use.
@@ -111,7 +117,7 @@ func Start(cfg Config) (*Membership, error) {
 			return nil, fmt.Errorf("cannot join %q: %w", seed, err)
 		}
 	}
-	self := profile{Member: cfg.Self}
+	self := profile{Member: cfg.Self, starting: !cfg.Self.Willing}
 	if err := self.checkSize(); err != nil {
 		return nil, err
 	}
@@ -199,6 +205,8 @@ func (m *Membership) edit(change func(*profile)) {
 	m.mu.Lock()
 	before := m.self
 	change(&m.self)
+	m.self.starting = m.self.starting && !m.self.Willing
+	m.contacts.declare(m.self.Willing)
 	edited := m.self != before
 	if edited {
 		m.publish(true)

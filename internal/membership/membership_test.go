@@ -327,7 +327,7 @@ func TestHostNamesOnRealSockets(t *testing.T) {
 		nodes, addrs = append(nodes, m), append(addrs, addr)
 	}
 	for _, m := range nodes {
-		m.SetRoster([]Seat{{1, addrs[0]}, {2, addrs[1]}})
+		m.SetRoster([]Seat{{ID: 1, Addr: addrs[0]}, {ID: 2, Addr: addrs[1]}})
 	}
 	for _, m := range nodes {
 		for changed := m.Changed(); !m.InMajority() || len(m.View().Members()) < 2; changed = m.Changed() {

@@ -42,20 +42,21 @@ func parseGossipName(s string) (gossipName, error) {
 // profile is all that a node gossips about itself.
 type profile struct {
 	Member
-	left bool
+	starting bool // it has not yet been willing in this life
+	left     bool
 }
 
 func (p profile) encode() []byte {
 	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
-		Cluster: uint64(p.Cluster), Willing: p.Willing, Version: p.Version, Left: p.left,
+		Cluster: uint64(p.Cluster), Willing: p.Willing, Version: p.Version, Starting: p.starting, Left: p.left,
 	})
 }
 
 // checkSize makes sure that the profile will fit whatever is later set in it.
 // memberlist panics at one that does not.
 func (p profile) checkSize() error {
-	p.Cluster, p.Willing, p.left = 1, true, true
+	p.Cluster, p.Willing, p.starting, p.left = 1, true, true, true
 	if excess := len(p.encode()) - memberlist.MetaMaxSize; excess > 0 {
 		return fmt.Errorf("the node's name, addresses, machine and zone are together %d bytes too long to gossip: shorten them", excess)
 	}
@@ -75,11 +76,14 @@ func decodeProfile(n *memberlist.Node) (gossipName, profile, error) {
 	if _, _, err := splitAddr(pb.Addr); err != nil {
 		return gossipName{}, profile{}, fmt.Errorf("the address of node %v: %w", name.id, err)
 	}
-	return name, profile{left: pb.Left, Member: Member{
+	return name, profile{starting: pb.Starting, left: pb.Left, Member: Member{
 		ID: name.id, Name: pb.Name, Addr: pb.Addr, URL: pb.Url, Machine: pb.Machine, Zone: pb.Zone,
 		Cluster: ident.Cluster(pb.Cluster), Willing: pb.Willing, Version: pb.Version,
 	}}, nil
 }
+
+// present reports whether the node belongs in the view of a member of that cluster.
+func (p profile) present(c ident.Cluster) bool { return !p.left && !foreign(c, p.Cluster) }
 
 // foreign reports whether a and b are different clusters. A node that has none
 // yet is at home anywhere.

@@ -66,7 +66,7 @@ func (m *Membership) reconcileLists(ctx context.Context) {
 			return
 		case addr := <-m.reconcile:
 			_ = m.exchange(addr) // if it still matters, we are asked again
-			wake.After(ctx, exchangeInterval(len(m.View().members)))
+			wake.After(ctx, exchangeInterval(m.size()))
 		}
 	}
 }

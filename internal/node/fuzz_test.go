@@ -57,7 +57,6 @@ func FuzzPeer(f *testing.F) {
 		wire(&rep.Message{Type: int32(raftpb.MsgPreVote), From: 2, To: 1, Term: 5}))
 	add(transport.KindChecksum, wire(&rep.Checksum{Shard: 1, Index: 9, Sum: 1}), nil)
 	add(transport.KindSnapshot, wire(&rep.Offer{Desc: desc, Applied: &rep.Mark{Index: 50, Term: 3}}), wire(&rep.Chunk{Last: true}))
-	add(transport.KindWitness, nil, nil)
 	add(transport.KindStats, nil, nil)
 	for _, r := range []*route.Request{
 		{Work: &route.Request_Send{Send: &route.Send{Message: "payment", Id: "a", After: "b", Body: []byte(`{"cents":1}`)}}},

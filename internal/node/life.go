@@ -80,7 +80,7 @@ func begin(cfg Config) (*life, error) {
 	}
 	l.members, err = membership.Start(membership.Config{
 		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join,
-		Stamp: l.stamp, Heard: l.heard, NoLease: cfg.NoLease, Lie: cfg.Lie,
+		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, NoLease: cfg.NoLease, Lie: cfg.Lie,
 	})
 	if err != nil {
 		l.directory.Close()
@@ -88,7 +88,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(fmt.Errorf("cannot gossip on --listen %s: %w", cfg.Listen, err), d.Close())
 	}
 	l.witness = witness.New(witness.Config{
-		Env: e, Disk: d, Transport: l.transport, Table: l.directory.Table, Alive: l.alive,
+		Env: e, Disk: d, Send: l.members.Note, Table: l.directory.Table, Alive: l.alive,
 	})
 	l.backups = newBackups(l)
 	l.store = replication.New(replication.Config{
@@ -227,4 +227,11 @@ func (l *life) heard(from ident.Node, s membership.Stamp) {
 		l.disk.Glimpse(from, s.Syncs)
 		l.directory.Heard(from, s.Table)
 	}
+}
+
+func (l *life) noted(from ident.Node, note []byte) (reply []byte) {
+	if !l.wired.Load() {
+		return nil
+	}
+	return l.witness.Noted(from, note)
 }

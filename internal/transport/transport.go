@@ -41,7 +41,7 @@ const (
 	KindChecksum
 	KindActor
 	KindDirectory
-	KindWitness
+	_ // not in use
 	KindStats
 	KindDetour
 )

@@ -20,10 +20,10 @@ type evidence struct {
 
 // peer is one disk that was asked.
 type peer struct {
-	name   string
-	said   *witnesspb.Testimony // its latest answer; nil if it gave none
-	asking bool                 // a question is on its way
-	failed bool                 // a question went unanswered
+	name  string
+	said  *witnesspb.Testimony // its latest answer; nil if it gave none
+	asked int                  // in how many rounds
+	owes  bool                 // an answer to the latest round
 }
 
 // against returns proof that the disk is out of date, if there is any. One
@@ -74,21 +74,33 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 
 	// Replica peers saw its votes, so theirs are the marks that matter most.
 	var awaited []string
-	for s := range t.Groups {
-		if !s.Involves(e.self) {
-			continue
-		}
-		for _, id := range slices.Concat(s.Replicas, s.Target) {
-			p := e.peers[id]
-			if id != e.self && t.Seated(id) && (p == nil || p.said == nil && (!p.failed || alive(id))) {
-				awaited = append(awaited, t.Member(id).Name)
-			}
+	for id := range replicaPeers(t, e.self) {
+		// Silence means that it is down once it has lasted, or if its replacement speaks.
+		p, name := e.peers[id], t.Member(id).Name
+		if p == nil || p.said == nil && (alive(id) || p.asked <= patience && !recorded[name]) {
+			awaited = append(awaited, name)
 		}
 	}
 	if len(awaited) > 0 {
 		return "it shares shards with " + list(awaited) + ", which seem to be up but have not answered"
 	}
 	return ""
+}
+
+// replicaPeers are the members with which self shares a group, or is about to.
+func replicaPeers(t *placement.Table, self ident.Node) map[ident.Node]bool {
+	peers := map[ident.Node]bool{}
+	for s := range t.Groups {
+		if !s.Involves(self) {
+			continue
+		}
+		for _, id := range slices.Concat(s.Replicas, s.Target) {
+			if id != self && t.Seated(id) {
+				peers[id] = true
+			}
+		}
+	}
+	return peers
 }
 
 // needed reports whether a peer may yet need this disk as a witness. It does not

@@ -14,6 +14,9 @@
 // after its sync. An old copy cannot talk its way out, because until it is
 // trusted it neither raises its number nor shows it to anyone.
 //
+// When a whole cluster starts, that is a word between most pairs of nodes, so it
+// is one packet each way and no connection (ask.go).
+//
 // The check can miss only if every peer that heard the lost votes is out of
 // reach or has lost them too. The journal's entry on old disks has the details.
 package witness
@@ -25,34 +28,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
-	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/internal/wake"
-	"github.com/keelhaul/keelhaul/internal/witness/witnesspb"
 )
 
-const (
-	askEvery   = 100 * time.Millisecond
-	askTimeout = 2 * time.Second
-	// A wait is logged once it has lasted a while, and then now and again.
-	firstLog, logEvery = time.Second, 30 * time.Second
-)
-
-// Transport is the part of [transport.Transport] that the check uses.
-type Transport interface {
-	Go(to ident.Node, k transport.Kind, payload []byte, deadline time.Time, done func(answer []byte, err error))
-	HandleCall(k transport.Kind, h func(from ident.Node, payload []byte, answer func([]byte)))
-}
+// A wait is logged once it has lasted a while, and then now and again.
+const firstLog, logEvery = time.Second, 30 * time.Second
 
 // Config is what a [Witness] needs.
 type Config struct {
-	Env       env.Env
-	Disk      *disk.Disk
-	Transport Transport
+	Env  env.Env
+	Disk *disk.Disk
+	// Send passes a note to a peer's [Witness.Noted], and the reply to this one's.
+	// Either may be lost, late or repeated.
+	Send func(to ident.Node, note []byte)
 	// Table is this node's copy, which keeps catching up during the check.
 	Table func() *placement.Table
 	// Alive names the nodes that gossip believes to be alive.
@@ -62,38 +54,25 @@ type Config struct {
 // Witness answers for peers' disks, and checks this node's own.
 type Witness struct {
 	cfg   Config
+	nonce uint64 // tells answers to this life from those to an earlier one
 	stale atomic.Bool
 	news  chan struct{}
 
 	mu       sync.Mutex
 	evidence evidence
+	owed     int // answers, to the latest round
 	waiting  string
 }
 
-// New begins to answer peers. It does so whatever the state of its own disk, or
-// a cluster that was all restarted would wait for itself.
+// New makes a witness, which asks nothing until [Witness.Check].
 func New(cfg Config) *Witness {
-	w := &Witness{
+	return &Witness{
 		cfg:      cfg,
+		nonce:    cfg.Env.Rand.Uint64(),
 		news:     make(chan struct{}, 1),
 		evidence: evidence{self: cfg.Disk.Node(), syncs: cfg.Disk.Syncs(), peers: map[ident.Node]*peer{}},
 		waiting:  checking + "it has not asked yet",
 	}
-	cfg.Transport.HandleCall(transport.KindWitness, w.testify)
-	return w
-}
-
-func (w *Witness) testify(from ident.Node, _ []byte, answer func([]byte)) {
-	said := witnesspb.Testimony{Mark: w.cfg.Disk.Mark(from)}
-	if t := w.cfg.Table(); t != nil {
-		said.Table = t.Version
-	}
-	if w.cfg.Disk.Trusted() {
-		said.Standing = witnesspb.Standing_STANDING_TRUSTED
-	} else if w.stale.Load() {
-		said.Standing = witnesspb.Standing_STANDING_STALE
-	}
-	answer(codec.Encode(&said))
 }
 
 // Stamp is the sync number to gossip. An untrusted disk has none: a peer that
@@ -166,56 +145,6 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 	}
 	w.waiting = checking + lacking
 	return nil
-}
-
-// ask puts the question to every peer whose answer could change the verdict.
-func (w *Witness) ask(t *placement.Table, alive map[ident.Node]string) {
-	var due []ident.Node
-	consider := func(id ident.Node, name string) {
-		p := w.evidence.peers[id]
-		if p == nil {
-			p = &peer{name: name}
-			w.evidence.peers[id] = p
-		}
-		if !p.asking && (p.said == nil || w.stale.Load() && p.said.Standing == witnesspb.Standing_STANDING_ASKING) {
-			p.asking = true
-			due = append(due, id)
-		}
-	}
-	w.mu.Lock()
-	for _, m := range t.Members {
-		if m.ID != w.evidence.self {
-			consider(m.ID, m.Name)
-		}
-	}
-	for id, name := range alive {
-		if id != w.evidence.self && t.Member(id) == nil && t.Named(name) != nil {
-			consider(id, name)
-		}
-	}
-	w.mu.Unlock()
-
-	for _, id := range due {
-		w.cfg.Transport.Go(id, transport.KindWitness, nil, time.Now().Add(askTimeout), func(answer []byte, err error) {
-			w.hear(id, answer, err)
-		})
-	}
-}
-
-func (w *Witness) hear(from ident.Node, answer []byte, err error) {
-	said := new(witnesspb.Testimony)
-	if err == nil {
-		err = said.UnmarshalVT(answer)
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	p := w.evidence.peers[from]
-	p.asking, p.failed = false, err != nil
-	if err == nil {
-		said.Mark = max(said.Mark, p.said.GetMark()) // it may have crashed since, before saving that
-		p.said = said
-	}
-	wake.Up(w.news)
 }
 
 // Waiting says why the disk is not trusted. It is empty if it is.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
-	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/internal/witness/witnesspb"
 )
 
@@ -29,6 +29,8 @@ type world struct {
 
 	mu    sync.Mutex
 	table *placement.Table
+	// carry, if set, stands for the network. It may deliver a note any number of times, at any time.
+	carry func(deliver func())
 }
 
 type node struct {
@@ -38,8 +40,7 @@ type node struct {
 	// While it runs; guarded by world.mu.
 	disk    *disk.Disk
 	witness *Witness
-	handler func(ident.Node, []byte, func([]byte))
-	mute    bool // gossip sees it, but calls to it fail
+	mute    bool // gossip sees it, but notes to it are lost
 	stop    func()
 }
 
@@ -103,7 +104,7 @@ func (n *node) start() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	n.disk = d
-	n.witness = New(Config{Env: e, Disk: d, Transport: n, Table: w.currentTable, Alive: w.alive})
+	n.witness = New(Config{Env: e, Disk: d, Send: n.send, Table: w.currentTable, Alive: w.alive})
 	ctx, cancel := context.WithCancel(context.Background())
 	var checking sync.WaitGroup
 	check := n.witness.Check
@@ -150,19 +151,45 @@ func (w *world) alive() map[ident.Node]string {
 	return names
 }
 
-func (n *node) HandleCall(_ transport.Kind, h func(ident.Node, []byte, func([]byte))) { n.handler = h }
-
-func (n *node) Go(to ident.Node, _ transport.Kind, payload []byte, _ time.Time, done func([]byte, error)) {
+func (n *node) send(to ident.Node, note []byte) {
 	n.world.mu.Lock()
-	deliver := func() { done(nil, transport.ErrNotSent) }
-	for _, peer := range n.world.nodes {
-		if peer.disk != nil && peer.disk.Node() == to && !peer.mute {
-			from, handler := n.disk.Node(), peer.handler
-			deliver = func() { handler(from, payload, func(answer []byte) { done(answer, nil) }) }
+	from := n.disk.Node()
+	n.world.mu.Unlock()
+	n.world.pass(from, to, note)
+}
+
+// pass takes a note to whichever life of its receiver is running when it arrives.
+func (w *world) pass(from, to ident.Node, note []byte) {
+	deliver := func() {
+		var receiver *Witness
+		w.mu.Lock()
+		for _, n := range w.nodes {
+			if n.disk != nil && n.disk.Node() == to && !n.mute {
+				receiver = n.witness
+			}
+		}
+		w.mu.Unlock()
+		if receiver == nil {
+			return
+		}
+		if reply := receiver.Noted(from, note); reply != nil {
+			w.pass(to, from, reply)
 		}
 	}
-	n.world.mu.Unlock()
-	deliver()
+	w.mu.Lock()
+	carry := w.carry
+	w.mu.Unlock()
+	if carry == nil {
+		deliver()
+	} else {
+		carry(deliver)
+	}
+}
+
+func (w *world) setCarry(carry func(deliver func())) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.carry = carry
 }
 
 func (n *node) setMute(mute bool) {
@@ -348,16 +375,18 @@ func TestWhoseSilenceIsARecord(t *testing.T) {
 	}
 }
 
-func FuzzTestimony(f *testing.F) {
-	seed, _ := (&witnesspb.Testimony{Mark: 9, Table: 1, Standing: witnesspb.Standing_STANDING_STALE}).MarshalVT()
-	f.Add(seed)
+func FuzzNote(f *testing.F) {
+	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7, Testimony: &witnesspb.Testimony{Mark: 9, Table: 1, Standing: witnesspb.Standing_STANDING_STALE}}))
 	f.Add([]byte{0xff})
 	table := (*placement.Table)(nil).With(1, placement.Rows{Members: []placement.Member{{ID: 1, Name: "a"}, {ID: 2, Name: "b", Seat: 1}}})
-	f.Fuzz(func(t *testing.T, answer []byte) {
-		w := Witness{evidence: evidence{self: 1, peers: map[ident.Node]*peer{2: {name: "b"}}}}
-		w.hear(2, answer, nil)
-		if w.evidence.peers[2].failed && (w.evidence.against() != nil || w.evidence.lacking(table, nil) == "") {
-			t.Fatal("an answer that does not decode settled the matter")
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		var note witnesspb.Note
+		answer := note.UnmarshalVT(packet) == nil && note.Testimony != nil && note.Nonce == 7
+		w := Witness{nonce: 7, evidence: evidence{self: 1, peers: map[ident.Node]*peer{2: {name: "b"}}}}
+		w.cfg = Config{Disk: new(disk.Disk), Table: func() *placement.Table { return table }}
+		w.Noted(2, packet)
+		if !answer && (w.evidence.against() != nil || w.evidence.lacking(table, nil) == "") {
+			t.Fatal("a packet that is no answer to this life settled the matter")
 		}
 		w.evidence.needed(table)
 	})

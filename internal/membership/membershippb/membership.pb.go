@@ -34,7 +34,9 @@ type Profile struct {
 	Willing bool                   `protobuf:"varint,7,opt,name=willing,proto3" json:"willing,omitempty"`
 	Version uint32                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`
 	// The member has announced a clean exit.
-	Left          bool `protobuf:"varint,9,opt,name=left,proto3" json:"left,omitempty"`
+	Left bool `protobuf:"varint,9,opt,name=left,proto3" json:"left,omitempty"`
+	// The member has not yet been willing in this life.
+	Starting      bool `protobuf:"varint,10,opt,name=starting,proto3" json:"starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,13 @@ func (x *Profile) GetLeft() bool {
 	return false
 }
 
+func (x *Profile) GetStarting() bool {
+	if x != nil {
+		return x.Starting
+	}
+	return false
+}
+
 // Beat is a packet of the majority lease. An exchange has three: a question
 // (clock), its answer (echo and clock), and the answer to that (echo).
 type Beat struct {
@@ -145,7 +154,7 @@ type Beat struct {
 	// The clock of the beat that this one answers, or zero.
 	Echo uint64 `protobuf:"fixed64,5,opt,name=echo,proto3" json:"echo,omitempty"`
 	// With an echo: one byte for each seat of the sender's roster, the time since
-	// the sender was last in contact with it.
+	// the sender was last in contact with it, and in the top bit whether it was willing.
 	Ages []byte `protobuf:"bytes,6,opt,name=ages,proto3" json:"ages,omitempty"`
 	// With an echo: a hash of the identities in each row of seats.
 	Rows []uint32 `protobuf:"fixed32,7,rep,packed,name=rows,proto3" json:"rows,omitempty"`
@@ -154,7 +163,9 @@ type Beat struct {
 	// The version of the sender's copy of the directory's table.
 	Table uint64 `protobuf:"varint,9,opt,name=table,proto3" json:"table,omitempty"`
 	// The sync number of the sender's disk.
-	Syncs         uint64 `protobuf:"varint,10,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	Syncs uint64 `protobuf:"varint,10,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	// A note for the layer above. It comes on a beat that asks for nothing.
+	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,11 +270,18 @@ func (x *Beat) GetSyncs() uint64 {
 	return 0
 }
 
+func (x *Beat) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
 var File_internal_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xd3\x01\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xef\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -273,7 +291,9 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\acluster\x18\x06 \x01(\x06R\acluster\x12\x18\n" +
 	"\awilling\x18\a \x01(\bR\awilling\x12\x18\n" +
 	"\aversion\x18\b \x01(\rR\aversion\x12\x12\n" +
-	"\x04left\x18\t \x01(\bR\x04left\"\xde\x01\n" +
+	"\x04left\x18\t \x01(\bR\x04left\x12\x1a\n" +
+	"\bstarting\x18\n" +
+	" \x01(\bR\bstarting\"\xf2\x01\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -285,7 +305,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x06census\x18\b \x01(\aR\x06census\x12\x14\n" +
 	"\x05table\x18\t \x01(\x04R\x05table\x12\x14\n" +
 	"\x05syncs\x18\n" +
-	" \x01(\x04R\x05syncsB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
+	" \x01(\x04R\x05syncs\x12\x12\n" +
+	"\x04note\x18\v \x01(\fR\x04noteB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_membership_membershippb_membership_proto_rawDescOnce sync.Once

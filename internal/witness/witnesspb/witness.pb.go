@@ -70,8 +70,62 @@ func (Standing) EnumDescriptor() ([]byte, []int) {
 	return file_internal_witness_witnesspb_witness_proto_rawDescGZIP(), []int{0}
 }
 
-// Testimony is what a peer knows of the node that asked. The question itself is
-// empty: the connection says who is asking.
+// Note is a question or its answer, in one packet. The packet says who sent it.
+type Note struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Drawn by the asker when it starts, and repeated in the answer.
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Absent from a question.
+	Testimony     *Testimony `protobuf:"bytes,2,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Note) Reset() {
+	*x = Note{}
+	mi := &file_internal_witness_witnesspb_witness_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Note) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Note) ProtoMessage() {}
+
+func (x *Note) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_witness_witnesspb_witness_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Note.ProtoReflect.Descriptor instead.
+func (*Note) Descriptor() ([]byte, []int) {
+	return file_internal_witness_witnesspb_witness_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Note) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *Note) GetTestimony() *Testimony {
+	if x != nil {
+		return x.Testimony
+	}
+	return nil
+}
+
+// Testimony is what a peer knows of the node that asked.
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest sync number seen from the asker; zero if none was.
@@ -87,7 +141,7 @@ type Testimony struct {
 
 func (x *Testimony) Reset() {
 	*x = Testimony{}
-	mi := &file_internal_witness_witnesspb_witness_proto_msgTypes[0]
+	mi := &file_internal_witness_witnesspb_witness_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -99,7 +153,7 @@ func (x *Testimony) String() string {
 func (*Testimony) ProtoMessage() {}
 
 func (x *Testimony) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_witness_witnesspb_witness_proto_msgTypes[0]
+	mi := &file_internal_witness_witnesspb_witness_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -112,7 +166,7 @@ func (x *Testimony) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Testimony.ProtoReflect.Descriptor instead.
 func (*Testimony) Descriptor() ([]byte, []int) {
-	return file_internal_witness_witnesspb_witness_proto_rawDescGZIP(), []int{0}
+	return file_internal_witness_witnesspb_witness_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Testimony) GetMark() uint64 {
@@ -140,7 +194,10 @@ var File_internal_witness_witnesspb_witness_proto protoreflect.FileDescriptor
 
 const file_internal_witness_witnesspb_witness_proto_rawDesc = "" +
 	"\n" +
-	"(internal/witness/witnesspb/witness.proto\x12\x10keelhaul.witness\"m\n" +
+	"(internal/witness/witnesspb/witness.proto\x12\x10keelhaul.witness\"W\n" +
+	"\x04Note\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x129\n" +
+	"\ttestimony\x18\x02 \x01(\v2\x1b.keelhaul.witness.TestimonyR\ttestimony\"m\n" +
 	"\tTestimony\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x04R\x04mark\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x126\n" +
@@ -163,18 +220,20 @@ func file_internal_witness_witnesspb_witness_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_witness_witnesspb_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_witness_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_witness_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_witness_witnesspb_witness_proto_goTypes = []any{
 	(Standing)(0),     // 0: keelhaul.witness.Standing
-	(*Testimony)(nil), // 1: keelhaul.witness.Testimony
+	(*Note)(nil),      // 1: keelhaul.witness.Note
+	(*Testimony)(nil), // 2: keelhaul.witness.Testimony
 }
 var file_internal_witness_witnesspb_witness_proto_depIdxs = []int32{
-	0, // 0: keelhaul.witness.Testimony.standing:type_name -> keelhaul.witness.Standing
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: keelhaul.witness.Note.testimony:type_name -> keelhaul.witness.Testimony
+	0, // 1: keelhaul.witness.Testimony.standing:type_name -> keelhaul.witness.Standing
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_witness_witnesspb_witness_proto_init() }
@@ -188,7 +247,7 @@ func file_internal_witness_witnesspb_witness_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_witness_witnesspb_witness_proto_rawDesc), len(file_internal_witness_witnesspb_witness_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

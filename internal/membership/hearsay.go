@@ -1,0 +1,40 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// When a whole cluster starts, memberlist must bring every node two rumours of
+// every other: that it is there, and then that it is willing. That takes time in
+// proportion to the cluster. The lease's contacts say both things of the whole
+// roster in one packet, and spread in about a second at any size. So the view
+// takes their word for any seat of which memberlist has nothing to say.
+
+// hearsay lists the seats that have been in touch within the reprieve, and that
+// memberlist does not know or knows only as starting. The caller holds mu.
+func (m *Membership) hearsay(now instant, reprieve time.Duration) (members []Member) {
+	for i, s := range m.contacts.seats {
+		p, known := m.census.latest[s.ID]
+		if s.ID == m.name.id || known && !(p.starting && p.present(m.self.Cluster)) {
+			continue
+		}
+		// It takes a fresher contact to enter the view than to stay in it, or late
+		// news of a node's last moments would bring it back from the dead.
+		if age := now.since(m.contacts.last[i]); age >= reprieve || age >= reprieve/2 && !m.View().Alive(s.ID) {
+			continue
+		}
+		if !known {
+			p.Member = s.member(m.self.Cluster)
+		}
+		p.Willing = m.contacts.willing[i]
+		members = append(members, p.Member)
+	}
+	return members
+}
+
+// member describes the node as far as the roster can. Its version is not known.
+func (s Seat) member(c ident.Cluster) Member {
+	return Member{ID: s.ID, Name: s.Name, Addr: s.Addr, URL: s.URL, Machine: s.Machine, Zone: s.Zone, Cluster: c}
+}

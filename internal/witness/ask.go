@@ -1,0 +1,133 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/wake"
+	"github.com/keelhaul/keelhaul/internal/witness/witnesspb"
+)
+
+// Questions go out in rounds. Who is asked when decides only how soon the verdict
+// comes: what it takes is in evidence.go.
+const (
+	askEvery = 100 * time.Millisecond
+
+	// A round asks every replica peer, and this many of the others. The answers
+	// must fit a socket's buffer, and a node that waits long for the rest of its
+	// cluster must not spend its processor on the absent.
+	aliveEachRound, absentEachRound = 100, 16
+
+	// patience is for how many rounds a replica peer is awaited although gossip does
+	// not know it. A starved process skips rounds, and so does not blame the peer.
+	patience = 12
+)
+
+// ask sends a round of questions.
+func (w *Witness) ask(t *placement.Table, alive map[ident.Node]string) {
+	question := codec.Encode(&witnesspb.Note{Nonce: w.nonce})
+	for _, id := range w.nextRound(t, alive) {
+		w.cfg.Send(id, question)
+	}
+}
+
+// nextRound chooses among the peers whose answer could change the verdict.
+func (w *Witness) nextRound(t *placement.Table, alive map[ident.Node]string) []ident.Node {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var near, up, absent []ident.Node
+	replicas := replicaPeers(t, w.evidence.self)
+	consider := func(id ident.Node, name string) {
+		p := w.evidence.peers[id]
+		if p == nil {
+			p = &peer{name: name}
+			w.evidence.peers[id] = p
+		}
+		p.owes = false
+		switch {
+		case p.said != nil && !(w.stale.Load() && p.said.Standing == witnesspb.Standing_STANDING_ASKING):
+		case replicas[id]:
+			near = append(near, id)
+		case alive[id] != "":
+			up = append(up, id)
+		default:
+			absent = append(absent, id)
+		}
+	}
+	for _, m := range t.Members {
+		if m.ID != w.evidence.self {
+			consider(m.ID, m.Name)
+		}
+	}
+	for id, name := range alive {
+		if id != w.evidence.self && t.Member(id) == nil && t.Named(name) != nil {
+			consider(id, name)
+		}
+	}
+
+	round := slices.Concat(near, w.draw(up, aliveEachRound), w.draw(absent, absentEachRound))
+	for _, id := range round {
+		p := w.evidence.peers[id]
+		p.asked, p.owes = p.asked+1, true
+	}
+	w.owed = len(round)
+	return round
+}
+
+// draw picks up to n at random, so that nodes which start together ask different peers.
+func (w *Witness) draw(ids []ident.Node, n int) []ident.Node {
+	w.cfg.Env.Rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return ids[:min(n, len(ids))]
+}
+
+// Noted takes in an answer, or replies to a question. It replies whatever the
+// state of its own disk, or a cluster that was all restarted would wait for itself.
+func (w *Witness) Noted(from ident.Node, packet []byte) (reply []byte) {
+	var note witnesspb.Note
+	switch {
+	case note.UnmarshalVT(packet) != nil:
+	case note.Testimony == nil:
+		return codec.Encode(&witnesspb.Note{Nonce: note.Nonce, Testimony: w.testify(from)})
+	case note.Nonce == w.nonce: // what cleared an earlier life says nothing of the syncs since
+		w.hear(from, note.Testimony)
+	}
+	return nil
+}
+
+func (w *Witness) testify(about ident.Node) *witnesspb.Testimony {
+	said := &witnesspb.Testimony{Mark: w.cfg.Disk.Mark(about)}
+	if t := w.cfg.Table(); t != nil {
+		said.Table = t.Version
+	}
+	if w.cfg.Disk.Trusted() {
+		said.Standing = witnesspb.Standing_STANDING_TRUSTED
+	} else if w.stale.Load() {
+		said.Standing = witnesspb.Standing_STANDING_STALE
+	}
+	return said
+}
+
+func (w *Witness) hear(from ident.Node, said *witnesspb.Testimony) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p := w.evidence.peers[from]
+	if p == nil { // another node has the address of the one that was asked
+		return
+	}
+	// Answers overtake each other, and a peer may crash before saving what it said.
+	p.said = &witnesspb.Testimony{
+		Mark:     max(said.Mark, p.said.GetMark()),
+		Table:    max(said.Table, p.said.GetTable()),
+		Standing: max(said.Standing, p.said.GetStanding()),
+	}
+	// Weighing reads the whole table, so it is done for a round and not for an answer.
+	if p.owes {
+		p.owes = false
+		if w.owed--; w.owed == 0 {
+			wake.Up(w.news)
+		}
+	}
+}
