@@ -26,7 +26,7 @@ These were argued, not measured.
   admission, and clients would be shed where now timers wait.
 - *A second pool of 8,192 a node, for timers behind another of their own actor.* Chosen.
   It is a higher limit, not a cure: with more than that due at once on slow actors, the
-  other timers of their shards wait again.
+  other timers of their shards wait again. [48](48-slow-actors.md) replaced it.
 
 ## Wrong guesses
 

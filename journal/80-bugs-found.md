@@ -74,3 +74,5 @@ The bugs that were found in code that we had thought finished. Where a number li
 | A cut-off host could tell an operator 404 for a parked message, or a client 500 for an id that its successor had applied. | Both came of its own state, and commit nothing. | A majority confirms the host first. |
 | A cut-off node could accept a drain or a resume that did not happen, or refuse one wrongly. | The name was looked up in a copy of the table, and an edit that changed nothing was answered without a commit. | The directory's leader looks it up, once a majority has confirmed it. |
 | A node that was opening its disk said 503 where 401 or 403 was due. | Tokens were judged by a part that did not exist yet. | The listener's front judges them too. |
+| Slow actors made others' timers and mail minutes late. | Shared limits counted messages. | They count actors ([48](48-slow-actors.md)). |
+| A dozen slow receivers made a node shed all sends. | Their mailboxes filled its budget. | Mail far back in a mailbox has its own ([48](48-slow-actors.md)). |

@@ -91,6 +91,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [45](45-breaking-the-safeguards.md) Breaking each safeguard, to show that a test notices.
 - [46](46-reading-the-core-as-an-enemy.md) Reading the core as an enemy.
 - [47](47-where-features-meet.md) Reading it again, for the places where features meet.
+- [48](48-slow-actors.md) Why limits count actors and not messages: what slow actors did to bystanders.
 - [80](80-bugs-found.md) Every bug that a test, a fault run or a review found.
 - [81](81-an-audit-from-outside.md) An audit from outside.
 - [83](83-thirty-minutes-at-full-cpu.md) Thirty minutes at full CPU.

@@ -74,8 +74,10 @@ type Host struct {
 	shards    atomic.Pointer[[]*shard] // by range; replaced whole, under mu
 	admitted  atomic.Int64             // the cost of jobs not yet answered
 	postponed atomic.Int64             // the part of that which waits for predecessors
+	crowding  atomic.Int64             // and the part that is mail far back in a mailbox
 	loading   chan struct{}            // a slot for each activation being read
-	queued    chan struct{}            // and for each timer behind another of its actor
+	standing  chan struct{}            // and for each actor that is long in firing its timers
+	nLanes    atomic.Int64             // actors that have timers firing
 	workers   workers
 	hung      hung
 	heat      heat
@@ -97,7 +99,7 @@ func New(c Config) *Host {
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
 	h := &Host{
 		Config: c, services: map[string]service{},
-		loading: make(chan struct{}, maxLoading), queued: make(chan struct{}, maxQueued),
+		loading: make(chan struct{}, maxLoading), standing: make(chan struct{}, maxStanding),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	for name, s := range c.Services {
@@ -151,7 +153,7 @@ func (h *Host) serve(session *journal.Session) {
 	sh := newShard(h, session)
 	var tasks sync.WaitGroup
 	tasks.Go(sh.relay.run)
-	tasks.Go(sh.timers.run)
+	tasks.Go(newFiring(sh.timers).run)
 	tasks.Go(sh.calls.run)
 	tasks.Go(sh.parking.run)
 	tasks.Go(session.Expire)

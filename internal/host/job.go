@@ -43,9 +43,10 @@ type job struct {
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
 
-	slow bool  // its handler overran, now or on an earlier try
-	cost int64 // what it was admitted at
-	done func(api.Ack, error)
+	slow   bool  // its handler overran, now or on an earlier try
+	cost   int64 // what it was admitted at
+	crowds bool  // it is counted in [Host.crowding] too
+	done   func(api.Ack, error)
 }
 
 // jobOverhead is roughly what a job holds on to besides its body, here and in
@@ -87,6 +88,13 @@ var (
 	clientLimits = limits{actorJobs: 4096, nodeBytes: 64 << 20}
 	mailLimits   = limits{actorJobs: 8192, nodeBytes: 96 << 20, congested: true}
 	timerLimits  = limits{actorJobs: 16384, nodeBytes: 112 << 20, congested: true}
+)
+
+// Mail that finds longMailbox jobs before it has a budget of its own. Otherwise a
+// dozen slow receivers could fill the node's, and keep out every other actor's work.
+const (
+	longMailbox      = 32
+	maxCrowdingBytes = 24 << 20
 )
 
 var (

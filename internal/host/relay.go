@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	maxDeliveries = 1024 // under way from one shard
-	// maxToOne of them may be for one receiver, so that a slow one with many
-	// senders leaves room for the rest.
-	maxToOne = 256
+	// maxReceivers have deliveries under way from one shard. It is they that are
+	// counted, so that a slow one takes one place however many senders it has.
+	maxReceivers = 1024
+	// sharedDeliveries are divided among the receivers that have several senders.
+	sharedDeliveries = 512
 	// trimEvery lets many deliveries share the entry that trims them.
 	trimEvery = 250 * time.Millisecond
 
@@ -37,17 +38,21 @@ type relay struct {
 	scanned   bool // every route with mail on the disk is in routes
 	routes    map[journal.Route]*route
 	ready     []*route
-	underWay  int
 	receivers map[ident.Actor]receiver
+	served    int                 // receivers with a delivery under way
+	sought    int                 // receivers with several routes
 	delivered []journal.Delivered // and not yet trimmed
 }
 
 // receiver counts an actor's routes that are ready or under way, and holds back
 // those that would be too many.
 type receiver struct {
-	routes int
-	held   []*route
+	routes   int
+	underWay int
+	held     []*route
 }
+
+func (to receiver) wanted() int { return to.routes + len(to.held) }
 
 // route is the mail from one sender to one receiver. It is always in ready,
 // held back, under way, or waiting for a retry.
@@ -75,7 +80,7 @@ func (r *relay) post(key journal.Route, mail *pb.Mail) {
 	rt = &route{Route: key, more: true}
 	if r.scanned && mail != nil { // then nothing older is waiting
 		rt.next = mail.Number
-		waits := r.underWay+len(r.ready) >= maxDeliveries || r.receivers[key.To].routes >= maxToOne
+		waits := r.served+len(r.ready) >= maxReceivers || r.receivers[key.To].routes >= r.share()
 		if !waits || len(mail.Body) <= keepBytes {
 			rt.run, rt.more = []*pb.Mail{mail}, false
 		}
@@ -84,9 +89,15 @@ func (r *relay) post(key journal.Route, mail *pb.Mail) {
 	r.enqueue(rt)
 }
 
+// share is how many of one receiver's routes may be ready or under way.
+func (r *relay) share() int { return fairShare(sharedDeliveries, r.sought) }
+
 func (r *relay) enqueue(rt *route) {
 	to := r.receivers[rt.To]
-	if to.routes < maxToOne {
+	if to.wanted() == 1 {
+		r.sought++
+	}
+	if len(to.held) == 0 && to.routes < r.share() {
 		to.routes++
 		r.ready = append(r.ready, rt)
 		wake.Up(r.wake)
@@ -96,17 +107,24 @@ func (r *relay) enqueue(rt *route) {
 	r.receivers[rt.To] = to
 }
 
-// makeRoom passes a finished delivery's place to the route that has waited longest for it.
+// makeRoom ends a delivery, and readies the routes that have waited longest for its receiver.
 func (r *relay) makeRoom(actor ident.Actor) {
 	to := r.receivers[actor]
-	if len(to.held) > 0 {
+	if to.underWay--; to.underWay == 0 {
+		r.served--
+	}
+	if to.routes--; to.wanted() == 1 {
+		r.sought--
+	}
+	for ; len(to.held) > 0 && to.routes < r.share(); to.routes++ {
 		r.ready = append(r.ready, to.held[0])
 		to.held[0], to.held = nil, to.held[1:]
-	} else if to.routes--; to.routes == 0 {
-		delete(r.receivers, actor)
-		return
 	}
-	r.receivers[actor] = to
+	if to.routes == 0 {
+		delete(r.receivers, actor)
+	} else {
+		r.receivers[actor] = to
+	}
 }
 
 func (r *relay) run() {
@@ -145,18 +163,22 @@ func (r *relay) run() {
 func (r *relay) busy() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.underWay+len(r.delivered) > 0
+	return r.served+len(r.delivered) > 0
 }
 
 // take hands out a ready route, and says whether its mail must be read.
 func (r *relay) take() (rt *route, onDisk bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.ready) == 0 || r.underWay >= maxDeliveries {
+	if len(r.ready) == 0 || r.served >= maxReceivers {
 		return nil, false
 	}
 	rt, r.ready[0], r.ready = r.ready[0], nil, r.ready[1:]
-	r.underWay++
+	to := r.receivers[rt.To]
+	if to.underWay++; to.underWay == 1 {
+		r.served++
+	}
+	r.receivers[rt.To] = to
 	if onDisk = rt.run == nil; onDisk {
 		rt.more = false // mail that commits from here on sets it again
 	}
@@ -178,7 +200,7 @@ func (r *relay) settle(rt *route, receipt Receipt, onDisk bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.makeRoom(rt.To)
-	if r.underWay--; len(r.ready) > 0 {
+	if len(r.ready) > 0 {
 		wake.Up(r.wake)
 	}
 	rt.more = rt.more || onDisk // the read may have been cut short

@@ -23,7 +23,7 @@ func TestRoutesThatMustWaitLeaveLargeMailOnTheDisk(t *testing.T) {
 				t.Fatalf("waiting %s, a route would begin at %d", name, rt.next)
 			}
 		}
-		if kept == 0 || kept > maxDeliveries {
+		if kept == 0 || kept > maxReceivers {
 			t.Errorf("waiting %s, %d routes keep their mail in memory", name, kept)
 		}
 	}

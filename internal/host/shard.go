@@ -67,6 +67,7 @@ func (sh *shard) admit(actor ident.Actor, l limits, jobs []*job) error {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	a := sh.actors[actor]
+	crowds := a != nil && jobs[0].from != "" && len(a.mailbox) >= longMailbox
 	switch {
 	case sh.over:
 		return ErrNotHost
@@ -74,7 +75,7 @@ func (sh *shard) admit(actor ident.Actor, l limits, jobs []*job) error {
 		// The key may be part of a request's buffer, which must not live as long.
 		a = &activation{shard: sh, typ: typ, actor: ident.Actor{Type: typ.Name, Key: strings.Clone(actor.Key)}}
 		sh.actors[a.actor] = a
-	case len(a.mailbox) >= l.actorJobs:
+	case len(a.mailbox) >= l.actorJobs || crowds && sh.crowding.Load() > maxCrowdingBytes:
 		sh.metrics.shed.Inc()
 		return errActorBusy
 	case a.idleAt != nil:
@@ -83,6 +84,9 @@ func (sh *shard) admit(actor ident.Actor, l limits, jobs []*job) error {
 	for _, j := range jobs {
 		j.cost = int64(len(j.body)) + jobOverhead
 		sh.admitted.Add(j.cost)
+		if j.crowds = crowds; crowds {
+			sh.crowding.Add(j.cost)
+		}
 	}
 	a.mailbox = append(a.mailbox, jobs...)
 	a.review()
@@ -96,6 +100,9 @@ func errUnknownType(a ident.Actor) error {
 // answer ends an admitted job. It must not be called under the lock.
 func (sh *shard) answer(j *job, ack api.Ack, err error) {
 	sh.admitted.Add(-j.cost)
+	if j.crowds {
+		sh.crowding.Add(-j.cost)
+	}
 	if j.span != nil {
 		j.span.End(failureOf(err))
 	}

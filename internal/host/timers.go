@@ -5,46 +5,39 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
-	maxFiring = 256 // at once, in one shard
-	// maxQueued more, over the node, may wait behind another timer of their own
-	// actor. Up to there, a slow actor with many timers delays nobody else's.
-	maxQueued = 8192
 	// lookEvery is the longest sleep, since the wall clock may step.
 	lookEvery = time.Second
 	// retryFailed is the wait before timers whose turns failed fire again.
 	retryFailed = time.Second
 )
 
-// timers fires a shard's timers. They stay on the disk, in due order within each
-// slice. Memory holds one time for each slice, however many timers there are.
+// timers finds a shard's timers as they come due. They stay on the disk, in due order
+// within each slice. Memory holds one time for each slice, however many timers there are.
 //
 // To fire one twice is harmless: its turn looks it up, and finds it gone.
 type timers struct {
 	*shard
 	agenda journal.Agenda // a service's calls come due in the same way
 	wake   chan struct{}
-	firing chan struct{}
 
 	mu      sync.Mutex
 	next    []int64               // by slice: no timer before this awaits firing
 	wakeAt  int64                 // when run will look again
 	failed  map[ident.Slice]int64 // the earliest whose turn failed
 	retryAt time.Time
-	busy    map[ident.Actor]int // how many of its timers are firing
 }
 
 func newTimers(sh *shard, agenda journal.Agenda) *timers {
 	r := sh.session.Range()
 	return &timers{
-		shard: sh, agenda: agenda, wake: make(chan struct{}, 1), firing: make(chan struct{}, maxFiring),
-		next: slices.Repeat([]int64{journal.Never}, int(r.End-r.Start)), failed: map[ident.Slice]int64{}, busy: map[ident.Actor]int{},
+		shard: sh, agenda: agenda, wake: make(chan struct{}, 1),
+		next: slices.Repeat([]int64{journal.Never}, int(r.End-r.Start)), failed: map[ident.Slice]int64{},
 	}
 }
 
@@ -61,12 +54,6 @@ func (t *timers) expect(slice ident.Slice, dueMs int64) {
 func (t *timers) lower(slice ident.Slice, dueMs int64) {
 	next := &t.next[slice-t.session.Range().Start]
 	*next = min(*next, dueMs)
-}
-
-func (t *timers) run() {
-	if t.session.FirstDue(t.expect) == nil {
-		t.watch(t.fire)
-	}
 }
 
 // watch calls fire for what comes due, until the session ends.
@@ -134,47 +121,6 @@ func (t *timers) plan() (sleep time.Duration, ok bool) {
 	t.wakeAt = slices.Min(t.next)
 	ms := min(max(t.wakeAt-t.nowMs(), 1), lookEvery.Milliseconds())
 	return time.Duration(ms) * time.Millisecond, t.wakeAt != journal.Never || len(t.failed) > 0
-}
-
-func (t *timers) fire(f journal.Firing) {
-	slots := t.takeSlot(t.countFiring(f.Actor, +1) > 1)
-	if slots == nil {
-		return
-	}
-	t.accept(f.Actor, timerLimits, &job{timer: f.Name, setAt: f.SetAt, done: func(_ api.Ack, err error) {
-		<-slots
-		t.countFiring(f.Actor, -1)
-		if err != nil {
-			t.fail(f)
-		}
-	}})
-}
-
-// takeSlot waits for room to fire a timer, and says where it found some. That is
-// nil if the session ended first.
-func (t *timers) takeSlot(behindAnother bool) <-chan struct{} {
-	if behindAnother {
-		select {
-		case t.queued <- struct{}{}:
-			return t.queued
-		default:
-		}
-	}
-	select {
-	case t.firing <- struct{}{}:
-		return t.firing
-	case <-t.session.Context().Done():
-		return nil
-	}
-}
-
-func (t *timers) countFiring(a ident.Actor, delta int) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.busy[a] += delta; t.busy[a] == 0 {
-		delete(t.busy, a)
-	}
-	return t.busy[a]
 }
 
 func (t *timers) fail(f journal.Firing) {

@@ -1,0 +1,120 @@
+package host_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/host"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// All these actors are in one shard. The slow ones refuse, so that their states stay small.
+var sluggish = note{Hang: time.Second, Refuse: true}
+
+// sendAll sends n notes, as many at a time as the host admits.
+func (w *world) sendAll(n int, draw func(i int) (key string, n note)) {
+	w.t.Helper()
+	for first := 0; first < n; first += 1000 {
+		var sent []<-chan answer
+		for i := first; i < min(first+1000, n); i++ {
+			key, n := draw(i)
+			sent = append(sent, w.begin(key, "id", "", n))
+		}
+		for _, answered := range sent {
+			w.Must((<-answered).err)
+		}
+	}
+}
+
+func (w *world) position(key string) int {
+	w.t.Helper()
+	state, err := w.host.Load().Read(w.t.Context(), ident.Actor{Type: "diary", Key: key})
+	w.Must(err)
+	return int(state.Position)
+}
+
+// awaitPosition fails unless an actor has had that many turns within the time.
+func (w *world) awaitPosition(key string, position int, within time.Duration) {
+	w.t.Helper()
+	start := time.Now()
+	for ; w.position(key) < position; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > within {
+			w.t.Errorf("after %v, %s has had %d of %d turns", within, key, w.position(key), position)
+			return
+		}
+	}
+	w.t.Logf("%s had its %d turns after %v", key, position, time.Since(start))
+}
+
+func TestTimersOfSlowActorsDelayNobodyElses(t *testing.T) {
+	for _, c := range []struct{ actors, timers int }{{12, 1000}, {300, 50}, {3000, 5}} {
+		t.Run(fmt.Sprint(c.actors, "x", c.timers), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.sendAll(c.actors, func(i int) (string, note) {
+					return fmt.Sprint(i), note{Errand: &errand{Timers: c.timers, Query: sluggish}}
+				})
+				time.Sleep(100 * time.Millisecond)
+				w.run("one", "set", errand{Timers: 1, Query: note{Refuse: true}})
+				w.run("many", "set", errand{Timers: 200, Query: note{Refuse: true}})
+				w.awaitPosition("one", 2, 2*time.Second)
+				w.awaitPosition("many", 201, 2*time.Second)
+
+				time.Sleep(time.Duration(c.timers+2) * sluggish.Hang) // nor do they delay each other
+				for i := range c.actors {
+					if got := w.position(fmt.Sprint(i)); got != c.timers+1 {
+						t.Fatalf("actor %d has fired %d of its timers", i, got-1)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestFailingTimersHideNoneOfTheirActorsLaterOnes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.run("a", "failing", errand{Timers: 600, Query: note{Panic: true}})
+		w.Must(w.send("a", note{Line: "set", In: 3 * time.Second, Then: &note{Line: "fired"}}).err)
+		time.Sleep(3100 * time.Millisecond)
+		w.wantLines("a", "failing", "set", "fired")
+	})
+}
+
+func TestMailForSlowReceiversDelaysNobodyElses(t *testing.T) {
+	const receivers, senders = 20, 300 // to each
+	inWorld(t, func(t *testing.T, w *world) {
+		w.sendAll(receivers*senders, func(i int) (string, note) {
+			return fmt.Sprint(i), note{Tell: actor.Key[diary](fmt.Sprint("slow", i/senders)), Then: &sluggish}
+		})
+		w.tell("a", "one", note{Refuse: true})
+		w.sendAll(1000, func(i int) (string, note) { return fmt.Sprint("a", i), note{Tell: "many", Then: &note{Refuse: true}} })
+		w.awaitPosition("one", 1, time.Second)
+		w.awaitPosition("many", 1000, time.Second)
+
+		time.Sleep((senders + 2) * sluggish.Hang)
+		for i := range receivers {
+			if got := w.position(fmt.Sprint("slow", i)); got != senders {
+				t.Fatalf("receiver %d has had %d pieces of mail", i, got)
+			}
+		}
+	})
+}
+
+// Senders on many nodes, and their retries, can bring more than one relay would.
+func TestMailboxesOfSlowReceiversLeaveRoomOnTheNode(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		run := make([]*pb.Mail, journal.MaxMails)
+		for i := range run {
+			run[i] = &pb.Mail{Number: uint64(i + 1), Message: "note", Body: []byte(`{"Hang":1000000000,"Refuse":true}`)}
+		}
+		for i := range 20 * 64 {
+			route := journal.Route{From: ident.Actor{Type: "diary", Key: fmt.Sprint(i)}, To: ident.Actor{Type: "diary", Key: fmt.Sprint("slow", i/64)}}
+			w.host.Load().Receive(&host.Delivery{Route: route, Mail: run}, func(host.Receipt, error) {})
+		}
+		w.tell("a", "b", note{Line: "mail"})
+		w.awaitPosition("b", 1, time.Second)
+	})
+}

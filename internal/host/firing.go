@@ -1,0 +1,200 @@
+package host
+
+import (
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+const (
+	// maxSeated actors of a shard have timers firing at once.
+	maxSeated = 256
+	// One that takes longer than seatTime is slow, or has many. It gives its seat up
+	// and goes on standing, as maxStanding may over the node.
+	seatTime    = 100 * time.Millisecond
+	maxStanding = 8192
+	// sharedFirings are divided among the node's actors that have timers firing.
+	sharedFirings = 4096
+)
+
+// fairShare is how much one of several claimants may have under way: one, so that
+// none waits for another, and an equal part of a pool. What was taken while there
+// were fewer is not taken back, so together they may hold the pool about six times.
+func fairShare(pool, claimants int) int { return 1 + min(pool/max(claimants, 1), 255) }
+
+// firing takes a shard's due timers to their actors, so that however many wait for
+// slow actors, those of the others do not wait behind them.
+//
+// The agenda lists them by time, not by actor. So the scan of it never stops for an
+// actor: it passes over the timers of one that has its share firing, and that actor
+// reads them again for itself, at its own pace. What waits stays on the disk.
+type firing struct {
+	*timers
+	seats      chan struct{}
+	catchingUp sync.WaitGroup
+
+	mu    sync.Mutex
+	lanes map[ident.Actor]*lane
+}
+
+// lane is an actor that has timers firing.
+type lane struct {
+	actor ident.Actor
+	place chan struct{} // where it is counted: seats or standing
+	stand *time.Timer
+	out   int // timers in its mailbox, or being saved
+
+	// While it is catching up, it fires its own timers and the scan fires none.
+	room     chan struct{} // not nil then, and told when out falls
+	passedMs int64         // the earliest that the scan has passed over since it last looked
+}
+
+func newFiring(t *timers) *firing {
+	return &firing{timers: t, seats: make(chan struct{}, maxSeated), lanes: map[ident.Actor]*lane{}}
+}
+
+func (f *firing) run() {
+	if f.session.FirstDue(f.expect) == nil {
+		f.watch(f.due)
+	}
+	f.catchingUp.Wait()
+}
+
+// due is the scan's. It waits for nothing but a seat.
+func (f *firing) due(timer journal.Firing) {
+	l, passed := f.join(timer)
+	if l == nil {
+		l = f.open(timer.Actor)
+	}
+	if l != nil && !passed {
+		f.fire(l, timer)
+	}
+}
+
+// join counts a timer in its actor's lane, if it has one, or leaves it for later.
+func (f *firing) join(timer journal.Firing) (l *lane, passed bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch l = f.lanes[timer.Actor]; {
+	case l == nil:
+		return nil, false
+	case l.room != nil:
+		l.passedMs = min(l.passedMs, timer.DueMs)
+	case f.claim(l):
+		return l, false
+	default:
+		l.room, l.passedMs = make(chan struct{}, 1), timer.DueMs
+		f.catchingUp.Go(func() { f.catchUp(l) })
+	}
+	return l, true
+}
+
+// claim counts one more timer in a lane, if that is within its share. The caller holds the lock.
+func (f *firing) claim(l *lane) bool {
+	if l.out >= fairShare(sharedFirings, int(f.nLanes.Load())) {
+		return false
+	}
+	l.out++
+	return true
+}
+
+// open makes a lane with one timer counted. It is nil if the session ends first.
+func (f *firing) open(actor ident.Actor) *lane {
+	select {
+	case f.seats <- struct{}{}:
+	case <-f.session.Context().Done():
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l := &lane{actor: actor, place: f.seats, out: 1}
+	l.stand = time.AfterFunc(seatTime, func() { f.unseat(l) })
+	f.lanes[actor] = l
+	f.nLanes.Add(1)
+	return l
+}
+
+func (f *firing) unseat(l *lane) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lanes[l.actor] != l {
+		return
+	}
+	select {
+	case f.standing <- struct{}{}:
+		<-f.seats
+		l.place = f.standing
+	default:
+		l.stand.Reset(seatTime)
+	}
+}
+
+// closeIfIdle ends a lane that has nothing left to do. The caller holds the lock.
+func (f *firing) closeIfIdle(l *lane) {
+	if l.out == 0 && l.room == nil {
+		l.stand.Stop()
+		<-l.place
+		delete(f.lanes, l.actor)
+		f.nLanes.Add(-1)
+	}
+}
+
+// fire hands on a timer that its lane has counted.
+func (f *firing) fire(l *lane, timer journal.Firing) {
+	f.accept(l.actor, timerLimits, &job{timer: timer.Name, setAt: timer.SetAt, done: func(_ api.Ack, err error) {
+		if err != nil {
+			f.fail(timer)
+		}
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		l.out--
+		wake.Up(l.room)
+		f.closeIfIdle(l)
+	}})
+}
+
+// catchUp fires what the scan has passed over. It finishes each lap before it goes
+// back for more, or timers that fail again and again would hide those behind them.
+func (f *firing) catchUp(l *lane) {
+	slice := l.actor.Slice()
+	for fromMs := f.nextLap(l); fromMs != journal.Never; fromMs = f.nextLap(l) {
+		nextMs, _ := f.session.Due(f.agenda, slice, fromMs, f.nowMs(), func(timer journal.Firing) { // an error ends the session
+			if timer.Actor == l.actor && f.awaitRoom(l) {
+				f.fire(l, timer)
+			}
+		})
+		f.expect(slice, nextMs) // the scan knows of it, unless the clock has stepped back
+	}
+}
+
+// nextLap says where a lap begins. If none is needed, the lane has caught up.
+func (f *firing) nextLap(l *lane) (fromMs int64) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if fromMs, l.passedMs = l.passedMs, journal.Never; fromMs == journal.Never {
+		l.room = nil
+		f.closeIfIdle(l)
+	}
+	return fromMs
+}
+
+// awaitRoom counts one more timer in a lane, unless the session ends first.
+func (f *firing) awaitRoom(l *lane) bool {
+	for {
+		f.mu.Lock()
+		claimed := f.claim(l)
+		f.mu.Unlock()
+		if claimed {
+			return true
+		}
+		select {
+		case <-l.room:
+		case <-f.session.Context().Done():
+			return false
+		}
+	}
+}
