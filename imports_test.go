@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/membership"},
 	{"internal/placement"},
 	{"internal/transport"},
-	{"internal/sealed", "internal/tracing"},
+	{"internal/express", "internal/sealed", "internal/tracing"},
 	{"internal/keys"},
 	{"internal/api", "internal/app", "internal/env"},
 	{"internal/ident", "internal/codec", "internal/wake"},

@@ -141,6 +141,13 @@ func (rs *routes) findActor(x *exchange, method string) *route {
 	return rs.send
 }
 
+// Brief reports whether a request is a send or a read of an actor's state. Those
+// are frequent, have one answer, and end within their time-out whatever the client does.
+func Brief(r *http.Request) bool {
+	rest, ok := strings.CutPrefix(r.RequestURI, "/v1/actors/")
+	return ok && (r.Method == http.MethodPost || r.URL.RawQuery == "" && strings.Count(rest, "/") == 1)
+}
+
 // describe serves GET /openapi.json, which is made when it is first asked for.
 func describe(types app.Registry) func(*exchange) error {
 	document := sync.OnceValues(func() ([]byte, error) { return openapi.Describe(types) })

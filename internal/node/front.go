@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/express"
+	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/sealed"
 )
 
@@ -16,6 +18,7 @@ const drainTimeout = 1500 * time.Millisecond
 // front is an HTTP server, with TLS if the node has keys.
 type front struct {
 	server  *http.Server
+	lane    *express.Lane
 	serving sync.WaitGroup
 }
 
@@ -37,7 +40,8 @@ func listenHTTP(cfg Config, addr string, handler http.Handler) (*front, error) {
 	if cfg.ring != nil {
 		listener = sealed.HTTPS(f.server, listener, cfg.ring, cfg.maxConnections(), e.Log)
 	}
-	f.serving.Go(func() { _ = f.server.Serve(listener) }) // it retries what can be retried
+	f.lane = express.New(listener, f.server, gateway.Brief)
+	f.serving.Go(func() { _ = f.server.Serve(f.lane) }) // it retries what can be retried
 	return f, nil
 }
 
@@ -45,10 +49,13 @@ func listenHTTP(cfg Config, addr string, handler http.Handler) (*front, error) {
 func (f *front) drain(timeout time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
+	_ = f.lane.Close()
 	_ = f.server.Shutdown(ctx) // close cuts off whatever is left
+	f.lane.Drain(ctx)
 }
 
 func (f *front) close() {
 	_ = f.server.Close()
+	f.lane.Abort()
 	f.serving.Wait()
 }

@@ -24,19 +24,13 @@ func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, most int, o
 	d := &door{Listener: inner, most: int64(most + LobbySize), out: out, warnings: rate.Sometimes{Interval: warnEvery}}
 	server.ErrorLog = log.New(d, "", 0)
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
-		return context.WithValue(ctx, visitKey{}, &visit{raw: c.(*tls.Conn).NetConn()})
-	}
-	server.ConnState = func(c net.Conn, state http.ConnState) {
-		if state == http.StateClosed || state == http.StateHijacked {
-			d.lobby.Leave(c.(*tls.Conn).NetConn())
-			d.open.Add(-1)
-		}
+		return context.WithValue(ctx, visitKey{}, visitUnder(c))
 	}
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if v := r.Context().Value(visitKey{}).(*visit); !v.proven && ring.Grant(api.Bearer(r)) != nil {
 			v.proven = true
-			d.lobby.Leave(v.raw)
+			d.lobby.Leave(v.Conn)
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -45,8 +39,28 @@ func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, most int, o
 
 // visit is one connection. Its requests come one at a time.
 type visit struct {
-	raw    net.Conn
+	net.Conn
+	door   *door
 	proven bool
+	over   atomic.Bool
+}
+
+func (v *visit) Close() error {
+	if !v.over.Swap(true) {
+		v.door.lobby.Leave(v.Conn)
+		v.door.open.Add(-1)
+	}
+	return v.Conn.Close()
+}
+
+// visitUnder looks through TLS, and whatever else wraps a connection as TLS does.
+func visitUnder(c net.Conn) *visit {
+	for {
+		if v, ok := c.(*visit); ok {
+			return v
+		}
+		c = c.(interface{ NetConn() net.Conn }).NetConn()
+	}
 }
 
 type visitKey struct{}
@@ -70,7 +84,7 @@ func (d *door) Accept() (net.Conn, error) {
 		if d.open.Load() < d.most {
 			d.open.Add(1)
 			d.lobby.Enter(raw)
-			return raw, nil
+			return &visit{Conn: raw, door: d}, nil
 		}
 		raw.Close()
 		d.warnings.Do(func() {

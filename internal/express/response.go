@@ -1,0 +1,119 @@
+package express
+
+import (
+	"bytes"
+	"cmp"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxHeld is the most of a body of declared length that waits for its handler to
+// return. More is written at once, while the handler still accounts for its memory.
+const maxHeld = 1 << 10
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// response is the [http.ResponseWriter] for all the requests of one connection.
+// A small answer leaves in one write.
+type response struct {
+	conn     net.Conn
+	closing  *atomic.Bool
+	patience time.Duration // for a client to take an answer and send its next request
+
+	date   []byte // the Date field, as of second
+	second int64
+
+	// For one request.
+	header   http.Header
+	status   int
+	held     []byte
+	deadline time.Time // the handler's, for writing
+	begun    bool      // the head has left
+	failed   bool
+}
+
+func (w *response) Header() http.Header { return w.header }
+
+func (w *response) WriteHeader(status int) { w.status = cmp.Or(w.status, status) }
+
+func (w *response) Write(p []byte) (int, error) {
+	if !w.begun && (len(w.held)+len(p) <= maxHeld || w.header["Content-Length"] == nil) {
+		w.held = append(w.held, p...)
+		return len(p), nil
+	}
+	if !w.begun {
+		w.begin()
+	}
+	if w.failed {
+		return 0, net.ErrClosed
+	}
+	n, err := w.conn.Write(p)
+	w.failed = err != nil
+	return n, err
+}
+
+// SetWriteDeadline is for [http.ResponseController].
+func (w *response) SetWriteDeadline(t time.Time) error {
+	w.deadline = t
+	return nil
+}
+
+// These are too. They have nothing to do when the request has come whole.
+
+func (w *response) SetReadDeadline(time.Time) error { return nil }
+func (w *response) EnableFullDuplex() error         { return nil }
+func (w *response) Flush()                          {}
+
+// begin sends the head, and what there is of the body.
+func (w *response) begin() {
+	now := time.Now()
+	if now.Unix() != w.second {
+		w.second, w.date = now.Unix(), now.UTC().AppendFormat(w.date[:0], "Date: "+http.TimeFormat+"\r\n")
+	}
+	b := buffers.Get().(*bytes.Buffer)
+	defer buffers.Put(b)
+	b.Reset()
+	status := cmp.Or(w.status, http.StatusOK)
+	b.WriteString("HTTP/1.1 ")
+	b.Write(strconv.AppendInt(b.AvailableBuffer(), int64(status), 10))
+	b.WriteByte(' ')
+	b.WriteString(http.StatusText(status))
+	b.WriteString("\r\n")
+	if w.closing.Load() {
+		w.header.Set("Connection", "close")
+	}
+	_ = w.header.Write(b) // a buffer does not fail
+	b.Write(w.date)
+	if w.header["Content-Length"] == nil {
+		b.WriteString("Content-Length: ")
+		b.Write(strconv.AppendInt(b.AvailableBuffer(), int64(len(w.held)), 10))
+		b.WriteString("\r\n")
+	}
+	b.WriteString("\r\n")
+	b.Write(w.held)
+
+	_ = w.conn.SetDeadline(now.Add(w.patience))
+	if !w.deadline.IsZero() {
+		_ = w.conn.SetWriteDeadline(w.deadline)
+	}
+	_, err := w.conn.Write(b.Bytes())
+	w.begun, w.failed = true, err != nil
+}
+
+// finish completes the answer, and reports whether another request may follow.
+func (w *response) finish() bool {
+	if !w.begun {
+		w.begin()
+	}
+	again := !w.failed && w.header["Connection"] == nil
+	clear(w.header)
+	if w.held = w.held[:0]; cap(w.held) > 2*maxHeld {
+		w.held = nil
+	}
+	w.status, w.deadline, w.begun = 0, time.Time{}, false
+	return again
+}
