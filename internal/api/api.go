@@ -38,6 +38,8 @@ type Send struct {
 	Body    json.RawMessage `json:"body"`
 	// Trace is the W3C traceparent that came with the send, if any.
 	Trace string `json:"traceparent,omitempty"`
+	// Patience, if set, is the longest wait for After. It is the gateway's to set.
+	Patience time.Duration `json:"-"`
 }
 
 // Actor is the send's target.

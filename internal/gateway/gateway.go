@@ -66,6 +66,7 @@ type Gateway struct {
 	Config
 	budget    budget
 	turnstile *turnstile
+	shedding  shedding
 	metrics   *metrics
 	routes    routes
 
@@ -78,6 +79,7 @@ type Gateway struct {
 // [http.ServeMux] between them would redirect the paths of keys such as "..".
 func New(c Config) *Gateway {
 	g := &Gateway{Config: c, turnstile: newTurnstile(), pageFetches: make(chan struct{}, maxPageFetches)}
+	g.shedding.epoch = time.Now()
 	g.budget.limit = cmp.Or(c.MemoryBudget, defaultBudget)
 	g.watchers.limit, g.watchPages.limit = g.budget.limit/watchShare, g.budget.limit/watchShare
 	g.metrics = newMetrics(c.Env.Metrics, &g.budget)
@@ -98,6 +100,9 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	}
 	if err != nil {
 		x.fail(err)
+	}
+	if x.status == http.StatusTooManyRequests && route.audience == senders {
+		g.shedding.note()
 	}
 	if !x.streaming { // how long a stream lasted is no latency
 		route.observe(x.status, time.Since(x.start))

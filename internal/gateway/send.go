@@ -69,8 +69,10 @@ func (g *Gateway) dispatch(t timing, sends []*api.Send, results []api.Result) {
 	if f.missing == 0 {
 		return
 	}
+	patience := g.shedding.patience()
 	for i, s := range sends {
 		if s != nil {
+			s.Patience = patience
 			g.Actors.Send(s, t.work, func(r api.Result) { f.record(i, r) })
 		}
 	}
@@ -81,6 +83,12 @@ func (g *Gateway) dispatch(t timing, sends []*api.Send, results []api.Result) {
 	case <-f.landed:
 	case <-timer.C:
 		f.abandon()
+	}
+	for _, r := range results {
+		if r.Err != nil && r.Err.Code == api.CodeOverloaded {
+			g.shedding.note()
+			break
+		}
 	}
 }
 

@@ -32,7 +32,12 @@ func (a *activation) postpone(j *job) error {
 	a.postponed[j.after] = append(a.postponed[j.after], j)
 	a.nPostponed++
 	sh.postponed.Add(j.cost)
-	j.expiry = time.AfterFunc(time.Until(j.deadline)/2, func() { a.giveUp(j) })
+	wait := time.Until(j.deadline)
+	if j.patience > 0 {
+		wait = min(wait, j.patience)
+	}
+	until := time.Now().Add(wait)
+	j.expiry = time.AfterFunc(wait/2, func() { a.giveUp(j, until) })
 	return nil
 }
 
@@ -40,7 +45,7 @@ func (a *activation) postpone(j *job) error {
 // predecessor is missing is to read the actor, and a host that was replaced would say
 // it of a message that its successor has applied. Most waits are over long before
 // this, and cost no round trip.
-func (a *activation) giveUp(j *job) {
+func (a *activation) giveUp(j *job, until time.Time) {
 	sh := a.shard
 	ctx, cancel := context.WithDeadline(context.Background(), j.deadline)
 	defer cancel()
@@ -51,7 +56,7 @@ func (a *activation) giveUp(j *job) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if slices.Contains(a.postponed[j.after], j) {
-		j.expiry = time.AfterFunc(time.Until(j.deadline), func() {
+		j.expiry = time.AfterFunc(time.Until(until), func() {
 			if a.expire(j) {
 				sh.answer(j, api.Ack{}, err)
 			}

@@ -216,6 +216,6 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 	}
 	sh.accept(s.Actor(), clientLimits, &job{
 		message: s.Message, body: s.Body, trace: s.Trace,
-		id: s.ID, after: s.After, request: request, deadline: deadline, done: done,
+		id: s.ID, after: s.After, patience: s.Patience, request: request, deadline: deadline, done: done,
 	})
 }

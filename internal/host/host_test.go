@@ -227,6 +227,17 @@ func TestAfter(t *testing.T) {
 	})
 }
 
+func TestAfterWithLittlePatience(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		answered, start := make(chan answer, 1), time.Now()
+		s := &api.Send{Type: "diary", Key: "a", Message: "note", ID: "2", After: "1", Body: []byte("{}"), Patience: time.Second}
+		w.host.Load().Send(s, 1, start.Add(time.Minute), func(ack api.Ack, err error) { answered <- answer{ack, err} })
+		if w.wantCode(<-answered, api.CodePredecessorMissing); time.Since(start) != time.Second {
+			t.Errorf("it waited %v", time.Since(start))
+		}
+	})
+}
+
 // Its successor may have applied the predecessor, and the message too.
 func TestCutOffHostCallsNoPredecessorMissing(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {

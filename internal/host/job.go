@@ -23,7 +23,8 @@ type job struct {
 	id, after string
 	request   uint64
 	deadline  time.Time
-	expiry    *time.Timer // while it is postponed
+	patience  time.Duration // for after; zero: until the deadline
+	expiry    *time.Timer   // while it is postponed
 
 	// An actor.
 	from   string

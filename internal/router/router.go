@@ -87,7 +87,10 @@ func (r *Router) spawn(f func()) bool {
 
 // Send applies a client's message. It never blocks, and calls done once.
 func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
-	send := &pb.Send{Message: s.Message, Id: s.ID, After: s.After, Body: s.Body, Trace: s.Trace, Request: r.Env.Rand.Uint64()}
+	send := &pb.Send{
+		Message: s.Message, Id: s.ID, After: s.After, Body: s.Body, Trace: s.Trace,
+		Request: r.Env.Rand.Uint64(), PatienceMs: uint32(s.Patience.Milliseconds()),
+	}
 	r.start(&pb.Request{Type: s.Type, Key: s.Key, Work: &pb.Request_Send{Send: send}}, deadline, func(a *pb.Answer) {
 		if err := errorOf(a); err != nil {
 			done(api.Result{Err: err})

@@ -61,7 +61,10 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	switch work := request.Work.(type) {
 	case *pb.Request_Send:
 		s := work.Send
-		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, Body: s.Body, Trace: s.Trace}
+		send := &api.Send{
+			Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, Body: s.Body, Trace: s.Trace,
+			Patience: time.Duration(s.PatienceMs) * time.Millisecond,
+		}
 		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
 			done(answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err))
 		})

@@ -1,0 +1,30 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// shedFor is how long a send that was turned away stays away: its Retry-After.
+const shedFor = time.Second
+
+// shedding remembers whether sends have lately been turned away.
+//
+// A send that comes after one of those would wait out its time-out at the host, and
+// its batch and its connection with it. We cannot tell which sends these are, since
+// a batch is turned away unparsed. But a predecessor that was let in is at most
+// maxWait late, so while any are being shed, none is waited for longer.
+type shedding struct {
+	epoch time.Time
+	until atomic.Int64 // since epoch
+}
+
+func (s *shedding) note() { s.until.Store(int64(time.Since(s.epoch) + shedFor)) }
+
+// patience is for [api.Send].
+func (s *shedding) patience() time.Duration {
+	if time.Since(s.epoch) < time.Duration(s.until.Load()) {
+		return maxWait
+	}
+	return 0
+}
