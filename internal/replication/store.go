@@ -215,14 +215,6 @@ func (s *Store) Leading() (n int) {
 	return n
 }
 
-// Leader names a shard's leader, if this node has a replica that knows of one.
-func (s *Store) Leader(shard ident.Shard) ident.Node {
-	if g := s.group(shard); g != nil {
-		return g.status().Leader
-	}
-	return 0
-}
-
 // Status is how a replica stands.
 type Status struct {
 	Descriptor
