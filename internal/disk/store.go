@@ -58,7 +58,7 @@ func (d *Disk) failStore(err error) {
 
 func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, 4))
-	memTable := max(1<<20, min(memory/memTables, 64<<20))
+	memTable := max(1<<20, min(memory/(2*memTables), 256<<20))
 	o := &pebble.Options{
 		FS:                 d.guard,
 		FormatMajorVersion: storeFormat,
@@ -69,10 +69,11 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		CacheSize:                   memory,
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: memTables,
-		// History and ids only pile up, so each compaction of them is mostly waste.
-		// Reads can afford a deeper tree: the journal seldom has to ask it.
-		L0CompactionThreshold: 8,
-		LBaseMaxBytes:         16 * memTable,
+		// New rows fall evenly among the old, so to add to a level is to rewrite all of
+		// it. Each level, the first too, is therefore only a few times what arrives
+		// at once. Reads can afford the deeper tree: the journal seldom has to ask it.
+		L0CompactionThreshold: 16, // half as many flushes
+		LBaseMaxBytes:         6 * memTable,
 		// Slower reads are better than a stop of the writes, which would stop Raft.
 		L0StopWritesThreshold:      1000,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
@@ -87,10 +88,11 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 			},
 		},
 	}
+	o.Experimental.LevelMultiplier = 4
 	// Nearly every send looks up an id that is not there. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10
-	o.TargetFileSizes[0] = memTable / 4
+	o.TargetFileSizes[0] = memTable / 8
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()
 	return o

@@ -21,6 +21,7 @@ type Actor struct {
 	position   ident.Position
 	state      app.State
 	names      names
+	seen       *seen // nil while names has them all
 
 	unsavedItems unsavedItems
 }
@@ -50,7 +51,9 @@ func (a *Actor) Position() ident.Position { return a.position }
 func (a *Actor) State() app.State { return a.state }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
-func (a *Actor) Bytes() int { return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) }
+func (a *Actor) Bytes() int {
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.seen.bytes()
+}
 
 // lookup reads one of the actor's rows. Only this Actor adds them to unsaved,
 // and they leave it after they reach the disk, so there is no gap between the two.
@@ -73,11 +76,17 @@ func (a *Actor) lookup(k kind, name string, m message) (found bool, err error) {
 
 // Receipt is the answer that a client's id got, or nil if it has had no turn.
 func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
+	if !a.seen.mayHave(id) {
+		return nil, nil
+	}
 	r := new(pb.Receipt)
-	if found, err := a.lookup(kindReceipt, id, r); !found || err != nil {
+	switch found, err := a.lookup(kindReceipt, id, r); {
+	case found && err == nil:
+		return r, nil
+	case err != nil || a.names.all:
 		return nil, err
 	}
-	return r, nil
+	return nil, a.learn()
 }
 
 // Answer is what a receipt says to its client.

@@ -3,7 +3,6 @@ package journal
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,17 +37,10 @@ func (s *Session) Timer(a ident.Actor, name string) (*pb.Timer, error) {
 func (a *Actor) TimerNames() (names []string, err error) {
 	timers := a.all(kindTimer)
 	timers.End = a.key(kindTimer, nil, []byte(app.SequelTimer("")))
-	prefix := string(timers.Start)
-	a.s.mu.Lock()
-	for key := range a.s.unsaved {
-		if name, ok := strings.CutPrefix(key, prefix); ok && app.ExchangeOf(name) == "" {
-			names = append(names, name)
-		}
-	}
-	a.s.mu.Unlock()
+	names = slices.DeleteFunc(a.s.unsavedNames(timers.Start), func(name string) bool { return app.ExchangeOf(name) != "" })
 	err = walk(a.s.DB, timers, func(it *pebble.Iterator) error {
 		for ok, n := it.First(), 0; ok && n < app.MaxTurnRows; ok, n = it.Next(), n+1 {
-			names = append(names, string(it.Key()[len(prefix):]))
+			names = append(names, string(it.Key()[len(timers.Start):]))
 		}
 		return nil
 	})

@@ -125,6 +125,7 @@ func (d *draft) consume(t *Turn) error {
 		}
 		t.Receipt = receipt
 		d.put(kindReceipt, r.Id, receipt)
+		d.seen.add(r.Id)
 		return nil
 	case r.From != "":
 		d.receive(r.From, t.Number, t.Parked)

@@ -37,6 +37,19 @@ var safeguards = []safeguard{
 		unseen: "one host's turns reach the log in order",
 	},
 	{
+		name: "id filter's reach",
+		file: "internal/journal/seen.go",
+		find: "!s.done && id >= s.upTo", put: "!BROKEN && !s.done && id >= s.upTo",
+		test: "TestABusyActorKnowsEveryIDWhileItLearnsThem",
+	},
+	{
+		name: "id filter's unsaved ids",
+		file: "internal/journal/seen.go",
+		find: "s.filter.add(id)\n\t\t}\n\t}", put: "if !BROKEN {\ns.filter.add(id)\n}}}",
+		test:   "TestABusyActorKnowsEveryIDWhileItLearnsThem",
+		unseen: "an id must be repeated that was unsaved just as its actor began to learn",
+	},
+	{
 		name: "predecessor check",
 		file: "internal/journal/machine.go",
 		find: "t.Follows != last.activation", put: "!BROKEN && t.Follows != last.activation",
