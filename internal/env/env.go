@@ -28,6 +28,7 @@ type Env struct {
 	FS      vfs.FS
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	Pulse   *Pulse // may be nil
 }
 
 // Network opens TCP and UDP sockets. Addresses are "host:port".

@@ -152,6 +152,7 @@ func Start(cfg Config) (*Membership, error) {
 		stop()
 		return nil, errors.Join(fmt.Errorf("starting gossip: %w", err), m.wire.Shutdown())
 	}
+	cfg.Env.Pulse.Start() // memberlist has just started its tickers
 	m.metrics.register(m.cfg.Env.Metrics)
 	m.wire.start() // only now, because a packet's handler uses m.list
 	m.running.Go(func() { m.run(ctx) })
@@ -219,7 +220,7 @@ func (m *Membership) edit(change func(*profile)) {
 
 // run does the periodic work, and the work that memberlist's callbacks put off.
 func (m *Membership) run(ctx context.Context) {
-	// A random phase keeps nodes that start together from beating together.
+	// Nodes that start together should not all ask their first question at once.
 	tick := time.NewTimer(m.cfg.Env.Jitter(beatInterval))
 	defer tick.Stop()
 	for {
@@ -227,7 +228,7 @@ func (m *Membership) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
-			tick.Reset(beatInterval)
+			tick.Reset(m.cfg.Env.Pulse.Until(beatInterval))
 			m.beat()
 			m.refresh()
 		case <-m.stirred:

@@ -86,7 +86,7 @@ func (m *Membership) seek(ctx context.Context) {
 		if m.cfg.Env.Rand.IntN(max(len(m.View().members), 1)) < seekers {
 			m.seekOnce(ctx, resting)
 		}
-		if !wake.After(ctx, m.cfg.Env.Jitter(seekInterval)) {
+		if !wake.After(ctx, m.cfg.Env.Pulse.Until(seekInterval)) {
 			return
 		}
 	}

@@ -64,7 +64,7 @@ func (l *life) supervise(ctx context.Context, checked <-chan struct{}) {
 		if s.fit && !l.warm.Load() {
 			timer.Reset(reviewBriskly)
 		} else {
-			timer.Reset(reviewEvery)
+			timer.Reset(l.cfg.Env.Pulse.Until(reviewEvery))
 		}
 		select {
 		case <-ctx.Done():

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/directory"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/internal/host"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -55,6 +56,7 @@ type life struct {
 func begin(cfg Config) (*life, error) {
 	l := new(life)
 	cfg.Env.Log = slog.New(naming{cfg.Env.Log.Handler(), l.nameOf})
+	cfg.Env.Pulse = new(env.Pulse)
 	e, peers := cfg.Env, cfg.peerEnv()
 	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(cfg.storeMemory()))
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Config is what a [Store] needs.
@@ -189,17 +190,13 @@ func (s *Store) now() tick { return tick(s.ticks.Load()) }
 func (s *Store) share(bytes int) int { return bytes / max(s.count(), 1) }
 
 func (s *Store) tickLoop() {
-	ticker := time.NewTicker(tickEvery)
-	defer ticker.Stop()
 	for {
 		s.fit.Store(s.Advisor.Fit())
 		now := tick(s.ticks.Add(1))
 		for _, g := range s.all() {
 			g.do(func() { g.tick(now) })
 		}
-		select {
-		case <-ticker.C:
-		case <-s.ctx.Done():
+		if !wake.After(s.ctx, s.Env.Pulse.Until(tickEvery)) {
 			return
 		}
 	}

@@ -106,7 +106,7 @@ func New(cfg Config) (*Transport, error) {
 		listener: listener,
 		metrics:  newMetrics(cfg.Env.Metrics),
 		warnings: throttledLog{log: cfg.Env.Log},
-		watchdog: watchdog{wake: make(signal, 1)},
+		watchdog: watchdog{wake: make(signal, 1), pulse: cfg.Env.Pulse},
 		started:  make(chan struct{}),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/env"
 )
 
 // Silence is counted in ticks, not read off a clock. A process that was itself
@@ -22,7 +24,8 @@ var errSilent = fmt.Errorf("it was silent for %v although pinged", silenceLimit*
 // watchdog enforces deadlines and notices silent peers. One timer serves all
 // lanes and calls, and runs only while some lane waits for something.
 type watchdog struct {
-	wake signal
+	wake  signal
+	pulse *env.Pulse
 
 	mu    sync.Mutex
 	added []*lane
@@ -47,7 +50,7 @@ func (w *watchdog) run(ctx context.Context) {
 			}
 		}
 		select {
-		case <-time.After(tick):
+		case <-time.After(w.pulse.Until(tick)):
 		case <-ctx.Done():
 			return
 		}
