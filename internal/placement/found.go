@@ -151,10 +151,9 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 		return n
 	}
 	edge := func(i int) ident.Slice { return ident.Slice(i * ident.Slices / t.Pieces) }
-	for first := range sets {
-		set := l.freshSet(size)
-		for i := first; i < t.Pieces; i += sets {
-			tally(set, 1)
+	for _, h := range l.hands(sets, size, t.Pieces) {
+		set := h.set
+		for _, i := range h.pieces {
 			slices.SortStableFunc(set, func(a, b *site) int {
 				return cmp.Or(cmp.Compare(a.hosts, b.hosts), cmp.Compare(hostedAmong(a, set), hostedAmong(b, set)))
 			})
@@ -166,4 +165,52 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 		}
 	}
 	return groups
+}
+
+// A hand is a set of nodes, and the pieces of the key space that it is dealt.
+type hand struct {
+	set    []*site
+	pieces []int
+}
+
+func (h hand) load() (replicas int) {
+	for _, s := range h.set {
+		replicas += s.replicas
+	}
+	return replicas
+}
+
+// hands deals out the pieces, and tallies them.
+func (l *layout) hands(sets, size, pieces int) []hand {
+	hands := make([]hand, sets)
+	for first := range hands {
+		h := &hands[first]
+		h.set = l.freshSet(size)
+		for i := first; i < pieces; i += sets {
+			h.pieces = append(h.pieces, i)
+		}
+		tally(h.set, len(h.pieces))
+	}
+	// In zones of unequal size some nodes are in one set more than others. Passing
+	// pieces between the sets evens that out and makes no new peers, as the planner's
+	// moves of single replicas would. Each pass lowers the sum of the squares of the loads.
+	for passed := true; passed; {
+		passed = false
+		for i := range hands {
+			from := &hands[i]
+			to := &hands[0]
+			for j := range hands {
+				if hands[j].load() < to.load() {
+					to = &hands[j]
+				}
+			}
+			if last := len(from.pieces) - 1; last > 0 && from.load()-to.load() > size {
+				from.pieces, to.pieces = from.pieces[:last], append(to.pieces, from.pieces[last])
+				tally(from.set, -1)
+				tally(to.set, 1)
+				passed = true
+			}
+		}
+	}
+	return hands
 }

@@ -210,9 +210,6 @@ func TestLargeClusters(t *testing.T) {
 				slices.Min(replicas), slices.Max(replicas), slices.Min(hosts), slices.Max(hosts), slices.Max(after), mostPeers(table))
 			checkEven(t, "hosted shards", hosts)
 			limit := DefaultPeers(len(members), 3) * 3 / 2
-			if name == "170 and 130" {
-				limit = 24 // evening out unequal zones moves single shards, each to new peers
-			}
 			if peers := mostPeers(table); peers > limit {
 				t.Errorf("a node has %d peers", peers)
 			}
