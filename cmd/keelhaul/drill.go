@@ -24,7 +24,8 @@ func (c *cli) drillCommand() *cobra.Command {
 		Long: `Start a cluster of parcelwise on this machine, keep it busy, and play scenarios on
 it. Each has its history checked and its figures held against their limits, and
 leaves a chart. 300 nodes need about 16 cores. The splits need root on
-Linux, with iproute2 and nftables. See docs/scale.md.
+Linux, with iproute2 and nftables, and storm-slow-disks needs strace.
+See docs/scale.md.
 
 Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 		Example: "  keelhaul drill pause storm split\n  keelhaul drill grow --nodes 48",
@@ -53,8 +54,9 @@ Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 	shared.DurationVar(&config.Hold, "hold", 0, "how long a fault lasts (default: the scenario's own)")
 	shared.Uint64Var(&site.Seed, "seed", 1, "picks the victims")
 	cmd.Flags().IntVar(&site.Nodes, "nodes", 300, "how many processes")
-	cmd.Flags().StringVar(&site.Data, "data", "", "the folder for the nodes' data and logs; try one on a slow disk (default: --out)")
+	cmd.Flags().StringVar(&site.Data, "data", "", "the folder for the nodes' data and logs (default: --out)")
 	cmd.Flags().StringVar(&site.Program, "program", "", "the parcelwise program (default: the one beside this program)")
+	cmd.Flags().BoolVar(&site.Insecure, "insecure", false, "run the nodes without keys, and so without TLS")
 	cmd.AddCommand(c.drillPlanCommand(&site.Seed), c.drillObserveCommand(&config))
 	return cmd
 }

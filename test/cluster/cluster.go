@@ -42,6 +42,8 @@ type Config struct {
 	Isolate bool
 	// Secure gives the nodes keys, in place of --insecure.
 	Secure bool
+	// SyncDelay is added to each of the nodes' syncs. See [CanDelaySyncs].
+	SyncDelay time.Duration
 	// Args are added to each node's command line.
 	Args []string
 	// Payments, if set, is served as the nodes' payment provider.
@@ -92,6 +94,11 @@ func (c *Cluster) makeKeys() error {
 }
 
 func (c *Cluster) start(ctx context.Context) error {
+	if c.config.SyncDelay > 0 {
+		if err := CanDelaySyncs(); err != nil {
+			return err
+		}
+	}
 	if c.config.Secure {
 		if err := c.makeKeys(); err != nil {
 			return err

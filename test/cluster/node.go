@@ -59,7 +59,7 @@ func (n *Node) Start() error {
 	if n.zone != "" {
 		args = append(args, "--zone", n.zone)
 	}
-	p := &process{exec.Command(n.Program, append(args, n.cluster.config.Args...)...), make(chan struct{})}
+	p := &process{withSyncDelay(n.cluster.config.SyncDelay, n.Program, append(args, n.cluster.config.Args...)...), make(chan struct{})}
 	p.Env = append(os.Environ(), n.cluster.config.Env...)
 	p.Stdout, p.Stderr, p.SysProcAttr = log, log, dieWithParent()
 

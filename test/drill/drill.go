@@ -52,6 +52,8 @@ type Site struct {
 	Data    string // gets the nodes' data and logs
 	Nodes   int
 	Seed    uint64 // picks the victims
+	// Insecure does without keys, to show what they cost.
+	Insecure bool
 }
 
 // Local plays scenarios on this machine, and hands each outcome to report.
@@ -77,8 +79,9 @@ func Local(ctx context.Context, site Site, config Config, names []string, report
 func (site Site) play(ctx context.Context, config Config, deck []scenario, report func(*Outcome)) (err error) {
 	setup := cluster.Config{
 		Program: site.Program, Dir: filepath.Join(site.Data, "nodes-"+deck[0].name),
-		Nodes: cmp.Or(deck[0].shape.founders, site.Nodes),
-		Zone:  func(i int) string { return deck[0].shape.zone(i, site.Nodes) },
+		Nodes:  cmp.Or(deck[0].shape.founders, site.Nodes),
+		Zone:   func(i int) string { return deck[0].shape.zone(i, site.Nodes) },
+		Secure: !site.Insecure, SyncDelay: deck[0].shape.syncDelay,
 		// Left to itself, each node would size itself for the whole machine.
 		Env: []string{"GOMAXPROCS=1"}, Args: []string{"--memory", localMemory},
 	}

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 )
 
@@ -36,6 +38,24 @@ func TestSmallDrills(t *testing.T) {
 				t.Fatal(err)
 			}
 		})
+	}
+}
+
+func TestSlowDisksAreSlow(t *testing.T) {
+	t.Parallel()
+	clustertest.Need(t, "to slow the disks", cluster.CanDelaySyncs())
+	site := Site{Program: clustertest.Build(t, "examples/parcelwise"), Data: t.TempDir(), Nodes: 7, Seed: 1}
+	config := Config{Dir: t.TempDir(), Rate: 50, Crowd: 200, Hold: 6 * time.Second}
+	err := Local(t.Context(), site, config, []string{"storm-slow-disks"}, func(o *Outcome) {
+		if err := errors.Join(o.Err(Promise), o.Verdicts.Err(checker.Disks, checker.Minority)); err != nil {
+			t.Error(err)
+		}
+		if sync := o.Findings[len(o.Findings)-1]; sync.Value < float64(slowSync.Milliseconds()) {
+			t.Errorf("%s: only %v%s", sync.Name, sync.Value, sync.Unit)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 

@@ -72,6 +72,15 @@ func (s *stage) weather(crowd []spot) {
 	s.note("longest wait as the victims took their share back", stream.between(s.healed, s.ended).wait(1))
 }
 
+// stormOnSlowDisks also shows that they were slow.
+func stormOnSlowDisks(s *stage) {
+	before := s.read(s.spared)
+	storm(s)
+	growth := s.read(s.spared).since(before)
+	seconds := growth.sum("disk_sync_duration_seconds_sum") / max(growth.sum("disk_sync_duration_seconds_count"), 1)
+	s.note("a sync, mean", time.Duration(seconds*float64(time.Second)))
+}
+
 // stormWithTimers has a timer fall due on each of a great many actors, in the
 // second in which a host dies.
 func stormWithTimers(s *stage) {
@@ -192,8 +201,10 @@ func (s *stage) judgeDisplaced(stream, volleys probes) {
 func (s *stage) judgeBystanders(stream probes, spared readings) {
 	stream = stream.of(bystander)
 	s.note("bystanders' p99 before", stream.between(s.began, s.faulted).wait(0.99))
-	s.time(Target, "bystanders' p99 in the first 10 s", stream.between(s.faulted, s.faulted.Add(shock)).wait(0.99), bystandersP99)
-	s.time(Target, "bystanders' p99 from the fault to the end", stream.between(s.faulted, s.ended).wait(0.99), bystandersP99)
+	// On slow disks a send waits for the sync under way, and then for its own.
+	limit := bystandersP99 + 2*s.shape.syncDelay
+	s.time(Target, "bystanders' p99 in the first 10 s", stream.between(s.faulted, s.faulted.Add(shock)).wait(0.99), limit)
+	s.time(Target, "bystanders' p99 from the fault to the end", stream.between(s.faulted, s.ended).wait(0.99), limit)
 	s.count(Target, "healthy nodes that any one node took for dead", max(0, spared.max("gossip_departures_total")-float64(len(s.victims))), 0)
 	s.count(Target, "lapses of a healthy node's lease", spared.sum("lease_lapses_total"), 0)
 }

@@ -24,8 +24,9 @@ type scenario struct {
 
 // shape is how a local cluster is founded.
 type shape struct {
-	twoZones bool // of 170 and 130, and not three of 100
-	founders int  // if not all nodes
+	twoZones  bool          // of 170 and 130, and not three of 100
+	founders  int           // if not all nodes
+	syncDelay time.Duration // on every node
 }
 
 func (s shape) zone(index, nodes int) string {
@@ -41,11 +42,15 @@ func (s shape) zone(index, nodes int) string {
 // throughRepair keeps a node dead until its replicas have been rebuilt elsewhere.
 const throughRepair = directory.DefaultRepairAfter + 30*time.Second
 
+// slowSync is that of a spinning disk, or of a network volume that has used up its allowance.
+const slowSync = 30 * time.Millisecond
+
 var scenarios = []scenario{
 	{name: "idle", play: idle, fault: None, hold: 30 * time.Second, victims: nobody},
 	{name: "pause", play: pause, fault: Pause, hold: 3 * time.Second, victims: oneNode},
 	{name: "pause-long", play: pause, fault: Pause, hold: 20 * time.Second, victims: oneNode},
 	{name: "storm", play: storm, fault: Kill, hold: throughRepair, victims: oneNode},
+	{name: "storm-slow-disks", play: stormOnSlowDisks, fault: Kill, hold: throughRepair, victims: oneNode, shape: shape{syncDelay: slowSync}},
 	{name: "storm-timers", play: stormWithTimers, fault: Kill, hold: 20 * time.Second, victims: oneNode},
 	{name: "storm-zone", play: storm, fault: Kill, hold: throughRepair, victims: tenthInOneZone},
 	{name: "split", play: split, fault: Cut, hold: 25 * time.Second, victims: randomSide(false)},
