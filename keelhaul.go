@@ -83,6 +83,8 @@ type Node struct {
 
 	// Log defaults to [slog.Default].
 	Log *slog.Logger
+
+	resting func() // set where the process is ours
 }
 
 // Run runs the node until ctx ends; it then hands its actors to other nodes and
@@ -127,6 +129,6 @@ func (n Node) Run(ctx context.Context) error {
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,
 		OTLP: n.OTLP, TraceSample: n.TraceSample, Version: program.ThisBuild().Version,
-		Memory: n.Memory, RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, ClusterVersion: n.ClusterVersion,
+		Memory: n.Memory, Resting: n.resting, RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, ClusterVersion: n.ClusterVersion,
 	})
 }

@@ -36,6 +36,10 @@ func limitMemory(budget int64) {
 	}
 }
 
+// returnMemory hands garbage back to the system. Left alone, Go collects it only
+// when the heap has doubled, and keeps room for it to double again.
+func returnMemory() { debug.FreeOSMemory() }
+
 // byteSize is a flag such as "512MiB".
 type byteSize int64
 

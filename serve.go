@@ -32,6 +32,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 				}
 			}
 			limitMemory(n.Memory)
+			n.resting = returnMemory
 			return n.Run(ctx)
 		},
 	}

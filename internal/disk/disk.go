@@ -44,6 +44,7 @@ type Disk struct {
 	env     env.Env
 	folder  *folder
 	guard   *guard
+	cache   *pebble.Cache
 	tables  sstable.WriterOptions
 	scratch atomic.Uint64 // names scratch tables
 	metrics *metrics

@@ -140,7 +140,7 @@ func (d *Disk) saveMarks() {
 		case <-d.marks.wake:
 			select {
 			case <-d.stop:
-			case <-time.After(witnessDelay):
+			case <-time.After(d.env.Pulse.Until(witnessDelay)):
 				save(false)
 			}
 		}

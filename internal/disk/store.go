@@ -24,6 +24,8 @@ const (
 
 // openStore sets d.DB, or fails the disk.
 func (d *Disk) openStore(memory int64) {
+	d.cache = pebble.NewCache(memory)
+	defer d.cache.Unref() // an open store holds it too
 	options := d.storeOptions(memory)
 	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
 
@@ -36,6 +38,9 @@ func (d *Disk) openStore(memory int64) {
 				d.Fail(fmt.Errorf("%w: the store cannot be opened: %v", ErrCorrupt, p))
 			}
 		}()
+		if d.failStore(d.replayApart(options)); d.Err() != nil {
+			return
+		}
 		db, err := pebble.Open(d.folder.store, options)
 		d.failStore(err)
 		opened <- db
@@ -66,7 +71,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		Logger:             storeLogger{d},
 		// Write buffers are charged to the cache, and start small. Large ones let
 		// most Raft entries be truncated before they ever reach a table.
-		CacheSize:                   memory,
+		Cache:                       d.cache,
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: memTables,
 		// New rows fall evenly among the old, so to add to a level is to rewrite all of

@@ -75,6 +75,7 @@ type Host struct {
 	admitted  atomic.Int64             // the cost of jobs not yet answered
 	postponed atomic.Int64             // the part of that which waits for predecessors
 	crowding  atomic.Int64             // and the part that is mail far back in a mailbox
+	requests  atomic.Uint64            // for any shard
 	loading   chan struct{}            // a slot for each activation being read
 	standing  chan struct{}            // and for each actor that is long in firing its timers
 	nLanes    atomic.Int64             // actors that have timers firing
@@ -180,6 +181,7 @@ func (h *Host) edit(change func([]*shard) []*shard) {
 }
 
 func (h *Host) shardOf(slice ident.Slice) *shard {
+	h.requests.Add(1)
 	shards := *h.shards.Load()
 	i := sort.Search(len(shards), func(i int) bool { return shards[i].session.Range().Start > slice })
 	if i == 0 || !shards[i-1].session.Range().Contains(slice) {

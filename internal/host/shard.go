@@ -119,7 +119,11 @@ func (sh *shard) rest(a *activation) {
 	a.mailbox = nil
 	a.idleAt = sh.idle.PushBack(a)
 	sh.idleBytes += a.size
-	for share := sh.MemoryBudget / int64(max(len(*sh.shards.Load()), 1)); sh.idleBytes > share; {
+	sh.evictDownTo(sh.MemoryBudget / int64(max(len(*sh.shards.Load()), 1)))
+}
+
+func (sh *shard) evictDownTo(bytes int64) {
+	for sh.idleBytes > bytes {
 		oldest := sh.idle.Front().Value.(*activation)
 		sh.rouse(oldest)
 		delete(sh.actors, oldest.actor)

@@ -127,15 +127,17 @@ func begin(cfg Config) (*life, error) {
 // live returns nil once ctx has ended and the shards are handed over, and an
 // error as soon as the disk has failed.
 func (l *life) live(ctx context.Context) error {
-	checkCtx, stopCheck := context.WithCancel(ctx)
+	living, stop := context.WithCancel(ctx)
+	var chores sync.WaitGroup
 	checked := make(chan struct{})
-	go func() {
+	chores.Go(func() {
 		defer close(checked)
-		l.witness.Check(checkCtx)
-	}()
+		l.witness.Check(living)
+	})
+	chores.Go(func() { l.rest(living) })
 	l.supervise(ctx, checked)
-	stopCheck()
-	<-checked
+	stop()
+	chores.Wait()
 	if l.disk.Err() == nil {
 		l.leave()
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // applyLoop applies committed entries, on leader and followers alike. So the
@@ -19,6 +20,9 @@ func (g *group) applyLoop() {
 	var work []*raftpb.Message
 	for range g.applyWake {
 		clear(work)
+		if g.dropCache.Swap(false) {
+			g.cache = nil
+		}
 		if !g.do(func() { work, g.toApply = g.toApply, work[:0] }) {
 			return
 		}
@@ -36,6 +40,14 @@ func (g *group) applyLoop() {
 				return
 			}
 		}
+	}
+}
+
+// DropCaches has every machine start again from an empty cache.
+func (s *Store) DropCaches() {
+	for _, g := range s.all() {
+		g.dropCache.Store(true)
+		wake.Up(g.applyWake)
 	}
 }
 

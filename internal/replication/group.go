@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,7 +27,8 @@ type group struct {
 
 	applyWake chan struct{}
 	applyDone chan struct{}
-	cache     any // the machine's, and so the applier's
+	dropCache atomic.Bool // asks the applier to
+	cache     any         // the machine's, and so the applier's
 
 	mu      sync.Mutex
 	stopped bool

@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// restingCache is enough for the indexes that a trickle of reads needs.
+	restingCache = 4 << 20
+	// longLog is the size from which a replay leaves much memory behind.
+	longLog = 8 << 20
+)
+
+// ShrinkCache empties the cache of blocks, and keeps it small until restore is called.
+func (d *Disk) ShrinkCache() (restore func()) {
+	buffers := d.DB.Metrics().MemTable // these are charged to the cache already
+	return d.cache.Reserve(max(0, int(d.cache.MaxSize())-int(buffers.Size+buffers.ZombieSize)-restingCache))
+}
+
+// replayApart writes a long log out to tables, in a store that it then closes.
+// Pebble's write buffers grow during a replay, and never shrink. This way the
+// store that stays open starts with small ones, however busy its last life was.
+func (d *Disk) replayApart(options *pebble.Options) error {
+	names, _ := d.guard.List(d.folder.store) // whatever is wrong here, Open will say
+	var size int64
+	for _, name := range names {
+		if !strings.HasSuffix(name, ".log") {
+			continue
+		}
+		if info, err := d.guard.Stat(d.guard.PathJoin(d.folder.store, name)); err == nil {
+			size += info.Size()
+		}
+	}
+	if size < longLog {
+		return nil
+	}
+	options = options.Clone()
+	options.DisableAutomaticCompactions = true // Close would wait for them
+	db, err := pebble.Open(d.folder.store, options)
+	if err != nil {
+		return err
+	}
+	return db.Close()
+}

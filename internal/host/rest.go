@@ -1,0 +1,22 @@
+package host
+
+import (
+	"maps"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// Requests counts all that has been asked of this host's shards.
+func (h *Host) Requests() uint64 { return h.requests.Load() }
+
+// Forget drops every activation that has nothing to do.
+func (h *Host) Forget() {
+	for _, sh := range *h.shards.Load() {
+		sh.mu.Lock()
+		sh.evictDownTo(0)
+		busy := make(map[ident.Actor]*activation, len(sh.actors)) // a map never shrinks
+		maps.Copy(busy, sh.actors)
+		sh.actors = busy
+		sh.mu.Unlock()
+	}
+}
