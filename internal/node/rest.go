@@ -29,6 +29,7 @@ func (l *life) rest(ctx context.Context) {
 			continue
 		}
 		restore := l.disk.ShrinkCache()
+		l.store.SetResting(true)
 		for spells, quiet := 1, true; quiet; spells++ {
 			if spells == spellsToForget {
 				l.host.Forget()
@@ -39,6 +40,7 @@ func (l *life) rest(ctx context.Context) {
 			}
 			quiet = l.quietSpell(ctx)
 		}
+		l.store.SetResting(false)
 		restore()
 	}
 }

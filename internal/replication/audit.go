@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // checkBytes is how many bytes of rows one check covers.
@@ -31,13 +31,20 @@ type audit struct {
 	sums    map[ident.Node]uint64
 }
 
+// restingPace is how many times more seldom a node at rest begins a check. Its rows
+// hardly change, and checks would be half of all that it does.
+const restingPace = 6
+
+// SetResting says whether the node has next to nothing to do.
+func (s *Store) SetResting(resting bool) { s.resting.Store(resting) }
+
 // checkLoop proposes a check to each shard that this node leads, in turn.
 func (s *Store) checkLoop() {
 	for turn := 0; ; turn++ {
-		select {
-		case <-time.After(s.Env.Jitter(s.CheckEvery) + s.CheckEvery/4):
-		case <-s.ctx.Done():
-			return
+		for waits := 0; waits == 0 || waits < restingPace && s.resting.Load(); waits++ {
+			if !wake.After(s.ctx, s.Env.Jitter(s.CheckEvery)+s.CheckEvery/4) {
+				return
+			}
 		}
 		var checks []func()
 		for _, g := range s.all() {

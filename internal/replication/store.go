@@ -40,7 +40,7 @@ type Config struct {
 	// receives, in bytes a second. The default is 32 MiB.
 	CopyRate int
 	// CheckEvery is how often the node has some rows of a shard that it leads
-	// compared among the replicas. The default is 10 s.
+	// compared among the replicas. The default is 10 s, and see [restingPace].
 	CheckEvery time.Duration
 }
 
@@ -57,6 +57,7 @@ type Store struct {
 
 	started  atomic.Bool
 	fit      atomic.Bool // the Advisor's word at the last tick
+	resting  atomic.Bool
 	ticks    atomic.Int64
 	leading  atomic.Int64
 	barriers atomic.Uint64
