@@ -1,7 +1,7 @@
 TOOL := go tool -modfile=tools/go.mod
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: clients build run test race bench lint generate golden chaos sim sabotage fuzz
+.PHONY: clients build run test race bench lint generate golden chaos audit sim sabotage fuzz
 
 build: ## Build bin/parcelwise and bin/keelhaul
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul
@@ -48,6 +48,11 @@ golden: ## Rewrite the golden files of the current disk and wire formats
 
 chaos: build ## Check the promises through 1,000 real faults; as root it drops packets too
 	bin/keelhaul chaos --faults 1000 --clusters $$((($(CORES) + 3) / 4))
+
+audit: build ## Check the documents' promises from the outside; needs root, nft, Python and Node.js
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./test/audit ./test/audit/depot
+	cd clients/typescript && npm install --no-audit --no-fund
+	bin/audit $(if $(JOBS),-jobs $(JOBS)) $(if $(SEED),-seed $(SEED)) $(PLANS)
 
 SEEDS ?= 1-200 failed
 sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=417 to replay one

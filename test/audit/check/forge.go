@@ -1,0 +1,240 @@
+package check
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/test/audit/record"
+)
+
+// Forgery is one lie put into a true record, which a check must notice.
+type Forgery struct {
+	Check, What string
+	// edit is offered a copy of each event, the last first, until it changes one.
+	edit func(f *facts, e *record.Event) (changed bool)
+}
+
+// Try forges the record that was judged. It reports whether the record had
+// something to change, and whether the check then found more violations.
+func (v Verdict) Try(g Forgery) (tried, caught bool) {
+	events := v.facts.recorded
+	for i, original := range slices.Backward(events) {
+		if original.Kind == record.Rebirth {
+			break // most of what the old cluster said binds nobody
+		}
+		if e := *original; g.edit(v.facts, &e) {
+			forged := slices.Clone(events)
+			forged[i] = &e
+			c := slices.IndexFunc(checks, func(c check) bool { return c.name == g.Check })
+			return true, len(checks[c].apply(study(forged)).Violations) > len(v.Results[c].Violations)
+		}
+	}
+	return false, false
+}
+
+type (
+	edit  = func(*facts, *record.Event) bool
+	turns = []record.Turn
+)
+
+// where changes an event of a kind that meets a condition.
+func where(kind record.Kind, meets func(*facts, *record.Event) bool, change func(*record.Event)) edit {
+	return func(f *facts, e *record.Event) bool {
+		if e.Kind != kind || !meets(f, e) {
+			return false
+		}
+		change(e)
+		return true
+	}
+}
+
+func always(*facts, *record.Event) bool { return true }
+
+func ok(_ *facts, e *record.Event) bool { return e.OK() }
+
+// inJournal changes a journal at a turn that meets a condition.
+func inJournal(meets func(*facts, *step) bool, change func(ts turns, i int) turns) edit {
+	return func(f *facts, e *record.Event) bool {
+		if e.Kind != record.Journal {
+			return false
+		}
+		i := slices.IndexFunc(f.journals[e.Actor], func(s *step) bool { return meets(f, s) })
+		if i >= 0 {
+			e.Turns = change(slices.Clone(e.Turns), i)
+		}
+		return i >= 0
+	}
+}
+
+func applied(message string) func(*facts, *step) bool {
+	return func(_ *facts, s *step) bool { return s.Message == message && s.applied() }
+}
+
+func acknowledged(f *facts, s *step) bool {
+	return slices.ContainsFunc(f.attempts[message{s.Actor, s.ID}], (*record.Event).OK)
+}
+
+func drop(ts turns, i int) turns { return slices.Delete(ts, i, i+1) }
+
+func repeat(ts turns, i int) turns { return slices.Insert(ts, i, ts[i]) }
+
+func toFront(ts turns, i int) turns {
+	t := ts[i]
+	t.Position = 0
+	return slices.Insert(drop(ts, i), 0, t)
+}
+
+func alter(change func(*record.Turn)) func(turns, int) turns {
+	return func(ts turns, i int) turns {
+		change(&ts[i])
+		return ts
+	}
+}
+
+func shift(ms int64) func(turns, int) turns { return alter(func(t *record.Turn) { t.TimeMs += ms }) }
+
+const hourMs = 3600_000
+
+// second meets a turn that has an earlier one with the same non-empty key.
+func second(key func(*facts, *step) string) func(*facts, *step) bool {
+	return func(f *facts, s *step) bool {
+		k := key(f, s)
+		return k != "" && slices.ContainsFunc(f.journals[s.Actor][:s.Position-1], func(before *step) bool { return key(f, before) == k })
+	}
+}
+
+func from(message string) func(*facts, *step) string {
+	return func(_ *facts, s *step) string {
+		if s.Message != message {
+			return ""
+		}
+		return s.From
+	}
+}
+
+func library(f *facts, s *step) string {
+	for _, e := range f.attempts[message{s.Actor, s.ID}] {
+		return e.Library
+	}
+	return ""
+}
+
+func inMinority(f *facts, e *record.Event) bool {
+	return f.cutOff(e.Node, e.Start, e.End) && !slices.ContainsFunc(f.of[record.Outage], func(o *record.Event) bool {
+		return strings.HasPrefix(o.Fault.Name, "trap")
+	})
+}
+
+func succeed(e *record.Event) { e.Status = 200 }
+
+// Forgeries has at least one for each check.
+func Forgeries() []Forgery {
+	forgeries := slices.Concat(forgedJournals, forgedAnswers, forgedOperations)
+	for _, c := range checks {
+		if c.run == nil {
+			forgeries = append(forgeries, Forgery{c.name, "a case of " + c.name + " that went otherwise",
+				where(record.Case, func(_ *facts, e *record.Event) bool { return e.Check == c.name && e.Got == e.Want }, func(e *record.Event) { e.Got += "?" })})
+		}
+	}
+	return forgeries
+}
+
+var forgedJournals = []Forgery{
+	{"once", "a lost turn", inJournal(acknowledged, drop)},
+	{"once", "a payment twice", inJournal(applied("payment"), repeat)},
+	{"once", "a payment that nobody sent", inJournal(applied("payment"), alter(func(t *record.Turn) { t.ID = "forged" }))},
+	{"history", "a gap", inJournal(applied("payment"), alter(func(t *record.Turn) { t.Position++ }))},
+	{"history", "a token that falls", inJournal(func(_ *facts, s *step) bool { return s.Position > 1 }, alter(func(t *record.Turn) { t.Token = 0 }))},
+	{"order", "a link ahead of its chain", inJournal(func(f *facts, s *step) bool {
+		return s.ID != "" && !slices.ContainsFunc(f.causes(s), func(e *record.Event) bool { return e.After == "" })
+	}, toFront)},
+	{"order", "a charge ahead of an earlier one", inJournal(second(from("charge")), toFront)},
+	{"fees", "a lost charge", inJournal(applied("charge"), drop)},
+	{"fees", "a charge twice", inJournal(applied("charge"), repeat)},
+	{"timers", "a deadline twice", inJournal(applied("deadline"), repeat)},
+	{"timers", "an early deadline", inJournal(applied("deadline"), shift(-hourMs))},
+	{"timers", "a late deadline", inJournal(applied("deadline"), shift(hourMs))},
+	{"settle", "a call with two sequels", inJournal(applied("debited"), repeat)},
+	{"mail", "a lost letter", inJournal(applied("letter"), drop)},
+	{"mail", "a letter twice", inJournal(applied("letter"), repeat)},
+	{"mail", "a letter ahead of an earlier one", inJournal(second(from("letter")), toFront)},
+	{"mail", "a late letter", inJournal(applied("letter"), shift(hourMs))},
+	{"mail", "a letter lost in an upgrade", inJournal(applied("ring"), drop)},
+	{"asks", "a question without a sequel", inJournal(applied("answered"), drop)},
+	{"asks", "another question's answer", inJournal(func(_ *facts, s *step) bool { return s.Message == "answered" && s.Result.Outcome == "replied" },
+		alter(func(t *record.Turn) { t.Result.Reply = "0" }))},
+	{"beats", "two ticks for a beat", inJournal(applied("tick"), repeat)},
+	{"parked", "a skip that nobody asked for", inJournal(func(f *facts, s *step) bool {
+		return s.body.Fragile && s.ID == "" && s.applied() && strings.HasSuffix(sender(s.Actor, s.From), "deploy")
+	}, alter(func(t *record.Turn) { t.Outcome = "skipped" }))},
+	{"libraries", "a library's message ahead of an earlier one", inJournal(second(library), toFront)},
+	{"upgrade", "an old node's turn after a new one's", inJournal(second(from("ring")), shift(-hourMs))},
+	{"upgrade", "a collection at version 1", inJournal(func(f *facts, s *step) bool { return s.Message == "put" && f.upgraded() > 0 }, shift(-hourMs))},
+	{"restore", "a restored turn that differs", inJournal(func(f *facts, s *step) bool {
+		return len(f.of[record.Restore]) > 0 && s.Time() < f.of[record.Restore][0].Start
+	}, alter(func(t *record.Turn) { t.Node = "forged" }))},
+	{"restore", "an old token after a restore", inJournal(func(f *facts, s *step) bool {
+		return len(f.of[record.Restore]) > 0 && s.Time() > f.of[record.Restore][0].Start
+	}, alter(func(t *record.Turn) { t.Token = 1 }))},
+	{"once", "a turn from before the backup that was not restored", inJournal(func(f *facts, s *step) bool {
+		return len(f.of[record.Restore]) > 0 && s.Time() < f.of[record.Restore][0].Start && acknowledged(f, s)
+	}, drop)},
+	{"once", "an old turn that a recovery lost", inJournal(func(f *facts, s *step) bool {
+		return f.listed[s.Actor] && s.Time() < f.recovery.Loss.Lagging-2*mostLag && acknowledged(f, s)
+	}, func(ts turns, i int) turns { return ts[:i] })},
+	{"recover", "an old token after a recovery", inJournal(func(f *facts, s *step) bool {
+		return f.listed[s.Actor] && s.Time() > f.recovery.End
+	}, alter(func(t *record.Turn) { t.Token = 1 }))},
+}
+
+var forgedAnswers = []Forgery{
+	{"answers", "a wrong reply", where(record.Send, ok, func(e *record.Event) { e.Reply.Events++ })},
+	{"answers", "a state that was never committed", where(record.Read, ok, func(e *record.Event) { e.State = &record.State{PaidCents: -1} })},
+	{"answers", "a 425 after the predecessor was seen", where(record.Send, func(f *facts, e *record.Event) bool {
+		before := f.turnOf[message{e.Actor, e.After}]
+		return e.OK() && before != nil && before.Position <= f.known(e.Actor, e.Start)
+	}, func(e *record.Event) { e.Status = 425 })},
+	{"once", "a library that says \"not applied\" of what was", where(record.Send, func(f *facts, e *record.Event) bool {
+		return e.Library != "" && e.OK() && len(f.attempts[message{e.Actor, e.ID}]) == 1
+	}, func(e *record.Event) { e.Status = record.NotApplied })},
+	{"fresh", "a stale read", where(record.Read, func(f *facts, e *record.Event) bool { return e.OK() && f.known(e.Actor, e.Start) > 0 },
+		func(e *record.Event) { e.Position, e.State = 0, new(record.State) })},
+	{"history", "a page that later changed", where(record.Page, func(f *facts, e *record.Event) bool { return len(e.Turns) > 1 && len(f.journals) > 0 },
+		func(e *record.Event) { e.Turns = e.Turns[1:] })},
+	{"settle", "a debit under a second key", where(record.Debit, ok, func(e *record.Event) { e.ID = "forged" })},
+	{"collections", "a lost item", where(record.Shelf, func(_ *facts, e *record.Event) bool { return len(e.Items) > 0 }, func(e *record.Event) { e.Items = e.Items[1:] })},
+	{"watch", "a turn that a stream missed", where(record.Watch, func(_ *facts, e *record.Event) bool { return len(e.Turns) > 0 }, func(e *record.Event) { e.Turns = e.Turns[1:] })},
+	{"list", "an actor listed twice", where(record.Listing, always, func(e *record.Event) { e.Names = append(slices.Clip(e.Names), e.Names[0]) })},
+	{"list", "an empty listing", where(record.Listing, always, func(e *record.Event) { e.Names = nil })},
+	{"retention", "a payment's id forgotten", where(record.Send, func(f *facts, e *record.Event) bool {
+		return f.setup.Retention > 0 && e.Duplicate && e.Message == "payment" && e.Start > f.firstSent(message{e.Actor, e.ID})+f.setup.Retention
+	}, func(e *record.Event) { e.Duplicate = false })},
+	{"retention", "turns that expired early", where(record.Page, func(f *facts, e *record.Event) bool { return f.setup.Retention > 0 && len(e.Turns) > 30 },
+		func(e *record.Event) { e.Turns = nil })},
+	{"minority", "a minority that answers", where(record.Read, inMinority, succeed)},
+	{"resume", "a long wait", where(record.Probe, always, func(e *record.Event) { e.End += 16 * record.Second })},
+	{"deadline", "a late answer", where(record.Read, func(_ *facts, e *record.Event) bool { return e.OK() && e.Library == "" }, func(e *record.Event) { e.End += 9 * record.Second })},
+	{"contract", "a 500 from a sound handler", where(record.Read, ok, func(e *record.Event) { e.Status, e.Code = 500, "handler_failed" })},
+	{"auth", "a forbidden request that is served", where(record.Trial, func(_ *facts, e *record.Event) bool { return e.Status == 403 }, succeed)},
+}
+
+var forgedOperations = []Forgery{
+	{"whole", "a slow repair", where(record.Whole, always, func(e *record.Event) { e.End += hourMs * record.Millisecond })},
+	{"truth", "a minority that is ready", where(record.Status, inMinority, succeed)},
+	{"placement", "two replicas of three in one place", where(record.Placement, always, func(e *record.Event) { e.Names = []string{"n1", "n1", "n2"} })},
+	{"parked", "a parked message that drops off the list", where(record.Parked, func(f *facts, e *record.Event) bool {
+		return len(e.Stuck) > 0 && len(f.of[record.Cure]) > 0 && e.End < f.of[record.Cure][0].Start-record.Second
+	}, func(e *record.Event) { e.Stuck = nil })},
+	{"parked", "a retry that names another turn", where(record.Unpark, ok, func(e *record.Event) { e.Position++ })},
+	{"parked", "refusals that are not listed", where(record.Refusals, always, func(e *record.Event) { e.Stuck = nil })},
+	{"upgrade", "a version that falls", where(record.Status, func(f *facts, e *record.Event) bool { return f.upgraded() > 0 && e.View != nil },
+		func(e *record.Event) { e.View = &record.View{Version: 1} })},
+	{"restore", "a half-restored cluster that answers", where(record.Read, func(f *facts, e *record.Event) bool {
+		return len(f.of[record.Restore]) > 0 && e.End < f.of[record.Restore][0].Start
+	}, succeed)},
+	{"recover", "a lost shard that answers", where(record.Read, func(f *facts, e *record.Event) bool {
+		return f.listed[e.Actor] && e.Start > f.recovery.Loss.At && e.End < f.recovery.Start
+	}, succeed)},
+	{"recover", "a plan that leaves shards out", where(record.Recovery, always, func(e *record.Event) { e.Loss = &record.Loss{At: e.Loss.At, Nodes: e.Loss.Nodes} })},
+	{"complete", "a run that broke off", where(record.Finish, always, func(e *record.Event) { e.Kind = "" })},
+}

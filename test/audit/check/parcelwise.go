@@ -1,0 +1,94 @@
+package check
+
+import "github.com/keelhaul/keelhaul/test/audit/record"
+
+// fees: each fee is charged once, to its account, after it and in time.
+func fees(j *judge) {
+	type name struct {
+		shipment string
+		number   int64
+	}
+	booked, charged := map[name]*step{}, map[name]*step{}
+	for s := range j.steps {
+		switch {
+		case s.Message == "customs_fee" && !s.refused:
+			booked[name{s.Actor, s.state.Fees}] = s
+		case s.Message == "charge":
+			n := name{s.From, s.body.Number}
+			j.that(charged[n] == nil && s.From == "shipment/"+s.body.Shipment, "charged twice, or by another sender", s)
+			charged[n] = s
+		}
+	}
+	for n, fee := range booked {
+		c := charged[n]
+		j.that(c != nil && c.Actor == "account/"+fee.body.Account && c.body.Cents == fee.body.Cents && c.TimeMs >= fee.TimeMs, "a fee without its charge", fee, c)
+		if c != nil {
+			j.timely(fee.Time(), c.Time(), "", fee, c)
+		}
+	}
+	for n, c := range charged {
+		j.that(booked[n] != nil, "a charge without a fee", c)
+	}
+}
+
+// timers: a deadline fires once, neither early nor late, unless it is first replaced or cancelled.
+func timers(j *judge) {
+	for _, journal := range j.journals {
+		set := map[string]*step{}
+		for _, s := range journal {
+			if s.Message != "set_deadline" && s.Message != "cancel_deadline" && s.Message != "deadline" {
+				continue
+			}
+			before := set[s.body.Name]
+			if s.Message == "deadline" {
+				j.that(before != nil && s.Timer == s.body.Name && s.body.DueMs == before.body.DueMs && s.TimeMs >= s.body.DueMs,
+					"fired early, twice or when not set", s, before)
+			}
+			if before != nil {
+				j.timely(max(before.Time(), record.Time(before.body.DueMs)*record.Millisecond), s.Time(), "", before, s)
+			}
+			if delete(set, s.body.Name); s.Message == "set_deadline" {
+				set[s.body.Name] = s
+			}
+		}
+		for _, s := range set {
+			j.that(false, "never fired", s)
+		}
+	}
+}
+
+// settle: each call keeps its key and has one sequel, and in the end the books
+// agree with those of a provider that lied about its decisions as often as it could.
+func settle(j *judge) {
+	for _, e := range j.of[record.Debit] {
+		j.that(e.ID != "" && e.Body == j.debits[e.ID].Body, "two debits under one key", e, j.debits[e.ID])
+	}
+	resumed := map[string]bool{}
+	for _, journal := range j.journals {
+		var settling int64
+		open := map[int64]int{} // calls, by their cents
+		for _, s := range journal {
+			switch s.Message {
+			case "settle":
+				if cents := s.state.ChargedCents - s.state.SettledCents - settling; cents > 0 {
+					settling += cents
+					open[cents]++
+				}
+			case "debited":
+				d, cents := j.debits[s.Exchange], s.body.Cents
+				j.that(d != nil && d.Status != record.NoAnswer && d.Actor == s.Actor && d.Body.Fields().Cents == cents && d.Start.Ms() <= s.TimeMs &&
+					open[cents] > 0 && !resumed[s.Exchange], "a result without its debit", s, d)
+				resumed[s.Exchange] = true
+				settling -= cents
+				open[cents]--
+			}
+		}
+		if len(journal) > 0 {
+			last := journal[len(journal)-1]
+			j.that(settling == 0 && last.state.SettledCents == last.state.ChargedCents, "not collected", last, last.state)
+		}
+	}
+	for key, d := range j.debits {
+		j.that(resumed[key], "a debit that no account knows of", d)
+	}
+}
