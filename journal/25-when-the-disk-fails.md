@@ -57,6 +57,21 @@ The last five cannot be told from a torn write by the disk alone. Its peers can
 tell (see [26](26-old-disks.md)). A cluster of one has no peers, and would lose
 those writes silently.
 
+### The newest log
+
+We had believed that only a log's last block was open to this. An audit flipped one bit in the
+middle of a new node's log, and it started without 22 of its 40 turns. Three things in Pebble combine:
+
+- A new store's first log is in an older format, which does not say how far it was synced.
+- After a bad chunk, the search for such a sign skips the rest of that 32 KiB block.
+- The count of synced bytes leaves out every block that was filled between two syncs, so it falls ever further behind.
+
+A file beside the store, with the last sync's number, would show any loss. We did not build it: it costs a write for
+each sync, and a copy of a running node would look corrupt where now it looks old. Instead a new store starts a second log at once,
+and we read the newest log before Pebble does (`logtail.go`). It goes on past a bad chunk, and counts the syncs that
+completed after it. With 40 rows of 100, 5,000 and 50,000 bytes and 64 flips each, 60, 60 and 13 flips had silently lost
+more than three syncs. Now none does. A cluster of one that finds no identity in its store also refuses to start.
+
 ## Wrong guesses
 
 - To stop compactions on a failed disk we set their limit to zero. Pebble divides

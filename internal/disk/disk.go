@@ -100,7 +100,9 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	d.guard = newGuard(e.FS, d.Fail, d.failed)
-	d.openStore(s.memory)
+	if d.failStore(checkLogTail(e.FS, folder.store)); d.Err() == nil {
+		d.openStore(s.memory)
+	}
 	if d.Err() == nil {
 		d.Fail(d.load())
 	}
@@ -128,6 +130,9 @@ func (d *Disk) load() error {
 	var id diskpb.Identity
 	if err := d.get(identityKey, id.UnmarshalVT); err != nil {
 		return err
+	}
+	if id.Node == 0 && d.folder.alone.Load() {
+		return fmt.Errorf("%w: it held a cluster, and now has no identity", ErrCorrupt)
 	}
 	if id.Node != 0 && id.Name != d.name {
 		return fmt.Errorf("it belongs to node %q, not %q; use --name %s, or another --data", id.Name, d.name, id.Name)

@@ -29,6 +29,11 @@ func (d *Disk) openStore(memory int64) {
 	options := d.storeOptions(memory)
 	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
 
+	// A new store begins in Pebble's oldest format, and so does its first log, which
+	// then has nothing for [checkLogTail] to go by.
+	raised := false
+	options.EventListener.FormatUpgrade = func(pebble.FormatMajorVersion) { raised = true }
+
 	// Pebble may panic on damaged files, or call Fatalf, which never returns.
 	opened := make(chan *pebble.DB, 1)
 	go func() {
@@ -42,6 +47,9 @@ func (d *Disk) openStore(memory int64) {
 			return
 		}
 		db, err := pebble.Open(d.folder.store, options)
+		if err == nil && raised {
+			err = db.Flush() // for a new log
+		}
 		d.failStore(err)
 		opened <- db
 	}()
