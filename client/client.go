@@ -42,7 +42,8 @@ type Config struct {
 	MaxPendingBytes int
 
 	// AttemptTimeout is how long a node may stay silent before the Client turns
-	// to another. The default, 1.4 s, suits a cluster up to 200 ms away.
+	// to another. The default, 1.4 s, suits a cluster up to 200 ms away. A node
+	// whose answers have been slow gets up to three times as long.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP.
@@ -81,7 +82,8 @@ type Client struct {
 	stalled    int                // of which, in stalled lines
 	delivering int                // goroutines that are calling done functions
 	room       chan struct{}      // if not nil, closed when one of those three changes
-	retries    map[ident.Shard]*lane
+	hoping     int                // reads that wait for a stranded shard
+	holds      map[ident.Shard]*hold
 	worked     map[ident.Shard]time.Time // when each last took a turn for us
 	nodes      map[string]*node          // by URL
 	seeds      []*node
@@ -103,7 +105,7 @@ func New(config Config) (*Client, error) {
 		randN:          rand.Int64N,
 		ordered:        map[ident.Actor]*line{},
 		lines:          map[*line]struct{}{},
-		retries:        map[ident.Shard]*lane{},
+		holds:          map[ident.Shard]*hold{},
 		worked:         map[ident.Shard]time.Time{},
 		nodes:          map[string]*node{},
 	}

@@ -44,8 +44,10 @@
 // A message joins its actor's line (line.go). A line with something to send
 // waits in a lane (lane.go), which turns lines into requests (batch.go). A batch
 // is answered only when its slowest message is, so lanes keep apart what might
-// be slow: there is one for each host, one for each node that forwards to hosts
-// out of our reach, and one for each shard that has lately failed. Routes and
+// be slow: each node has one for the actors that it hosts, one for those that it
+// would forward to, and one for retries. The lines of a shard that fails wait apart
+// (hold.go), in silence if it is cut off (stranded.go). When it is back they go by a
+// fourth lane, as fast as the host can take them and in nobody's way. Routes and
 // the nodes' health (routes.go, node.go) only choose between lanes. They may be
 // wrong at no cost but time, since every node answers for every actor.
 package client

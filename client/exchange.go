@@ -61,18 +61,19 @@ func (c *Client) newTransport(dial func(context.Context, string) (net.Conn, erro
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, method, base, path string, body []byte) ([]byte, time.Duration, error) {
+func (c *Client) exchange(ctx context.Context, method string, n *node, path string, body []byte) ([]byte, time.Duration, error) {
+	base, patience := n.url, c.patience(n)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	upload := time.Duration(len(body)) * time.Second / slowestUpload
-	watchdog := time.AfterFunc(c.attemptTimeout+upload, func() { cancel(errSilent) })
+	watchdog := time.AfterFunc(patience+upload, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 
 	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, 0, err
 	}
-	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(1, (c.attemptTimeout*5/7+upload).Milliseconds()), 10))
+	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(1, (patience*5/7+upload).Milliseconds()), 10))
 	c.credentials.Load().Authorize(req)
 	if body != nil {
 		req.Header.Set("Content-Type", "application/json")
@@ -84,7 +85,7 @@ func (c *Client) exchange(ctx context.Context, method, base, path string, body [
 	defer resp.Body.Close()
 
 	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), api.MaxBatchBytes)+bytes.MinRead))
-	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, maxAnswerBytes), watchdog, c.attemptTimeout}); err != nil {
+	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, maxAnswerBytes), watchdog, patience}); err != nil {
 		return nil, 0, fmt.Errorf("half an answer from %s: %w", base, err)
 	}
 	if resp.StatusCode == http.StatusOK {
@@ -127,13 +128,13 @@ func (r watchedReader) Read(p []byte) (int, error) {
 }
 
 // getJSON makes one attempt to fetch a document.
-func (c *Client) getJSON(ctx context.Context, base, path string, document any) (retryAfter time.Duration, err error) {
-	answer, retryAfter, err := c.exchange(ctx, http.MethodGet, base, path, nil)
+func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
+	answer, retryAfter, err := c.exchange(ctx, http.MethodGet, n, path, nil)
 	if err != nil {
 		return retryAfter, err
 	}
 	if err := json.Unmarshal(answer, document); err != nil {
-		return 0, fmt.Errorf("the answer of %s is malformed: %w", base, err)
+		return 0, fmt.Errorf("the answer of %s is malformed: %w", n.url, err)
 	}
 	return 0, nil
 }

@@ -3,9 +3,6 @@ package client
 import (
 	"slices"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 const (
@@ -15,72 +12,75 @@ const (
 	eagerRequests = 4
 	// linger is the longest that messages wait for one of those to return.
 	linger = 2 * time.Millisecond
-	// maxRequests bounds a lane's connections, and failingRequests is the bound
-	// while it gets nowhere. That is two, so that one stuck actor is not taken for
-	// a stuck shard.
-	maxRequests     = 64
-	failingRequests = 2
+	// maxRequests bounds a lane's connections, and retryRequests is the bound for
+	// what has failed or waited. However much that is, it then goes in batches and
+	// cannot crowd a node. It is two, so that one stuck actor does not hold up the rest.
+	maxRequests   = 64
+	retryRequests = 2
 
-	// A cut can strand thousands of shards, and retrying them all would load the
-	// nodes more than the real traffic does. So a shard that keeps failing is tried
-	// with few messages, and seldom for as long as the routes call it stranded.
-	trialSends      = 16
-	strandedBackoff = 8 * time.Second
+	// leastStride is the smallest batch of a backlog, and its first. See [lane.pace].
+	leastStride = 16
 
 	batchSends = 500
 	batchBytes = 512 << 10 // the message that crosses this is the last
 )
 
-// lane is a queue of lines that may share requests.
+// lane is a queue of lines that may share requests to one node.
 type lane struct {
-	node  *node       // where its requests go; nil for a shard's retry lane,
-	shard ident.Shard // which picks a node for each
+	kind laneKind
+	node *node
 
 	queue    []*line
 	requests int  // in flight
 	timed    bool // a timer will pump it
-
-	// Only retry lanes use these.
-	failures  int // requests in a row that found the shard not working
-	notBefore time.Time
+	stride   int  // the most messages in a request
 }
 
-// suspect reports whether the latest word on a shard is that it does not work.
-func (c *Client) suspect(shard ident.Shard) bool {
-	retry := c.retries[shard]
-	return retry != nil && retry.failures > 0
-}
+type laneKind uint8
 
-func (c *Client) retryLane(shard ident.Shard) *lane {
-	if c.retries[shard] == nil {
-		c.retries[shard] = &lane{shard: shard}
+const (
+	fresh   laneKind = iota // messages on their first way, which wait for nothing
+	retry                   // those that have failed or try a shard on hold, and may well hang
+	backlog                 // those that were on hold or got a 429, and should work now
+)
+
+// wake queues all the lines and then sends what can be sent, so that they leave in batches.
+func (c *Client) wake(lines ...*line) {
+	var buffer [4]*lane
+	lanes := buffer[:0]
+	for _, l := range lines {
+		if ln := c.queue(l); ln != nil && (len(lanes) == 0 || ln != lanes[len(lanes)-1]) {
+			lanes = append(lanes, ln)
+		}
 	}
-	return c.retries[shard]
-}
-
-// wake puts a line in a lane and sends what can be sent.
-func (c *Client) wake(l *line) {
-	if ln := c.queue(l); ln != nil {
+	for _, ln := range lanes {
 		c.pump(ln, false)
 	}
 }
 
-// queue puts a line in a lane, if it has something to send and is in none.
-func (c *Client) queue(l *line) *lane {
+// queue puts a line in a lane or on hold, if it has something to send and is in neither.
+func (c *Client) queue(l *line) (ln *lane) {
 	if l.queued || l.sendable() == nil {
 		return nil
 	}
+	l.queued = true
 	r := c.route(l.slice)
-	var ln *lane
-	if suspect := c.suspect(r.shard); suspect || l.failures > 0 && !l.shed {
-		ln = c.retryLane(r.shard)
-		c.setStalled(l, l.stalled || suspect)
-	} else if n := c.pick(r, 0); n == r.host || r.host == nil {
+	if h := c.holds[r.shard]; h != nil {
+		c.setStalled(l, true)
+		h.lines = append(h.lines, l)
+		c.review(h)
+		return nil
+	}
+	switch n := c.pick(r, 0); {
+	case l.late:
+		ln = &n.backlog
+	case l.failures > 0:
+		ln = &n.retry
+	case n == r.host || r.host == nil:
 		ln = &n.direct
-	} else {
+	default:
 		ln = &n.detour
 	}
-	l.queued = true
 	ln.queue = append(ln.queue, l)
 	return ln
 }
@@ -89,37 +89,18 @@ func (c *Client) queue(l *line) *lane {
 // lane again when it returns.
 func (c *Client) pump(ln *lane, lingered bool) {
 	for len(ln.queue) > 0 {
-		if ln.requests >= maxRequests || (ln.failures > 0 && ln.requests >= failingRequests) {
+		if ln.requests >= maxRequests || (ln.kind != fresh && ln.requests >= retryRequests) {
 			return
 		}
-		var wait time.Duration
-		if ln.failures > 0 {
-			wait = c.respite(ln)
-		} else if ln.requests >= eagerRequests && len(ln.queue) < batchSends && !lingered {
-			wait = linger
-		}
-		if wait > 0 {
-			c.pumpLater(ln, wait)
+		if ln.requests >= eagerRequests && len(ln.queue) < batchSends && !lingered {
+			c.pumpLater(ln, linger)
 			return
 		}
 		if calls := ln.take(); len(calls) > 0 {
-			n := ln.node
-			if n == nil {
-				n = c.pick(c.route(calls[0].line.slice), ln.failures)
-			}
 			ln.requests++
-			c.workers.Go(func() { c.request(ln, n, calls) })
+			c.workers.Go(func() { c.request(ln, calls) })
 		}
 	}
-}
-
-// respite is how long a failing lane waits before it is next pumped.
-func (c *Client) respite(ln *lane) time.Duration {
-	wait := time.Until(ln.notBefore)
-	if wait > -strandedBackoff && c.stranded(ln.queue[0].slice) {
-		return maxBackoff
-	}
-	return wait
 }
 
 func (c *Client) pumpLater(ln *lane, wait time.Duration) {
@@ -134,23 +115,19 @@ func (c *Client) pumpLater(ln *lane, wait time.Duration) {
 
 // take launches a batch's worth of calls from the front of the queue.
 func (ln *lane) take() []*call {
-	most := batchSends
-	if ln.failures > 1 {
-		most = trialSends
-	}
-	calls := make([]*call, 0, min(len(ln.queue), most))
+	calls := make([]*call, 0, min(len(ln.queue), ln.stride))
 	bytes := 0
 	for len(ln.queue) > 0 {
 		l := ln.queue[0]
 		for k := l.sendable(); k != nil; k = l.sendable() {
-			if len(calls) == most || bytes >= batchBytes {
+			if len(calls) == ln.stride || bytes >= batchBytes {
 				return calls
 			}
 			l.launch(k)
 			calls = append(calls, k)
 			bytes += len(k.Body)
 		}
-		l.queued = false
+		l.queued, l.late = false, false
 		ln.queue[0] = nil
 		ln.queue = ln.queue[1:]
 	}
@@ -158,8 +135,8 @@ func (ln *lane) take() []*call {
 }
 
 // request makes one request, and takes in its outcomes.
-func (c *Client) request(ln *lane, n *node, calls []*call) {
-	left := time.Now()
+func (c *Client) request(ln *lane, calls []*call) {
+	n, left := ln.node, time.Now()
 	outcomes := c.post(n, calls)
 
 	out := make(results, 0, len(calls))
@@ -175,24 +152,39 @@ func (c *Client) request(ln *lane, n *node, calls []*call) {
 		lines[i] = k.line
 		c.land(k, outcomes[i], &out)
 	}
-	c.judge(n, left, lines, outcomes)
-	if ln.node != nil && !n.up {
+	lines = append(lines, c.judge(n, left, lines, outcomes)...)
+	failed := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err != nil && uncertain(o.err) })
+	took := time.Since(left)
+	if !failed && ln.kind != retry && slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err == nil }) {
+		n.noteLatency(took)
+	}
+	if ln.kind == backlog {
+		if slices.ContainsFunc(outcomes, outcome.shed) {
+			took = c.attemptTimeout
+		}
+		ln.pace(len(calls), took, c.attemptTimeout/2)
+	}
+	if !n.up || ln.kind == backlog && failed {
 		lines = append(lines, ln.evacuate()...)
 	}
+	c.wake(lines...)
+	c.pump(ln, false)
+}
 
-	// Queue all before pumping any, so that they leave in batches.
-	lanes := []*lane{ln}
-	for _, l := range lines {
-		if next := c.queue(l); next != nil && next != lanes[len(lanes)-1] {
-			lanes = append(lanes, next)
-		}
+// pace sizes a backlog's batches to what the node answers in good time. Large ones
+// cost it least for each message. But at a heal every client comes with all that it
+// has, and work that is answered after its deadline is sent and done again.
+func (ln *lane) pace(sent int, took, goodTime time.Duration) {
+	fits := int(time.Duration(sent) * goodTime / max(took, goodTime/4))
+	if took < goodTime {
+		fits = max(fits, ln.stride) // it may just have had little to send
 	}
-	for _, next := range lanes {
-		c.pump(next, false)
+	if ln.stride = min(max(fits, leastStride), batchSends); len(ln.queue)+ln.requests == 0 {
+		ln.stride = leastStride
 	}
 }
 
-// evacuate empties the lane of a node that has stopped answering.
+// evacuate empties a lane whose lines may belong in others by now.
 func (ln *lane) evacuate() []*line {
 	lines := ln.queue
 	ln.queue = nil
@@ -200,42 +192,4 @@ func (ln *lane) evacuate() []*line {
 		l.queued = false
 	}
 	return lines
-}
-
-// judge learns what it can about a node and its shards from one request. A shard
-// is suspect if something failed there and nothing has worked there since the
-// request left. If something has, the trouble is with one actor.
-func (c *Client) judge(n *node, left time.Time, lines []*line, outcomes []outcome) {
-	now := time.Now()
-	var failed []ident.Shard
-	for i, o := range outcomes {
-		shard := c.routing.find(lines[i].slice).shard
-		if problem, ok := o.err.(*api.Error); o.err == nil || (ok && problem.Code == api.CodeRefused) {
-			c.worked[shard] = now
-			c.acquit(shard)
-		} else if c.blame(n, o.err) {
-			failed = append(failed, shard)
-		}
-	}
-	slices.Sort(failed)
-	for _, shard := range slices.Compact(failed) {
-		if !c.worked[shard].After(left) {
-			retry := c.retryLane(shard)
-			retry.failures++
-			retry.notBefore = now.Add(c.backoff(retry.failures, 0))
-		}
-	}
-}
-
-// acquit notes that a shard works.
-func (c *Client) acquit(shard ident.Shard) {
-	retry := c.retries[shard]
-	switch {
-	case retry == nil:
-	case len(retry.queue) == 0 && retry.requests == 0:
-		delete(c.retries, shard)
-	case retry.failures > 0:
-		retry.failures = 0
-		c.pump(retry, false)
-	}
 }

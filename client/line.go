@@ -71,11 +71,11 @@ type line struct {
 	inFlight   int
 	bytes      int
 
-	queued    bool // it waits in a lane
+	queued    bool // it waits in a lane, or on hold
 	resting   bool // it waits for a back-off to end
 	restUntil time.Time
 	failures  int  // since it last settled a call
-	shed      bool // the last was a 429. Its host works, so it keeps to the host's lane, where batches are full
+	late      bool // it belongs in a backlog: its shard has come back, or the last failure was a 429
 	stalled   bool // its bytes count in Client.stalled
 }
 
@@ -220,6 +220,12 @@ type outcome struct {
 	retryAfter time.Duration
 }
 
+// shed reports whether a node that works had too much to do.
+func (o outcome) shed() bool {
+	problem, ok := o.err.(*api.Error)
+	return ok && problem.Code == api.CodeOverloaded
+}
+
 // land takes in the outcome of a call's attempt. The caller wakes the line.
 func (c *Client) land(k *call, o outcome, out *results) {
 	l := k.line
@@ -241,7 +247,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		c.settle(k, Ack{}, k.failure(o.err), out)
 	default:
 		k.lastErr, k.uncertain = o.err, k.uncertain || o.uncertain
-		l.cursor, l.shed = l.head, problem != nil && problem.Code == api.CodeOverloaded
+		l.cursor, l.late = l.head, o.shed()
 		if k.droppable() {
 			c.settle(k, Ack{}, nil, out)
 		}

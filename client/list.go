@@ -23,8 +23,8 @@ func (c *Client) List(ctx context.Context, actorType string) iter.Seq2[Listed, e
 	return pages(func(after string) ([]Listed, string, error) {
 		var page api.ActorList
 		path := "/v1/actors/" + url.PathEscape(actorType) + "?after=" + url.QueryEscape(after)
-		err := c.persist(ctx, 0, "listing "+actorType, func(ctx context.Context, base string) (time.Duration, error) {
-			return c.getJSON(ctx, base, path, &page)
+		err := c.persist(ctx, 0, "listing "+actorType, func(ctx context.Context, n *node) (time.Duration, error) {
+			return c.getJSON(ctx, n, path, &page)
 		})
 		return page.Actors, page.Next, err
 	})

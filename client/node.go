@@ -1,6 +1,8 @@
 package client
 
 import (
+	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -16,6 +18,9 @@ type node struct {
 	url            string
 	up             bool
 	direct, detour lane // for actors that it hosts, and that it would forward to
+	retry, backlog lane
+	worked         time.Time    // when a message last took its turn through it
+	latency        atomic.Int64 // of requests that wholly succeeded, smoothed; a time.Duration
 
 	probing   bool
 	failures  int // probes in a row
@@ -30,7 +35,8 @@ func (c *Client) node(url string) *node {
 	n := c.nodes[url]
 	if n == nil {
 		n = &node{url: url}
-		n.direct.node, n.detour.node = n, n
+		n.direct, n.detour = lane{kind: fresh, node: n, stride: batchSends}, lane{kind: fresh, node: n, stride: batchSends}
+		n.retry, n.backlog = lane{kind: retry, node: n, stride: batchSends}, lane{kind: backlog, node: n, stride: leastStride}
 		c.nodes[url] = n
 	}
 	return n
@@ -38,31 +44,42 @@ func (c *Client) node(url string) *node {
 
 // pick chooses where to send a shard's request, after so many failures in a row.
 // The host is best, and next the other replicas, of which one will replace it.
-// Failures go round all of these and the seeds, in case it is only one node that
-// cannot reach the shard. Stranded shards spare the seeds, since there may be thousands.
+// Failures go round all of these and one node more, in case it is only they that
+// cannot be asked. That is any node and not a seed, since all clients share those.
 func (c *Client) pick(r route, failures int) *node {
-	if failures == 0 && r.host != nil && c.usable(r.host) {
-		return r.host
-	}
 	var buffer [8]*node
 	candidates := buffer[:0]
-	for _, group := range [][]*node{r.nodes, c.seeds} {
-		for _, n := range group {
-			if c.usable(n) {
-				if failures == 0 {
-					return n
-				}
-				candidates = append(candidates, n)
+	for _, n := range r.nodes {
+		if c.usable(n) {
+			if failures == 0 {
+				return n
 			}
-		}
-		if r.stranded && len(candidates) > 0 {
-			break
+			candidates = append(candidates, n)
 		}
 	}
-	if len(candidates) == 0 {
-		return c.anyNode()
+	if failures > 0 {
+		if i := (failures - 1) % (len(candidates) + 1); i < len(candidates) {
+			return candidates[i]
+		}
 	}
-	return candidates[(failures-1)%len(candidates)]
+	for _, n := range c.seeds {
+		if c.usable(n) && failures == 0 && !r.stranded {
+			return n
+		}
+	}
+	return c.anyNode()
+}
+
+// patience is how long a node has for a request. It grows with the time that the
+// node has been taking. Under a fixed limit, an overloaded node comes to finish
+// everything just too late, is sent it all again, and never recovers.
+func (c *Client) patience(n *node) time.Duration {
+	return min(max(4*time.Duration(n.latency.Load()), c.attemptTimeout), 3*c.attemptTimeout)
+}
+
+// noteLatency follows a rise at once, since the next request may be too late to report it.
+func (n *node) noteLatency(took time.Duration) {
+	n.latency.Store(max(int64(took), (3*n.latency.Load()+int64(took))/4))
 }
 
 // anyNode returns some node that is up or, failing that, any that is known.
@@ -119,7 +136,7 @@ type clusterView struct {
 }
 
 func (c *Client) view(n *node) (view clusterView, err error) {
-	_, err = c.getJSON(c.ctx, n.url, "/v1/cluster", &view)
+	_, err = c.getJSON(c.ctx, n, "/v1/cluster", &view)
 	return view, err
 }
 
@@ -130,7 +147,10 @@ func (c *Client) blame(n *node, err error) bool {
 	if answered && !problem.Code.Uncertain() {
 		return false
 	}
-	if !answered || problem.Code == api.CodeMinority {
+	// A node that is slow for some requests still answers others. To leave it would
+	// only have more nodes forward to it.
+	slow := errors.Is(err, errSilent) && time.Since(n.worked) < c.attemptTimeout/2
+	if !answered && !slow || answered && problem.Code == api.CodeMinority {
 		n.up = false
 	}
 	c.routing.doubt()

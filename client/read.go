@@ -55,14 +55,14 @@ func (c *Client) get(ctx context.Context, of ident.Actor, suffix string, documen
 	if !ident.ValidKey(of.Key) {
 		return errBadKey()
 	}
-	return c.persist(ctx, of.Slice(), "reading "+of.String(), func(ctx context.Context, base string) (time.Duration, error) {
-		return c.getJSON(ctx, base, api.ActorPath(of)+suffix, document)
+	return c.persist(ctx, of.Slice(), "reading "+of.String(), func(ctx context.Context, n *node) (time.Duration, error) {
+		return c.getJSON(ctx, n, api.ActorPath(of)+suffix, document)
 	})
 }
 
 // persist tries a read at one node after another, those of the slice first, until
 // it succeeds, fails for good, or ctx ends.
-func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, try func(ctx context.Context, base string) (retryAfter time.Duration, err error)) error {
+func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, try func(context.Context, *node) (retryAfter time.Duration, err error)) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
@@ -77,7 +77,7 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		n := c.pick(c.route(slice), failures)
 		c.mu.Unlock()
 
-		retryAfter, err := try(ctx, n.url)
+		retryAfter, err := try(ctx, n)
 		if problem, ok := err.(*api.Error); err == nil || (ok && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed)) {
 			return err
 		}
@@ -92,29 +92,12 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		case <-time.After(c.backoff(failures+1, pauseAsked(err, retryAfter))):
 		case <-ctx.Done():
 		}
-		if failures > 0 {
-			c.awaitHope(ctx, slice)
+		if c.awaitHope(ctx, slice) {
+			failures = -1 // begin again, at the host
 		}
 	}
 	if lastErr != nil {
 		return fmt.Errorf("%s: %w (before that: %v)", doing, context.Cause(ctx), lastErr)
 	}
 	return fmt.Errorf("%s: %w", doing, context.Cause(ctx))
-}
-
-// awaitHope waits while the routes call a slice's shard stranded, but not for so
-// long that wrong routes would matter.
-func (c *Client) awaitHope(ctx context.Context, slice ident.Slice) {
-	for began := time.Now(); time.Since(began) < strandedBackoff && ctx.Err() == nil; {
-		c.mu.Lock()
-		stranded := !c.closed && c.stranded(slice)
-		c.mu.Unlock()
-		if !stranded {
-			return
-		}
-		select {
-		case <-time.After(maxBackoff):
-		case <-ctx.Done():
-		}
-	}
 }

@@ -65,19 +65,9 @@ func (c *Client) route(slice ident.Slice) route {
 	return r.find(slice)
 }
 
-// stranded reports whether the routes call a slice's shard so. If they do they are
-// kept fresh, since it is they that will tell of the heal.
-func (c *Client) stranded(slice ident.Slice) bool {
-	stranded := c.route(slice).stranded
-	if stranded {
-		c.routing.doubt()
-	}
-	return stranded
-}
-
 func (c *Client) fetchRoutes(from *node, cluster string) {
 	var table api.Routes
-	_, err := c.getJSON(c.ctx, from.url, "/v1/cluster/routes", &table)
+	_, err := c.getJSON(c.ctx, from, "/v1/cluster/routes", &table)
 	if err == nil && cluster == "" {
 		var view clusterView
 		view, err = c.view(from)
@@ -115,6 +105,9 @@ func (c *Client) adopt(table api.Routes) {
 		r := route{shard: shard.Shard, start: shard.Start, host: named[shard.Host], stranded: shard.Stranded}
 		if r.host != nil {
 			r.nodes = append(r.nodes, r.host)
+			if !r.stranded && c.routing.find(r.start).stranded {
+				r.host.nextProbe = time.Time{}
+			}
 		}
 		for _, name := range shard.Replicas {
 			if n := named[name]; n != nil && n != r.host {
@@ -124,5 +117,5 @@ func (c *Client) adopt(table api.Routes) {
 		routes[i] = r
 	}
 	c.routing.routes, c.routing.nodes = routes, nodes
-	c.acquit(route{}.shard) // its failures will be put down to real shards from now on
+	c.wake(c.release(route{}.shard)...) // its failures will be put down to real shards from now on
 }

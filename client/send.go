@@ -116,7 +116,7 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 			return nil
 		}
 		used, stalled := c.pending-c.stalled, false
-		if l := c.ordered[to]; (l != nil && l.stalled) || c.suspect(c.routing.find(slice).shard) {
+		if l := c.ordered[to]; (l != nil && l.stalled) || c.holds[c.routing.find(slice).shard] != nil {
 			used, stalled = c.stalled, true
 		}
 		if used < c.maxPending && c.pending < 3*c.maxPending {

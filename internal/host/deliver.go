@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -19,6 +20,9 @@ type Delivery struct {
 type Receipt struct {
 	Saved       int // how many of its first pieces have had their turn, now or before
 	BackupEpoch uint64
+	// Futile, unless nil, lasts for as long as the receiver's shard is cut off. All
+	// receipts from that shard have the same.
+	Futile context.Context
 }
 
 // DeliverFunc gets a delivery to its receiver's host. It never blocks, and calls
@@ -60,7 +64,7 @@ func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 			case saved == 0:
 				done(Receipt{}, failure)
 			default:
-				done(Receipt{saved, sh.session.BackupEpoch()}, nil)
+				done(Receipt{Saved: saved, BackupEpoch: sh.session.BackupEpoch()}, nil)
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -73,10 +74,12 @@ type world struct {
 	requests uint64
 	// loseReceipts makes every delivery look failed to its sender.
 	loseReceipts atomic.Bool
-	budget       int64
-	closeHost    func()
-	providers    []actor.Provider
-	mended       bool // the next host's program does not panic when asked to
+	// intercept, if set, takes the deliveries in place of their receivers.
+	intercept atomic.Pointer[host.DeliverFunc]
+	budget    int64
+	closeHost func()
+	providers []actor.Provider
+	mended    bool // the next host's program does not panic when asked to
 }
 
 func inWorld(t *testing.T, test func(*testing.T, *world)) {
@@ -110,6 +113,10 @@ func (w *world) moveTo(n *rig.Node) {
 		ClusterVersion: func() uint32 { return journal.Version },
 		Retention:      func() time.Duration { return time.Hour },
 		Deliver: func(d *host.Delivery, done func(host.Receipt)) {
+			if intercept := w.intercept.Load(); intercept != nil {
+				(*intercept)(d, done)
+				return
+			}
 			w.host.Load().Receive(d, func(r host.Receipt, _ error) {
 				if w.loseReceipts.Load() {
 					r = host.Receipt{}
@@ -433,5 +440,29 @@ func TestSlowReceiverWithManySendersDelaysNobodyElse(t *testing.T) {
 		if a := w.send("slow", note{Line: "last"}); int(a.Position) != len(sent)+1 {
 			t.Errorf("after %d pieces of mail: %+v", len(sent), a)
 		}
+	})
+}
+
+func TestMailForAStrandedShardSleepsUntilThatIsBack(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		futile, back := context.WithCancel(t.Context())
+		var tries atomic.Int64
+		w.intercept.Store(new(host.DeliverFunc(func(_ *host.Delivery, done func(host.Receipt)) {
+			tries.Add(1)
+			done(host.Receipt{Futile: futile})
+		})))
+		lines := []string{"1", "2", "3"}
+		for _, line := range lines {
+			w.Must(w.send("a", note{Line: line, Tell: "b", Then: &note{Line: line}}).err)
+			w.Must(w.send("c", note{Line: line, Tell: "d", Then: &note{Line: line}}).err)
+		}
+		if time.Sleep(time.Minute); tries.Load() != 2 {
+			t.Errorf("two routes were tried %d times", tries.Load())
+		}
+		w.intercept.Store(nil)
+		back()
+		time.Sleep(10 * time.Millisecond)
+		w.wantLines("b", lines...)
+		w.wantLines("d", lines...)
 	})
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -39,9 +40,10 @@ type relay struct {
 	routes    map[journal.Route]*route
 	ready     []*route
 	receivers map[ident.Actor]receiver
-	served    int                 // receivers with a delivery under way
-	sought    int                 // receivers with several routes
-	delivered []journal.Delivered // and not yet trimmed
+	served    int                          // receivers with a delivery under way
+	sought    int                          // receivers with several routes
+	delivered []journal.Delivered          // and not yet trimmed
+	asleep    map[context.Context][]*route // until that ends; see Receipt.Futile
 }
 
 // receiver counts an actor's routes that are ready or under way, and holds back
@@ -55,7 +57,7 @@ type receiver struct {
 func (to receiver) wanted() int { return to.routes + len(to.held) }
 
 // route is the mail from one sender to one receiver. It is always in ready,
-// held back, under way, or waiting for a retry.
+// held back, under way, waiting for a retry, or asleep.
 type route struct {
 	journal.Route
 	next     uint64     // mail before this number is delivered
@@ -65,7 +67,10 @@ type route struct {
 }
 
 func newRelay(sh *shard) *relay {
-	return &relay{shard: sh, wake: make(chan struct{}, 1), routes: map[journal.Route]*route{}, receivers: map[ident.Actor]receiver{}}
+	return &relay{
+		shard: sh, wake: make(chan struct{}, 1),
+		routes: map[journal.Route]*route{}, receivers: map[ident.Actor]receiver{}, asleep: map[context.Context][]*route{},
+	}
 }
 
 // post announces committed mail, or with nil that the disk has some.
@@ -212,7 +217,7 @@ func (r *relay) settle(rt *route, receipt Receipt, onDisk bool) {
 
 	switch {
 	case len(rt.run) > 0:
-		r.retry(rt)
+		r.retry(rt, receipt.Futile)
 	case rt.more:
 		rt.run = nil
 		r.enqueue(rt)
@@ -221,9 +226,13 @@ func (r *relay) settle(rt *route, receipt Receipt, onDisk bool) {
 	}
 }
 
-func (r *relay) retry(rt *route) {
+func (r *relay) retry(rt *route, futile context.Context) {
 	if len(rt.run) > 1 || len(rt.run[0].Body) > keepBytes {
 		rt.run = nil
+	}
+	if futile != nil {
+		r.sleep(rt, futile)
+		return
 	}
 	delay := min(firstRetry<<min(rt.failures, 8), lastRetry)
 	rt.failures++
@@ -231,6 +240,27 @@ func (r *relay) retry(rt *route) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.enqueue(rt)
+	})
+}
+
+// sleep puts a route by until its receiver's shard is back. A long cut leaves a node
+// with a route for every sender, and meanwhile they cost it nothing but their memory.
+func (r *relay) sleep(rt *route, until context.Context) {
+	if r.asleep[until] = append(r.asleep[until], rt); len(r.asleep[until]) > 1 {
+		return
+	}
+	// Either end lets go of the other, which may last far longer.
+	over, end := context.WithCancel(until)
+	forget := context.AfterFunc(r.session.Context(), end)
+	context.AfterFunc(over, func() {
+		forget()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, rt := range r.asleep[until] {
+			rt.failures = 0
+			r.enqueue(rt)
+		}
+		delete(r.asleep, until)
 	})
 }
 

@@ -68,6 +68,7 @@ func begin(cfg Config) (*life, error) {
 	}
 	l.transport, err = transport.New(transport.Config{
 		Env: peers, Listen: cfg.transportListen(), Self: d.Node(), Cluster: d.Cluster, Resolve: l.resolve,
+		Dead: func(id ident.Node) bool { return !l.members.View().Alive(id) },
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())

@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,6 +13,11 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
+
+// yieldEvery is how many entries an applier that is behind takes before it lets
+// others run. Go would give it 10 ms at a time, and with a dozen replicas catching
+// up, each step of each request on this node would wait for all of those.
+const yieldEvery = 8
 
 // applyLoop applies committed entries, on leader and followers alike. So the
 // next host of a shard has nothing to replay.
@@ -23,11 +29,15 @@ func (g *group) applyLoop() {
 		if g.dropCache.Swap(false) {
 			g.cache = nil
 		}
-		if !g.do(func() { work, g.toApply = g.toApply, work[:0] }) {
+		var committed uint64
+		if !g.do(func() { work, g.toApply, committed = g.toApply, work[:0], g.hard.commit }) {
 			return
 		}
 		for _, m := range work {
 			for _, e := range m.Entries {
+				if i := e.GetIndex(); i%yieldEvery == 0 && i+yieldEvery < committed {
+					runtime.Gosched()
+				}
 				if err := g.apply(e); errors.Is(err, errRemoved) {
 					g.do(func() { g.removed = true })
 					return

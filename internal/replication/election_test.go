@@ -92,3 +92,48 @@ func TestLeaderDiesWhenOnlyTheRemovedReplicaKnowsOfItsRemoval(t *testing.T) {
 		}
 	})
 }
+
+// lateApplier holds one node's applier up, for as long as the test says.
+type lateApplier struct {
+	cells
+	held *atomic.Bool
+}
+
+func (c lateApplier) Apply(tx *replication.Tx, command []byte) (any, error) {
+	for c.held.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	return c.cells.Apply(tx, command)
+}
+
+// An heir ignores the order to take over while it has a change of membership to apply.
+func TestHeirThatWasNotReadyIsOrderedAgain(t *testing.T) {
+	var held atomic.Bool
+	const heirAt = 1
+	tuned := 0
+	config := rig.Config{Nodes: 4, Replicas: 3, Tune: func(c *replication.Config) {
+		if tuned++; tuned == heirAt+1 {
+			c.Actors = lateApplier{held: &held}
+		}
+	}}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		leader, heir := w.Nodes[0], w.Nodes[heirAt]
+		l := w.Prefer(leader, rig.Shard)
+		held.Store(true)
+		defer held.Store(false)
+		w.set(l, 1, []byte("in the way"))
+		l.Reshape(rig.IDs(w.Nodes...))
+		time.Sleep(time.Second)
+
+		leader.Store.HandOver(rig.Shard, heir.ID)
+		time.Sleep(200 * time.Millisecond)
+		if heir.Store.Replicas()[0].Leader != leader.ID {
+			t.Fatal("the heir took the first order")
+		}
+		held.Store(false)
+		time.Sleep(300 * time.Millisecond)
+		if heir.Store.Replicas()[0].Leader != heir.ID {
+			t.Error("the shard stands still, waiting for the hand-over to time out")
+		}
+	})
+}

@@ -16,6 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
+// maxInflight is how many appends a follower may have unacknowledged.
+const maxInflight = 64
+
 // group is this node's replica of one shard.
 type group struct {
 	store   *Store
@@ -124,7 +127,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 		StepDownOnRemoval:         true,
 		MaxSizePerMsg:             1 << 20,
 		MaxCommittedSizePerReady:  4 << 20,
-		MaxInflightMsgs:           256,
+		MaxInflightMsgs:           maxInflight,
 		MaxInflightBytes:          4 << 20,
 		Logger:                    raftLogger{g.log},
 	})

@@ -16,6 +16,13 @@ import (
 // maxTailBytes bounds the entries that one log keeps in memory.
 const maxTailBytes = 4 << 20
 
+// catchUpBytes bounds what Raft gets of the disk at a time. Only a replica that is
+// behind needs anything from there, and after a long cut thousands are at once.
+// Raft repeats its first piece at every beat until that is acknowledged, and then
+// keeps maxInflight pieces on their way, which all pass through the follower's one
+// writer ahead of the entries that clients are waiting for.
+const catchUpBytes = 8 << 10
+
 // entryID names a log entry.
 type entryID struct{ index, term uint64 }
 
@@ -172,6 +179,7 @@ func (l *raftLog) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	start := l.tailStart()
 	if end := min(hi, start); lo < end {
+		maxBytes = min(maxBytes, catchUpBytes)
 		if err := l.read(lo, end, take); err != nil {
 			return nil, err
 		}

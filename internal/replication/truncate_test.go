@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -32,5 +33,27 @@ func TestCampaignHalfwayThroughABatch(t *testing.T) {
 			w.Must(n.Disk.Err())
 		}
 		w.Leader(rig.Shard, w.Nodes[1:]...)
+	})
+}
+
+// Raft repeats its first append to a lagging replica at every beat, until the replica
+// has synced it. Were that a megabyte, a slow replica would be sent its log many times over.
+func TestSlowReplicaIsSentWhatItMissedOnlyOnce(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		const entries, size = 2048, 500
+		leader, laggard := w.Nodes[0], w.Nodes[2]
+		l := w.Prefer(leader, rig.Shard)
+		w.Isolate(laggard)
+		time.Sleep(3 * time.Second)
+		w.fill(l, entries, size)
+		time.Sleep(3 * time.Second)
+
+		before := leader.Metric("keelhaul_transport_sent_bytes_total")
+		w.Net.Heal()
+		w.Net.Degrade([]string{laggard.IP}, []string{leader.IP}, memnet.Conditions{Delay: 700 * time.Millisecond})
+		w.converge(laggard)
+		if sent := leader.Metric("keelhaul_transport_sent_bytes_total") - before; sent > 1.5*entries*size {
+			t.Errorf("it missed %d bytes, and was sent %.0f", entries*size, sent)
+		}
 	})
 }

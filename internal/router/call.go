@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"time"
 
@@ -23,6 +24,8 @@ type call struct {
 	held     int64 // what it counts for while it is queued
 	// doubtful is set once a try may have had an effect.
 	doubtful bool
+	// futile is set if it is refused for a stranded shard, and ends when that is back.
+	futile context.Context
 }
 
 func (r *Router) start(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {

@@ -17,15 +17,11 @@ const (
 	firstPause = 2 * time.Millisecond
 	lastPause  = 50 * time.Millisecond
 
-	// stranded is how long a shard may have no host before its requests stop
+	// giveUp is how long a shard may have no host before its requests stop
 	// waiting for one. That is longer than a failover. After it they fail at
 	// once, so that they do not crowd out the requests for other shards.
-	stranded      = 5 * time.Second
-	strandedPause = 250 * time.Millisecond
-	// A cut can strand thousands of shards, and every node has mail for them. While
-	// gossip shows a shard without its majority, its replicas are asked only this
-	// often, and only because gossip may be wrong.
-	hopelessProbe = 8 * time.Second
+	giveUp       = 5 * time.Second
+	givenUpPause = 250 * time.Millisecond
 	// pausePerSearch bounds a node's probes in all, however many shards it has lost
 	// at once. A search's first few rounds are exempt, since most end there.
 	pausePerSearch = 4 * time.Millisecond
@@ -42,8 +38,9 @@ const (
 // route is the way to one shard.
 type route struct {
 	*Router
-	shard ident.Shard
-	to    atomic.Uint64 // the host; zero during a search
+	shard     ident.Shard
+	to        atomic.Uint64             // the host; zero during a search
+	stranding atomic.Pointer[stranding] // nil unless it is stranded
 
 	mu        sync.Mutex
 	searching bool
@@ -52,7 +49,6 @@ type route struct {
 	about     *pb.Request // a probe for that call's actor
 	queue     []*call
 	probed    map[ident.Node]bool // nodes that owe a probe's answer
-	found     chan ident.Node
 }
 
 func (r *Router) routeOf(slice ident.Slice) *route {
@@ -71,7 +67,9 @@ func (rt *route) host() ident.Node { return ident.Node(rt.to.Load()) }
 // wait queues a call that found no host, or that a node turned away.
 func (rt *route) wait(c *call, notAt ident.Node) {
 	rt.to.CompareAndSwap(uint64(notAt), 0)
-	if err := rt.enqueue(c); err != nil {
+	if s := rt.stranding.Load(); s != nil && rt.reviveIfBack(s) {
+		rt.route(c)
+	} else if err := rt.enqueue(c); err != nil {
 		c.fail(err)
 	}
 }
@@ -79,16 +77,20 @@ func (rt *route) wait(c *call, notAt ident.Node) {
 func (rt *route) enqueue(c *call) *api.Error {
 	rt.mu.Lock()
 	defer rt.mu.Unlock()
+	if s := rt.stranding.Load(); s != nil { // under the lock, so that no search begins beside it
+		c.futile = s.over
+		return rt.errNoHost()
+	}
 	now := time.Now()
 	rt.wanted, rt.about = now, &pb.Request{Type: c.request.Type, Key: c.request.Key, Slice: c.request.Slice, Work: &pb.Request_Probe{Probe: &pb.Probe{}}}
 	if !rt.searching {
-		rt.since, rt.probed, rt.found = now, map[ident.Node]bool{}, make(chan ident.Node, 1)
+		rt.since, rt.probed = now, map[ident.Node]bool{}
 		if rt.searching = rt.spawn(rt.search); !rt.searching {
 			return errStopping
 		}
 	}
 	switch {
-	case now.Sub(rt.since) > stranded:
+	case now.Sub(rt.since) > giveUp:
 		return rt.errNoHost()
 	case rt.waiting.Load() > maxWaitingBytes:
 		return api.Errorf(api.CodeOverloaded, "too many requests are waiting for a host; retry shortly")
@@ -124,10 +126,10 @@ func (rt *route) errNoHost() *api.Error {
 func (rt *route) search() {
 	rt.searches.Add(1)
 	defer rt.searches.Add(-1)
-	var probed time.Time
+	found := make(chan ident.Node, 1)
 	for round, pause := 0, firstPause; ; round, pause = round+1, min(2*pause, lastPause) {
-		if time.Since(rt.since) > stranded {
-			pause = strandedPause
+		if time.Since(rt.since) > giveUp {
+			pause = givenUpPause
 		}
 		if round >= exemptRounds {
 			pause = max(pause, min(time.Duration(rt.searches.Load())*pausePerSearch, longestPause))
@@ -135,7 +137,7 @@ func (rt *route) search() {
 		// The pause comes first, so that calls cannot spin between a search and
 		// a host whose shard has split.
 		select {
-		case to := <-rt.found:
+		case to := <-found:
 			rt.to.Store(uint64(to))
 			calls, _ := rt.remove(func(*call) bool { return true }, true)
 			for _, c := range calls {
@@ -160,9 +162,17 @@ func (rt *route) search() {
 		if ended {
 			return
 		}
-		if rt.Table().Shard(rt.shard).Quorate(rt.Willing) || now.Sub(probed) >= hopelessProbe {
-			probed = now
-			rt.probe()
+		switch {
+		case round == 0 || rt.quorate():
+			rt.probe(func(host ident.Node) {
+				select {
+				case found <- host:
+				default:
+				}
+			})
+		case now.Sub(rt.since) > giveUp:
+			rt.strand()
+			return
 		}
 	}
 }
@@ -186,12 +196,13 @@ func (rt *route) remove(match func(*call) bool, end bool) (calls []*call, ended 
 	return calls, !rt.searching
 }
 
-// probe asks each replica that has answered its last question.
-func (rt *route) probe() {
+// probe asks each replica that has answered its last question, and calls found
+// with any that hosts the shard.
+func (rt *route) probe(found func(ident.Node)) {
 	shard := rt.Table().Shard(rt.shard)
 	for _, n := range slices.Concat(shard.Replicas, shard.Target) {
 		rt.mu.Lock()
-		about, probed, found, owes := rt.about, rt.probed, rt.found, rt.probed[n]
+		about, probed, owes := rt.about, rt.probed, rt.probed[n]
 		probed[n] = true
 		rt.mu.Unlock()
 		if owes {
@@ -199,10 +210,10 @@ func (rt *route) probe() {
 		}
 		rt.ask(n, about, time.Now().Add(probeTimeout), func(a *pb.Answer) {
 			rt.mu.Lock()
-			defer rt.mu.Unlock()
 			probed[n] = false
-			if a.Outcome == pb.Outcome_DONE && a.Code == "" && len(found) == 0 {
-				found <- n
+			rt.mu.Unlock()
+			if a.Outcome == pb.Outcome_DONE && a.Code == "" {
+				found(n)
 			}
 		})
 	}

@@ -6,7 +6,8 @@
 //
 // The router remembers one host for each shard. When that turns out wrong, the
 // shard's requests queue here while a single search asks the replicas who hosts
-// it now. However many clients are waiting, the cluster sees one question.
+// it now. However many clients are waiting, the cluster sees one question. If the
+// shard is cut off, it sees next to none (stranded.go).
 package router
 
 import (
@@ -51,6 +52,8 @@ type Router struct {
 	reading  atomic.Int64
 	awaiting atomic.Int64
 
+	strandings chan struct{} // tells the watch of a route that is newly stranded
+
 	ctx    context.Context
 	cancel context.CancelFunc
 	mu     sync.Mutex // orders tasks against Close
@@ -59,10 +62,11 @@ type Router struct {
 
 // New makes a router, and registers it with the transport.
 func New(c Config) *Router {
-	r := &Router{Config: c}
+	r := &Router{Config: c, strandings: make(chan struct{}, 1)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindActor, r.handle)
 	c.Transport.HandleCall(transport.KindDetour, r.passOn)
+	r.spawn(r.watchStranded)
 	return r
 }
 
@@ -106,9 +110,11 @@ func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 func (r *Router) Deliver(d *host.Delivery, done func(host.Receipt)) {
 	delivery := &pb.Delivery{From: d.From.String(), Mail: d.Mail, BackupEpoch: d.BackupEpoch}
 	request := &pb.Request{Type: d.To.Type, Key: d.To.Key, Work: &pb.Request_Delivery{Delivery: delivery}}
-	r.start(request, time.Now().Add(deliveryTimeout), func(a *pb.Answer) {
-		done(host.Receipt{Saved: int(a.Saved), BackupEpoch: a.BackupEpoch})
-	})
+	c := &call{request: request, slice: sliceOf(request), deadline: time.Now().Add(deliveryTimeout)}
+	c.done = func(a *pb.Answer) {
+		done(host.Receipt{Saved: int(a.Saved), BackupEpoch: a.BackupEpoch, Futile: c.futile})
+	}
+	r.route(c)
 }
 
 // Read returns an actor's state. Its errors are [*api.Error].

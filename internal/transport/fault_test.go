@@ -242,3 +242,31 @@ func TestSlowStrangersLockNobodyOut(t *testing.T) {
 		}
 	})
 }
+
+func failedDials(n *testNode) float64 {
+	for _, family := range must(n.cfg.Env.Metrics.Gather()) {
+		if family.GetName() == "keelhaul_transport_failed_dials_total" {
+			return family.Metric[0].GetCounter().GetValue()
+		}
+	}
+	panic("failed dials are not counted")
+}
+
+func TestPeerThatGossipHoldsDeadIsSeldomDialled(t *testing.T) {
+	withPair(t, func(t *testing.T, network *memnet.Net, a, b *testNode) {
+		network.Cut([]string{a.ip}, []string{b.ip})
+		a.mourns.Store(true)
+		untilFlowing(a, b, 10*time.Second)
+		before := failedDials(a)
+		untilFlowing(a, b, time.Minute)
+		if dials := failedDials(a) - before; dials == 0 || dials > 2*15 {
+			t.Errorf("two lanes dialled %v times in a minute", dials)
+		}
+
+		network.Heal()
+		a.mourns.Store(false)
+		if took := untilFlowing(a, b, time.Minute); took > 1500*time.Millisecond {
+			t.Errorf("traffic flowed %v after gossip thought again", took)
+		}
+	})
+}

@@ -15,6 +15,9 @@ const (
 
 	minRedial = 10 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
+	// deadRedial is the pause for a peer that gossip holds dead, which after a cut
+	// may be hundreds. It ends as soon as gossip thinks again, or the peer dials us.
+	deadRedial = 4 * time.Second
 	// A peer that is down is dialled for this long after it was last wanted.
 	redialFor = 5 * time.Second
 	// A connection is closed after one to two of these without use.
@@ -133,10 +136,7 @@ func (l *lane) run() {
 		if err != errIdle {
 			l.fail(err, down)
 		}
-		select {
-		case <-time.After(l.t.cfg.Env.Jitter(pause)):
-		case <-l.revived:
-		case <-ctx.Done():
+		if !l.rest(pause, down) {
 			l.fail(errClosed, true)
 			return
 		}
@@ -144,6 +144,22 @@ func (l *lane) run() {
 			return
 		}
 		pause = max(pause, minRedial)
+	}
+}
+
+// rest waits between two dials, and reports false if the transport has closed.
+func (l *lane) rest(pause time.Duration, down bool) bool {
+	for began, dead := time.Now(), l.t.cfg.Dead; ; pause = min(2*pause+minRedial, maxRedial) {
+		select {
+		case <-time.After(l.t.cfg.Env.Jitter(pause)):
+		case <-l.revived:
+			return true
+		case <-l.t.ctx.Done():
+			return false
+		}
+		if !down || dead == nil || !dead(l.peer.id) || time.Since(began) >= deadRedial {
+			return true
+		}
 	}
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	Cluster func() ident.Cluster
 	// Resolve finds a peer's transport address. It is called for every dial.
 	Resolve func(ident.Node) (addr string, ok bool)
+	// Dead, unless nil, is gossip's word on a peer that has not answered its dials.
+	Dead func(ident.Node) bool
 }
 
 // Transport is one node's end of all its connections.

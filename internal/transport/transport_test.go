@@ -32,6 +32,7 @@ type testNode struct {
 	*Transport
 	ip      string
 	cluster atomic.Uint64
+	mourns  atomic.Bool // its gossip holds every peer dead
 	posts   chan []byte
 
 	mu  sync.Mutex
@@ -65,6 +66,7 @@ func startNode(t *testing.T, network *memnet.Net, id ident.Node) *testNode {
 		Self:    id,
 		Cluster: func() ident.Cluster { return ident.Cluster(n.cluster.Load()) },
 		Resolve: func(id ident.Node) (string, bool) { return ipOf(id) + ":7001", id < 1000 },
+		Dead:    func(ident.Node) bool { return n.mourns.Load() },
 	}))
 	n.HandlePost(KindRaft, func(_ ident.Node, payload []byte) { n.posts <- payload })
 	n.HandleCall(kindEcho, func(_ ident.Node, payload []byte, answer func([]byte)) { answer(payload) })

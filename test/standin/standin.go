@@ -45,6 +45,8 @@ type Script struct {
 	Read func(s *api.State)
 	// Advertise replaces the URL that the routes give for a node.
 	Advertise func(node int) string
+	// Stranded says which shards the routes call so, counted from 0.
+	Stranded func(shard int) bool
 }
 
 // Hang makes a send wait until its deadline, and then fail with 503.
@@ -157,7 +159,10 @@ func (n *node) Routes() (api.Routes, error) {
 	}
 	const width = ident.Slices / Shards
 	for s := range Shards {
-		routes.Shards = append(routes.Shards, api.Route{Placement: placement(s), Start: ident.Slice(s * width), End: ident.Slice((s + 1) * width)})
+		routes.Shards = append(routes.Shards, api.Route{
+			Placement: placement(s), Start: ident.Slice(s * width), End: ident.Slice((s + 1) * width),
+			Stranded: n.script.Stranded != nil && n.script.Stranded(s),
+		})
 	}
 	return routes, nil
 }

@@ -1,0 +1,212 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/standin"
+)
+
+// tally counts the requests for actors that reach each node.
+type tally struct {
+	mu       sync.Mutex
+	requests [standin.Nodes]int
+}
+
+func (t *tally) count(node int, _ http.ResponseWriter, r *http.Request) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if r.Method == http.MethodPost || r.URL.Path != "/v1/cluster" && r.URL.Path != "/v1/cluster/routes" {
+		t.requests[node]++
+	}
+	return false
+}
+
+// take returns the counts, and begins again.
+func (t *tally) take() (byNode [standin.Nodes]int, all int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	byNode, t.requests = t.requests, byNode
+	for _, n := range byNode {
+		all += n
+	}
+	return byNode, all
+}
+
+// strand has shard 0 refuse every send, and the routes say so.
+func (w *world) strand(t *tally) {
+	w.Play(standin.Script{Request: t.count, Stranded: func(shard int) bool { return shard == 0 }, Before: func(_ int, s *api.Send) *api.Error {
+		if standin.ShardOf(s.Actor()) == 0 {
+			return scripted(api.CodeUnavailable)
+		}
+		return nil
+	}})
+}
+
+func (w *world) sendToMany(shard, actors int) (all []*sent) {
+	for i := range actors {
+		all = append(all, w.send(w.Context(), keyOn(shard, i), "a", client.InOrder))
+	}
+	return all
+}
+
+func TestStrandedShardIsLeftAloneAndThenGetsItsBacklogInBatches(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		var seen tally
+		w.strand(&seen)
+		waiting := w.sendToMany(0, 3000)
+		time.Sleep(5 * time.Second)
+		seen.take()
+		time.Sleep(time.Minute)
+		if _, n := seen.take(); n == 0 || n > 15 {
+			w.Errorf("a minute took %d requests; want one every 4 to 8 s", n)
+		}
+
+		w.Play(standin.Script{Request: seen.count})
+		healed := time.Now()
+		for _, s := range waiting {
+			s.want(nil)
+		}
+		if byNode, n := seen.take(); time.Since(healed) > 1500*time.Millisecond || n > 20 || byNode[0] < n-1 {
+			w.Errorf("the backlog took %v, and these requests to its host and the others: %v", time.Since(healed), byNode)
+		}
+	})
+}
+
+func TestShardThatTheRoutesWronglyCallStrandedIsStillTried(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.strand(new(tally))
+		waiting := w.sendToMany(0, 100)
+		time.Sleep(20 * time.Second)
+		w.Play(standin.Script{Stranded: func(int) bool { return true }})
+		for _, s := range waiting {
+			s.want(nil).within(29 * time.Second)
+		}
+	})
+}
+
+func TestReadsOfAStrandedShardShareTheirTrials(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		var seen tally
+		w.Play(standin.Script{Stranded: func(int) bool { return true }, Request: func(node int, rw http.ResponseWriter, r *http.Request) bool {
+			if seen.count(node, rw, r); r.URL.Path == "/v1/cluster" || r.URL.Path == "/v1/cluster/routes" {
+				return false
+			}
+			http.Error(rw, `{"status": 503, "code": "unavailable"}`, http.StatusServiceUnavailable)
+			return true
+		}})
+		var readers sync.WaitGroup
+		for i := range 400 {
+			readers.Go(func() {
+				if _, err := w.c.Read(w.Context(), "shipment", strconv.Itoa(i)); err != nil {
+					w.Error(err)
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		seen.take()
+		time.Sleep(time.Minute)
+		if _, n := seen.take(); n > 10*60 {
+			w.Errorf("400 reads made %d requests in a minute", n)
+		}
+		w.Play(standin.Script{})
+		healed := time.Now()
+		if readers.Wait(); time.Since(healed) > 1500*time.Millisecond {
+			w.Errorf("they ended %v after the heal", time.Since(healed))
+		}
+	})
+}
+
+// slowNodes stands before the nodes, and has them all share one slow processor.
+type slowNodes struct {
+	http.RoundTripper
+	perSend time.Duration
+
+	mu             sync.Mutex
+	busyUntil      time.Time
+	open, mostOpen int
+}
+
+func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method != http.MethodPost {
+		return s.RoundTripper.RoundTrip(r)
+	}
+	body, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	s.mu.Lock()
+	wait := max(time.Until(s.busyUntil), 0) + time.Duration(bytes.Count(body, []byte(`"key"`)))*s.perSend
+	s.busyUntil, s.open, s.mostOpen = time.Now().Add(wait), s.open+1, max(s.mostOpen, s.open+1)
+	s.mu.Unlock()
+	defer func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.open--
+	}()
+	time.Sleep(wait)
+	return s.RoundTripper.RoundTrip(r)
+}
+
+func behindSlowNodes(t *testing.T, test func(*world, *slowNodes)) {
+	var cluster *standin.Cluster
+	slow := &slowNodes{RoundTripper: &http.Transport{
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return cluster.Dial(ctx, address) },
+		DisableKeepAlives: true,
+	}}
+	inWorld(t, client.Config{Transport: slow}, func(w *world) {
+		cluster = w.Cluster
+		w.warm()
+		test(w, slow)
+	})
+}
+
+func TestBacklogLeavesRoomForFreshMessages(t *testing.T) {
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		w.strand(new(tally))
+		waiting := w.sendToMany(0, 4000)
+		time.Sleep(10 * time.Second)
+		slow.mu.Lock()
+		slow.perSend = 2 * time.Millisecond // so the backlog is 8 s of work
+		slow.mu.Unlock()
+
+		w.Play(standin.Script{})
+		for i := range 20 {
+			w.send(w.Context(), keyOn(standin.Nodes, i), "a", client.InOrder).want(nil).within(time.Second)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, s := range waiting {
+			s.want(nil).within(20 * time.Second)
+		}
+	})
+}
+
+// When nodes are overloaded every shard times out, and more requests would keep it so.
+func TestFailingShardsShareTheirRequests(t *testing.T) {
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		w.Play(standin.Script{Before: func(int, *api.Send) *api.Error { return standin.Hang }})
+		for shard := range standin.Shards {
+			w.sendToMany(shard, 100)
+		}
+		time.Sleep(3 * time.Second)
+		slow.mu.Lock()
+		slow.mostOpen = 0
+		slow.mu.Unlock()
+		time.Sleep(10 * time.Second)
+		slow.mu.Lock()
+		defer slow.mu.Unlock()
+		if slow.mostOpen > 2*standin.Nodes {
+			w.Errorf("%d requests were open at once", slow.mostOpen)
+		}
+	})
+}
