@@ -225,6 +225,28 @@ func TestRecoverSomeShards(t *testing.T) {
 	})
 }
 
+// The other node's disk may be the one that is gone for good.
+func TestMislaidDiskIsNotGivenUpWhileAnotherNodeIsDown(t *testing.T) {
+	withFounded(t, 7, func(c *testCluster) {
+		n, lost := c.nodes[5], c.nodes[6]
+		lost.kill()
+		n.kill()
+		mislaid := n.fs
+		time.Sleep(10 * time.Second)
+		n.wipe()
+		time.Sleep(5 * time.Second)
+		if why := n.Waiting(); !strings.Contains(why, "put that back") {
+			c.Fatalf("the empty node says %q", why)
+		}
+		n.kill()
+		n.fs = mislaid
+		n.start()
+		time.Sleep(5 * time.Second)
+		lost.wipe()
+		c.awaitWhole(time.Minute)
+	})
+}
+
 // Two nodes start on empty folders because their volumes did not mount.
 func TestMislaidDiskIsNotGivenUp(t *testing.T) {
 	withFounded(t, 7, func(c *testCluster) {

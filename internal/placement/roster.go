@@ -13,7 +13,8 @@ import (
 //
 // Nor is a disk replaced while some group needs it for a majority. An empty folder
 // may only be a volume that did not mount, and to retire the old identity would
-// turn that mistake into a loss.
+// turn that mistake into a loss. Replicas that are down do not count, since theirs
+// may be the disks that are really gone.
 func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 	if known := t.Member(m.ID); known != nil {
 		return Rows{}, nil
@@ -34,8 +35,8 @@ func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 		return Rows{}, fmt.Errorf("a node named %q is running at %s: stop it first, or choose another --name", m.Name, old.Addr)
 	}
 	for s := range t.Groups {
-		if slices.Contains(s.Replicas, old.ID) && !s.Quorate(func(n ident.Node) bool { return n != old.ID && t.Seated(n) }) {
-			return Rows{}, fmt.Errorf("%v has no majority without the disk that %s had before: put that back, or if it is gone for good, run `keelhaul recover`", s, m.Name)
+		if slices.Contains(s.Replicas, old.ID) && !s.Quorate(func(n ident.Node) bool { return n != old.ID && t.Seated(n) && alive(n) }) {
+			return Rows{}, fmt.Errorf("%v has no majority without the disk that %s had before: put that back, or start its other nodes; if their disks are gone for good too, run `keelhaul recover`", s, m.Name)
 		}
 	}
 	m.Seat, m.State = old.Seat, old.State

@@ -71,13 +71,14 @@ func (w *world) join(zone string) ident.Node {
 	return m.ID
 }
 
-// wipe brings a node back with an empty disk.
+// wipe brings a node back with an empty disk. That is admitted whoever else is absent,
+// as happens when gossip has not yet missed them.
 func (w *world) wipe(n ident.Node) ident.Node {
 	m := *w.table.Member(n)
 	m.ID = ident.Node(w.next)
 	w.next++
 	delete(w.absent, n)
-	w.commit(w.table.Admit(m, w.up))
+	w.commit(w.table.Admit(m, w.table.Seated))
 	return m.ID
 }
 
