@@ -41,7 +41,7 @@ type laneKind uint8
 const (
 	fresh   laneKind = iota // messages on their first way, which wait for nothing
 	retry                   // those that have failed or try a shard on hold, and may well hang
-	backlog                 // those that were on hold or got a 429, and should work now
+	backlog                 // those that were on hold, and should work now
 )
 
 // wake queues all the lines and then sends what can be sent, so that they leave in batches.

@@ -75,7 +75,7 @@ type line struct {
 	resting   bool // it waits for a back-off to end
 	restUntil time.Time
 	failures  int  // since it last settled a call
-	late      bool // it belongs in a backlog: its shard has come back, or the last failure was a 429
+	late      bool // it was on hold, and has not been sent since
 	stalled   bool // its bytes count in Client.stalled
 }
 
@@ -247,7 +247,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		c.settle(k, Ack{}, k.failure(o.err), out)
 	default:
 		k.lastErr, k.uncertain = o.err, k.uncertain || o.uncertain
-		l.cursor, l.late = l.head, o.shed()
+		l.cursor, l.late = l.head, false
 		if k.droppable() {
 			c.settle(k, Ack{}, nil, out)
 		}

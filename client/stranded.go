@@ -18,6 +18,10 @@ const (
 	// would come closer than trialGap.
 	leastPatience = 8 * time.Second
 	trialGap      = 200 * time.Millisecond
+	// Reads cannot be batched, and each needs a connection. So when their shards are
+	// back they leave about readGap apart, unless that would take over readSpread.
+	readGap    = 3 * time.Millisecond
+	readSpread = 5 * time.Second
 )
 
 // nextTrial draws the time at which something that begins to wait now is tried regardless.
@@ -71,14 +75,17 @@ func (c *Client) awaitHope(ctx context.Context, slice ident.Slice) (back bool) {
 	}
 	c.hoping++
 	defer func() { c.hoping-- }()
-	for trial := c.nextTrial(); time.Now().Before(trial); {
+	sleep := func(d time.Duration) {
 		c.mu.Unlock()
+		defer c.mu.Lock()
 		select {
-		case <-time.After(lookEvery):
+		case <-time.After(d):
 		case <-ctx.Done():
 		}
-		c.mu.Lock()
-		if c.closed || ctx.Err() != nil || !c.stillStranded(slice) {
+	}
+	for trial := c.nextTrial(); time.Now().Before(trial); {
+		if sleep(lookEvery); c.closed || ctx.Err() != nil || !c.stillStranded(slice) {
+			sleep(time.Duration(c.randN(int64(min(time.Duration(c.hoping)*readGap, readSpread)))))
 			return true
 		}
 	}
