@@ -12,15 +12,27 @@ import (
 // absences times how long each member has been dead or unwilling. Every node does,
 // so that the grace period does not start over with each leader of the directory.
 type absences struct {
+	grace time.Duration
+
 	mu    sync.Mutex
 	since map[ident.Node]time.Time
 }
 
 // observe notes who is absent now, and returns for how long each has been.
+//
+// A long cut is sat out on a stretched grace, which ends when few members are still
+// away. But it heals over some moments, and the last to be seen again would then be
+// overdue. So one that returns after the grace leaves the others half of it.
 func (a *absences) observe(t *placement.Table, view *membership.View) map[ident.Node]time.Duration {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now := time.Now()
+	var earliest time.Time
+	for id, start := range a.since {
+		if view.Willing(id) && now.Sub(start) >= a.grace {
+			earliest = now.Add(-a.grace / 2)
+		}
+	}
 	since, absent := make(map[ident.Node]time.Time), make(map[ident.Node]time.Duration)
 	for _, m := range t.Members {
 		if view.Willing(m.ID) {
@@ -29,6 +41,8 @@ func (a *absences) observe(t *placement.Table, view *membership.View) map[ident.
 		start, known := a.since[m.ID]
 		if !known {
 			start = now
+		} else if start.Before(earliest) {
+			start = earliest
 		}
 		since[m.ID], absent[m.ID] = start, now.Sub(start)
 	}

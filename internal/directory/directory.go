@@ -89,7 +89,7 @@ func New(c Config) (*Directory, error) {
 		c.Disk.Fail(err)
 		return nil, c.Disk.Err()
 	}
-	d := &Directory{Config: c, adopting: make(chan struct{}, 1)}
+	d := &Directory{Config: c, absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1)}
 	d.rumour.wake = make(chan struct{}, 1)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.table.Store(t)

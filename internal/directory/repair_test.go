@@ -111,6 +111,31 @@ func TestMinorityRepairsNothing(t *testing.T) {
 	})
 }
 
+func TestLongCutThatHealsUnevenlyMovesNothing(t *testing.T) {
+	withFounded(t, 7, func(c *testCluster) {
+		leader := c.directoryLeader()
+		var minority, majority []string
+		for _, n := range c.nodes {
+			if len(minority) < 3 && !slices.Contains(n.Table().Directory.Replicas[:3], n.Self.ID) {
+				minority = append(minority, n.ip)
+			} else {
+				majority = append(majority, n.ip)
+			}
+		}
+		before := leader.Table().Version
+		c.net.Cut(minority, majority)
+		time.Sleep(5 * testGrace)
+		c.net.Heal()
+		c.net.Cut(minority[:1], slices.Concat(minority[1:], majority))
+		time.Sleep(testGrace / 4)
+		c.net.Heal()
+		c.awaitWhole(15 * time.Second)
+		if after := leader.Table().Version; after != before {
+			c.Fatalf("the table went from version %d to %d", before, after)
+		}
+	})
+}
+
 func TestGrowAndShrink(t *testing.T) {
 	withFounded(t, 1, func(c *testCluster) {
 		first := c.nodes[0]
