@@ -75,7 +75,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o := &pebble.Options{
 		FS:                 d.guard,
 		FormatMajorVersion: storeFormat,
-		Merger:             merger,
+		Merger:             tallyMerger,
 		Logger:             storeLogger{d},
 		// Write buffers are charged to the cache, and start small. Large ones let
 		// most Raft entries be truncated before they ever reach a table.

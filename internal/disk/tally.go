@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // tally is the row that holds the sync number. Each sync merges into it
@@ -31,3 +33,12 @@ func (t *tally) decode(value []byte) error {
 func (t *tally) MergeNewer(value []byte) error          { return t.decode(value) }
 func (t *tally) MergeOlder(value []byte) error          { return t.decode(value) }
 func (t *tally) Finish(bool) ([]byte, io.Closer, error) { return t.encode(), nil, nil }
+
+// tallyMerger is the store's only merge operator. Its name is part of the format.
+var tallyMerger = &pebble.Merger{
+	Name: "keelhaul.tally",
+	Merge: func(_, value []byte) (pebble.ValueMerger, error) {
+		t := new(tally)
+		return t, t.decode(value)
+	},
+}

@@ -20,7 +20,6 @@ type Actor struct {
 	follows    uint64
 	position   ident.Position
 	state      app.State
-	page       page
 	names      names
 	seen       *seen // nil while names has them all
 

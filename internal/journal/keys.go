@@ -27,7 +27,7 @@ const (
 	kindOutbox                                  // name: receiver, number → Mail
 	kindTimer                                   // name: the timer's → Timer
 	kindDue                                     // order: due time; name: the timer's → Timer.set_at
-	kindHistory                                 // order: era; name: first position → a page
+	kindHistory                                 // order: era; name: position → Record
 	kindCallDue                                 // order: service, due time; name: the timer's → Timer.set_at
 	kindParked                                  // name: id → Stuck
 	kindRefused                                 // order: era; name: position → Stuck

@@ -67,7 +67,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 			a = &appender{tips: newTips(), headAt: map[tipKey]int{}}
 			tx.Cache = a
 		}
-		a.Tx = tx
+		a.Tx, a.era = tx, be32(e.Era)
 		defer a.finish()
 		if err := a.entry(&e, v); err != nil {
 			return nil, err
@@ -84,6 +84,7 @@ type appender struct {
 
 	// For one entry.
 	*replication.Tx
+	era    []byte
 	heads  []*changedHead // as of the turns so far, which Tx.Read does not see
 	headAt map[tipKey]int
 }
@@ -190,7 +191,7 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 		_ = a.Write.DeleteRange(items.Start, items.End, nil)
 	}
 	if !t.Aside {
-		a.record(o, t)
+		a.set(o, kindHistory, a.era, be64(t.Position), t.Record)
 	}
 	for _, w := range t.Writes {
 		switch {

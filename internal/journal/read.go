@@ -1,14 +1,21 @@
 package journal
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
+
+// pageBytes cuts a page of history short.
+const pageBytes = 24 << 20
 
 // read runs f once the disk is known to hold every committed turn.
 //
@@ -32,4 +39,38 @@ func (s *Session) Read(ctx context.Context, a ident.Actor) (ident.Position, app.
 		return err
 	})
 	return ident.Position(head.Position), app.State{Version: head.StateVersion, Data: head.State}, err
+}
+
+// Past is a turn of an actor's history.
+type Past struct {
+	Position ident.Position
+	*pb.Record
+}
+
+// History returns up to limit of an actor's committed turns, from a position on.
+func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (turns []Past, err error) {
+	o, size := ownerOf(a), 0
+	all := sliceSpan(kindHistory, o.slice)
+	page := func(it *pebble.Iterator) error {
+		// The actor's turns lie in one run for each era.
+		for ok := it.First(); ok; {
+			era := binary.BigEndian.Uint32(it.Key()[sliceKeyLen:])
+			prefix := o.key(kindHistory, be32(era), nil)
+			for it.SeekGE(o.key(kindHistory, be32(era), be64(uint64(from)))); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
+				if len(turns) >= limit || size >= pageBytes {
+					return nil
+				}
+				p := Past{ident.Position(binary.BigEndian.Uint64(it.Key()[len(prefix):])), new(pb.Record)}
+				if err := current(it, p.Record); err != nil {
+					return err
+				}
+				turns, size = append(turns, p), size+p.SizeVT()
+			}
+			// A seek would clear an error, and pass a hole off as the end of the run.
+			ok = it.Error() == nil && it.SeekGE(append(bytes.Clone(all.Start), be32(era+1)...))
+		}
+		return nil
+	}
+	err = s.read(ctx, func() error { return walk(s.DB, all, page) })
+	return turns, err
 }

@@ -180,8 +180,9 @@ func (s *Session) propose() {
 		b := s.waiting[0]
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		s.inFlight += b.weight()
+		age := s.age()
 		e := &b.entry
-		e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(s.age().Milliseconds()), s.backupEpoch
+		e.Token, e.AgeMs, e.Era, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.eraAt(age), s.backupEpoch
 		s.Log.Propose(encode(e), func(result any, err error) { s.settle(b, result, err) })
 	}
 }

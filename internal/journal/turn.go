@@ -53,8 +53,8 @@ func (a *Actor) Append(t *Turn, done func(error)) error {
 	}
 	d := draft{Actor: a, turn: &pb.Turn{
 		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
+		Record: encode(t.Record),
 	}}
-	d.record(t.Record)
 	if state := t.Output.State; state.Version == a.state.Version && bytes.Equal(state.Data, a.state.Data) {
 		d.turn.KeepsState = true
 	} else {

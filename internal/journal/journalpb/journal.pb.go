@@ -76,6 +76,7 @@ type Entry struct {
 	Fence *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	AgeMs uint64                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	Era   uint32                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // that the turns' history is filed under
 	// A shard takes its part of a backup before it applies a later epoch.
 	BackupEpoch   uint64  `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	Turns         []*Turn `protobuf:"bytes,6,rep,name=turns,proto3" json:"turns,omitempty"`
@@ -133,6 +134,13 @@ func (x *Entry) GetToken() uint64 {
 func (x *Entry) GetAgeMs() uint64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *Entry) GetEra() uint32 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -286,9 +294,7 @@ type Turn struct {
 	KeepsState    bool                   `protobuf:"varint,5,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
 	StateVersion  uint32                 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	State         []byte                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	Record        []byte                 `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"` // a piece of a page: its place there, its length, and a Record
-	Era           uint32                 `protobuf:"varint,14,opt,name=era,proto3" json:"era,omitempty"`     // that it is filed under,
-	Page          uint64                 `protobuf:"varint,15,opt,name=page,proto3" json:"page,omitempty"`   // in the page that begins at this position
+	Record        []byte                 `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"` // a Record
 	Writes        []*Write               `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
 	Names         []byte                 `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
 	Aside         bool                   `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
@@ -381,20 +387,6 @@ func (x *Turn) GetRecord() []byte {
 		return x.Record
 	}
 	return nil
-}
-
-func (x *Turn) GetEra() uint32 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
-}
-
-func (x *Turn) GetPage() uint64 {
-	if x != nil {
-		return x.Page
-	}
-	return 0
 }
 
 func (x *Turn) GetWrites() []*Write {
@@ -1433,11 +1425,12 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xb1\x02\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xc3\x02\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
-	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12!\n" +
+	"\x06age_ms\x18\x03 \x01(\x04R\x05ageMs\x12\x10\n" +
+	"\x03era\x18\x04 \x01(\rR\x03era\x12!\n" +
 	"\fbackup_epoch\x18\x05 \x01(\x04R\vbackupEpoch\x12,\n" +
 	"\x05turns\x18\x06 \x03(\v2\x16.keelhaul.journal.TurnR\x05turns\x12,\n" +
 	"\x05trims\x18\a \x03(\v2\x16.keelhaul.journal.TrimR\x05trims\x12!\n" +
@@ -1448,7 +1441,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x126\n" +
 	"\brestored\x18\x03 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"\"\n" +
 	"\x05Fence\x12\x19\n" +
-	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\x8a\x03\n" +
+	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\xe4\x02\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -1460,9 +1453,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"keepsState\x12#\n" +
 	"\rstate_version\x18\x06 \x01(\rR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\a \x01(\fR\x05state\x12\x16\n" +
-	"\x06record\x18\b \x01(\fR\x06record\x12\x10\n" +
-	"\x03era\x18\x0e \x01(\rR\x03era\x12\x12\n" +
-	"\x04page\x18\x0f \x01(\x04R\x04page\x12/\n" +
+	"\x06record\x18\b \x01(\fR\x06record\x12/\n" +
 	"\x06writes\x18\t \x03(\v2\x17.keelhaul.journal.WriteR\x06writes\x12\x14\n" +
 	"\x05names\x18\n" +
 	" \x01(\fR\x05names\x12\x14\n" +
