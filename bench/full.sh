@@ -52,6 +52,12 @@ syncs() {
     }'
 }
 
+# settle waits until the stores have done the compactions that the preload left them.
+settle() {
+  local was
+  until [ "$(written_mb)" -le $((${was:--9} + 8)) ]; do was=$(written_mb) && sleep 5; done
+}
+
 hold() {
   { sleep $((SECS * 3 / 4)) && fetch "http://$NET.1:6060/debug/pprof/profile?seconds=$((SECS / 20 + 1))" -o "$DATA/cpu.prof"; } &
   load --rate "$RATE" --duration "${SECS}s" --warmup 5s --keys "$ACTIVE" --touch --max-key-rate 200 --cold 1 \
@@ -68,7 +74,7 @@ hold() {
 
 before=$(kept_mb)
 case $step in
-  preload) load preload ;;
+  preload) load preload && settle ;;
   hold) hold ;;
   *) echo "unknown step $step" && exit 2 ;;
 esac

@@ -85,8 +85,8 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		// New rows fall evenly among the old, so to add to a level is to rewrite all of
 		// it. Each level, the first too, is therefore only a few times what arrives
 		// at once. Reads can afford the deeper tree: the journal seldom has to ask it.
-		L0CompactionThreshold: 16, // half as many flushes
-		LBaseMaxBytes:         6 * memTable,
+		L0CompactionThreshold: 24, // half as many flushes
+		LBaseMaxBytes:         4 * memTable,
 		// Slower reads are better than a stop of the writes, which would stop Raft.
 		L0StopWritesThreshold:      1000,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
@@ -101,7 +101,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 			},
 		},
 	}
-	o.Experimental.LevelMultiplier = 4
+	o.Experimental.LevelMultiplier = 3
 	// Nearly every send looks up an id that is not there. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10
