@@ -102,11 +102,14 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 		dir, _ := g.OpenDir(g.PathDir(path)) // errors go to g.fail
 		_, _ = dir.Sync(), dir.Close()
 	}
+	if strings.HasSuffix(path, ".log") {
+		return g.open("create", path, func() (vfs.File, error) { return asLog(g.FS.Create(path, c)) })
+	}
 	return g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
 }
 
 func (g *guard) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.open("reuse", path, func() (vfs.File, error) { return g.FS.ReuseForWrite(old, path, c) })
+	return g.open("reuse", path, func() (vfs.File, error) { return asLog(g.FS.ReuseForWrite(old, path, c)) })
 }
 
 func (g *guard) OpenDir(path string) (vfs.File, error) {

@@ -1,0 +1,47 @@
+package disk
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+const (
+	blankBytes = 64 << 10
+	// A larger write shares the cost among many turns, and would soon use the blanks up.
+	smallWrite = blankBytes / 4
+	// blankAfter spares a log that is hardly used.
+	blankAfter = 100 // writes
+)
+
+var blanks [blankBytes]byte
+
+// logFile is a write-ahead log that keeps zeros written ahead of its end.
+//
+// To sync a file that has grown, the file system must commit its own journal too,
+// which doubles the cost. Pebble avoids that by reusing old logs, but after a start
+// it has none, for minutes or at a low rate for hours. It reads zeros as it does
+// the rest of a reused log: as the end.
+type logFile struct {
+	vfs.File
+	writes, written, size int64
+}
+
+func asLog(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return &logFile{File: f, size: info.Size()}, nil
+}
+
+func (f *logFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.writes++
+	f.written += int64(n)
+	if err == nil && f.written > f.size && n <= smallWrite && f.writes > blankAfter {
+		_, err = f.File.WriteAt(blanks[:], f.written)
+		f.size = f.written + blankBytes
+	}
+	return n, err
+}
