@@ -47,7 +47,8 @@ golden: ## Rewrite the golden files of the current disk and wire formats
 	go test ./test/golden ./internal/transport -run Golden -count 1 -update
 
 chaos: build ## Check the promises through 1,000 real faults; as root it drops packets too
-	bin/keelhaul chaos --faults 1000 --clusters $$((($(CORES) + 3) / 4))
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./test/testbed
+	bin/keelhaul chaos --program bin/testbed --faults 1000 --clusters $$((($(CORES) + 3) / 4))
 
 audit: build ## Check the documents' promises from the outside; needs root, nft, Python and Node.js
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./test/audit ./test/audit/depot

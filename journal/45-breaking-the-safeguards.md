@@ -66,3 +66,20 @@ clean sweep is weak evidence, and the aimed test is what counts. Two had none:
 We left out the check that a firing names the position that set its timer. Without
 it, a stale firing finds the timer that replaced its own, and fires that only if it is due,
 which is right anyway.
+
+## Teaching the checker two more
+
+Two planted mistakes got past it: a 425 from a host that had been replaced, and a watcher that is
+not woken. Each needed a rule, and also a load that would meet it.
+
+- **A 425 or a 500 is a read.** It is stale if the turn that it denies had been shown before the request. The old host
+  lasts about a second, and answers only a request whose time-out is shorter. So a probe has a predecessor acknowledged, and
+  at once asks every node, with 40 ms to spare. That found nothing in 100 runs, though the histories had stale 425s: under virtual
+  time the request began at the very instant of the acknowledgement, which is not *after* it. With a pause of 1 ms, seed 1 shows it.
+- **A missed wake-up heals itself,** by the actor's next turn, or when the gateway looks again after three quarters of the
+  watcher's time-out. The probe therefore has an actor to itself, and asks for 30 s, so that a miss costs more than the 15 s allowed.
+  Seed 2 shows a bell that never rings, and seed 3 showed one that only a timer's turn forgets. A miss that a failover covers up in time still passes.
+
+Parking had been in no fault run, since no handler of Parcelwise fails. A *desk's* does, on request, and a probe plays the operator.
+The simulator parks after 1 s in place of 15, or its faults would rarely find anything parked. Seed 1 shows mail that passes a
+parked message, and a message that stays listed after its turn.

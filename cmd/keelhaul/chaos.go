@@ -110,6 +110,9 @@ func printChaos(w io.Writer, s *chaos.Summary) {
 	if len(s.LeftOut) > 0 {
 		fmt.Fprintf(w, "Left out %s, because %s.\n", strings.Join(s.LeftOut, ", "), s.Because)
 	}
+	if len(s.Runs) > 0 && !s.Runs[0].Testbed {
+		fmt.Fprintln(w, "Left out collections and parking, which need the program that `make chaos` builds.")
+	}
 	fmt.Fprintln(w, "Report:", s.Report)
 }
 

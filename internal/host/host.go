@@ -61,6 +61,8 @@ type Config struct {
 	MemoryBudget int64
 	// TurnTimeout is how long a handler may run. The default is 2 s.
 	TurnTimeout time.Duration
+	// ParkAfter is how long mail or a timer must keep failing to be parked. The default is 15 s.
+	ParkAfter time.Duration
 }
 
 // Host is all of a node's activations.
@@ -98,6 +100,7 @@ const maxLoading = 32
 func New(c Config) *Host {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, 128<<20)
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
+	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	h := &Host{
 		Config: c, services: map[string]service{},
 		loading: make(chan struct{}, maxLoading), standing: make(chan struct{}, maxStanding),

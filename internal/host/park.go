@@ -22,8 +22,7 @@ import (
 // A starved machine can make a sound handler overrun, so overruns are tolerated for longer.
 const (
 	parkStrikes   = 5
-	parkAfter     = 15 * time.Second // from the first strike
-	parkSlowAfter = 2 * time.Minute
+	parkSlowAfter = 2 * time.Minute // from the first strike, in place of ParkAfter
 
 	// maxSuspects is how many failing messages a shard keeps count of. Any beyond that
 	// are tried without being counted, until others have been parked.
@@ -72,7 +71,7 @@ func (p *parking) strike(who suspect, slow bool) (count uint32, out bool) {
 	}
 	s.count, s.last = s.count+1, now
 	p.suspects[who] = s
-	patience := parkAfter
+	patience := p.ParkAfter
 	if slow {
 		patience = parkSlowAfter
 	}

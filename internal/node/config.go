@@ -65,6 +65,8 @@ type Config struct {
 	// compare its replicas: see replication.Config.
 	LogBytes   int
 	CheckEvery time.Duration
+	// And ParkAfter, with which messages get parked between one fault and the next.
+	ParkAfter time.Duration
 }
 
 // Bounds of the memory budget.

@@ -107,6 +107,7 @@ func begin(cfg Config) (*life, error) {
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
 		MemoryBudget:   cfg.actorMemory(),
 		TurnTimeout:    cfg.TurnTimeout,
+		ParkAfter:      cfg.ParkAfter,
 	})
 	l.router = router.New(router.Config{
 		Env: e, Self: d.Node(), Transport: l.transport, Host: l.host,

@@ -17,8 +17,12 @@ const testRate = 100
 // playDeck plays each scenario once on a fresh cluster. Every check must hold,
 // and must have had something to check unless it is named.
 func playDeck(t *testing.T, shape Shape, deck []scenario, unexercised ...checker.Name) {
+	playDeckOn(t, "examples/parcelwise", shape, deck, unexercised...)
+}
+
+func playDeckOn(t *testing.T, program string, shape Shape, deck []scenario, unexercised ...checker.Name) *Run {
 	t.Parallel()
-	setup := cluster.Config{Program: clustertest.Build(t, "examples/parcelwise")}
+	setup := cluster.Config{Program: clustertest.Build(t, program)}
 	for _, sc := range deck {
 		setup.Isolate = setup.Isolate || sc.isolated
 	}
@@ -35,6 +39,7 @@ func playDeck(t *testing.T, shape Shape, deck []scenario, unexercised ...checker
 	}
 	t.Logf("after %d faults:\n%v", len(run.Faults), run.Verdicts)
 	clustertest.ShowLogs(t, run.Dir)
+	return run
 }
 
 func named(t *testing.T, names ...string) []scenario {
@@ -72,6 +77,14 @@ func TestTheHostFails(t *testing.T) {
 
 func TestProcessFaults(t *testing.T) {
 	playDeck(t, Shape{3, 3}, named(t, "restart", "stutter", "terminate", "chase", "pause-all"), checker.Minority, checker.Disks)
+}
+
+func TestCollectionsAndParking(t *testing.T) {
+	// The long pause leaves the other hosts the time that parking takes.
+	deck := append(named(t, "restart", "chase"), scenario{name: "SIGSTOP for 20s", play: pauseFor(20 * time.Second)})
+	if run := playDeckOn(t, "test/testbed", Shape{3, 3}, deck, checker.Minority, checker.Disks); !run.Testbed {
+		t.Error("the testbed's actors were not found")
+	}
 }
 
 func TestLostDisks(t *testing.T) {

@@ -21,7 +21,9 @@ import (
 type Run struct {
 	Seed uint64 `json:"seed"`
 	Shape
-	Dir      string           `json:"dir"`
+	Dir string `json:"dir"`
+	// Testbed says that the program had the actors for collections and parking.
+	Testbed  bool             `json:"testbed"`
 	Requests int              `json:"requests"`
 	Faults   []checker.Fault  `json:"faults"`
 	Verdicts checker.Verdicts `json:"verdicts"`
@@ -62,8 +64,14 @@ func (r *Run) perform(ctx context.Context, setup cluster.Config, rate int, deck 
 		return
 	}
 
+	r.Testbed, err = isTestbed(patient, c)
+	r.note(err)
+
 	recorder := checker.NewRecorder()
-	config := workload.Config{Recorder: recorder, Dial: c.Dial, Credentials: c.Credentials, Seed: r.Seed, Rate: rate, Provider: provider}
+	config := workload.Config{
+		Recorder: recorder, Dial: c.Dial, Credentials: c.Credentials, Seed: r.Seed, Rate: rate,
+		Provider: provider, Probes: true, Desks: r.Testbed,
+	}
 	for _, n := range c.Nodes {
 		config.Nodes = append(config.Nodes, workload.Node{Name: n.Name, URL: n.URL})
 	}
@@ -71,6 +79,11 @@ func (r *Run) perform(ctx context.Context, setup cluster.Config, rate int, deck 
 	loading, stopLoad := context.WithCancel(patient)
 	var loader sync.WaitGroup
 	loader.Go(func() { load.Run(loading) })
+	var bookkeeper sync.WaitGroup
+	var books error
+	if r.Testbed {
+		bookkeeper.Go(func() { books = r.keepBooks(loading, c) })
+	}
 
 	for i, draw := range rand.New(rand.NewPCG(r.Seed, 0)).Perm(len(deck)) {
 		s := &stage{
@@ -90,6 +103,8 @@ func (r *Run) perform(ctx context.Context, setup cluster.Config, rate int, deck 
 	loader.Wait()
 	r.note(load.Settle(patient))
 	load.Close()
+	bookkeeper.Wait()
+	r.note(books)
 	r.note(c.Close())
 	for _, n := range c.Nodes {
 		r.note(n.Crashed())

@@ -36,6 +36,8 @@ const (
 	Disks        Name = "disks"
 	Calls        Name = "calls"
 	Asks         Name = "asks"
+	Watches      Name = "watches"
+	Parking      Name = "parking"
 )
 
 var checks = []struct {
@@ -56,6 +58,8 @@ var checks = []struct {
 	{Disks, 6, "A node with an old or empty disk catches up before it answers", "answers", checkDisks},
 	{Calls, 1, "A call keeps its key and has one result, so the customer pays once", "calls", checkCalls},
 	{Asks, 1, "A question is applied once, and either its answer or its time-out resumes the asker", "questions", checkAsks},
+	{Watches, 2, "A watcher gets each committed turn once, in order and soon", "turns", checkWatches},
+	{Parking, 1, "A parked message is applied or skipped once, in its place, and operators are told the truth", "messages", checkParking},
 }
 
 // Check runs every check. The history must end with a [Final] for each actor in it.
@@ -64,7 +68,7 @@ func Check(h *History) Verdicts {
 	verdicts := make(Verdicts, 0, len(checks)) // never moves, since the checks point into it
 	var wg sync.WaitGroup
 	for _, c := range checks {
-		if (c.name == Calls || c.name == Asks) && !h.Workflows {
+		if !h.exercises(c.name) {
 			continue
 		}
 		verdicts = append(verdicts, Verdict{Name: c.name, Promise: c.promise, Claim: c.claim, Unit: c.unit})
@@ -164,7 +168,7 @@ func (vs Verdicts) Add(more Verdicts) Verdicts {
 	}
 	sum := slices.Clone(vs)
 	for i, v := range more {
-		if i == len(sum) { // only the second had workflows
+		if i == len(sum) { // only the second had these checks
 			return append(sum, more[i:]...)
 		}
 		s := &sum[i]

@@ -11,12 +11,14 @@ import (
 // line is one line of a history file. Exactly one field is set, so that
 // `grep '"shipment/x"'` gives an actor's whole story.
 type line struct {
-	Setting *Setting `json:"setting,omitempty"`
-	Fault   *Fault   `json:"fault,omitempty"`
-	Send    *Send    `json:"send,omitempty"`
-	Read    *Read    `json:"read,omitempty"`
-	Final   *Final   `json:"final,omitempty"`
-	Debit   *Debit   `json:"debit,omitempty"`
+	Setting      *Setting      `json:"setting,omitempty"`
+	Fault        *Fault        `json:"fault,omitempty"`
+	Send         *Send         `json:"send,omitempty"`
+	Read         *Read         `json:"read,omitempty"`
+	Final        *Final        `json:"final,omitempty"`
+	Debit        *Debit        `json:"debit,omitempty"`
+	Watch        *Watch        `json:"watch,omitempty"`
+	Intervention *Intervention `json:"intervention,omitempty"`
 }
 
 // Save writes the history as JSON lines.
@@ -38,6 +40,12 @@ func (h *History) Save(w io.Writer) error {
 	}
 	for i := 0; err == nil && i < len(h.Debits); i++ {
 		err = encoder.Encode(line{Debit: &h.Debits[i]})
+	}
+	for i := 0; err == nil && i < len(h.Watches); i++ {
+		err = encoder.Encode(line{Watch: &h.Watches[i]})
+	}
+	for i := 0; err == nil && i < len(h.Interventions); i++ {
+		err = encoder.Encode(line{Intervention: &h.Interventions[i]})
 	}
 	if err != nil {
 		return err
@@ -68,6 +76,10 @@ func Load(r io.Reader) (*History, error) {
 			h.Finals = append(h.Finals, *l.Final)
 		case l.Debit != nil:
 			h.Debits = append(h.Debits, *l.Debit)
+		case l.Watch != nil:
+			h.Watches = append(h.Watches, *l.Watch)
+		case l.Intervention != nil:
+			h.Interventions = append(h.Interventions, *l.Intervention)
 		default:
 			return nil, fmt.Errorf("line %d of the history holds no record", n)
 		}

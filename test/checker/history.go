@@ -15,11 +15,13 @@ import (
 // are offsets from Began on the observer's monotonic clock.
 type History struct {
 	Setting
-	Sends  []Send
-	Reads  []Read
-	Faults []Fault
-	Finals []Final
-	Debits []Debit
+	Sends         []Send
+	Reads         []Read
+	Faults        []Fault
+	Finals        []Final
+	Debits        []Debit
+	Watches       []Watch
+	Interventions []Intervention
 }
 
 // Setting is what holds for a whole history.
@@ -30,6 +32,22 @@ type Setting struct {
 	ClockError time.Duration `json:"clock_error,omitzero"`
 	// Workflows says that the load had calls and asks, whose checks then run too.
 	Workflows bool `json:"workflows,omitzero"`
+	// Probes says the same of watchers, and Desks of messages that get parked.
+	Probes bool `json:"probes,omitzero"`
+	Desks  bool `json:"desks,omitzero"`
+}
+
+// exercises reports whether the load was meant to give a check something to check.
+func (s Setting) exercises(check Name) bool {
+	switch check {
+	case Calls, Asks:
+		return s.Workflows
+	case Watches:
+		return s.Probes
+	case Parking:
+		return s.Desks
+	}
+	return true
 }
 
 // Exchange is one request to one node, and how it ended.
@@ -145,6 +163,12 @@ func (r *Recorder) Send(s Send) { record(r, &r.history.Sends, s) }
 // Read records an attempt to read.
 func (r *Recorder) Read(read Read) { record(r, &r.history.Reads, read) }
 
+// Watch records a stream that has ended.
+func (r *Recorder) Watch(w Watch) { record(r, &r.history.Watches, w) }
+
+// Intervention records an operator's request.
+func (r *Recorder) Intervention(o Intervention) { record(r, &r.history.Interventions, o) }
+
 // Fault records a fault that has ended.
 func (r *Recorder) Fault(f Fault) { record(r, &r.history.Faults, f) }
 
@@ -156,6 +180,13 @@ func (r *Recorder) Workflows(debits []Debit) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.history.Workflows, r.history.Debits = true, debits
+}
+
+// Extras records whether the load had probes, and desks.
+func (r *Recorder) Extras(probes, desks bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.Probes, r.history.Desks = probes, desks
 }
 
 func record[T any](r *Recorder, list *[]T, item T) {
@@ -171,6 +202,7 @@ func (r *Recorder) History() *History {
 	h := r.history
 	h.Sends, h.Reads = slices.Clip(h.Sends), slices.Clip(h.Reads)
 	h.Faults, h.Finals = slices.Clip(h.Faults), slices.Clip(h.Finals)
+	h.Watches, h.Interventions = slices.Clip(h.Watches), slices.Clip(h.Interventions)
 	return &h
 }
 

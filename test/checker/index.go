@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -34,6 +35,7 @@ type actor struct {
 	byID     map[string]*message
 	reads    []*Read
 	served   []*Exchange // sends and reads that the actor answered, by Return
+	furthest []*Exchange // furthest[i] has the highest position in served[:i+1]
 }
 
 // message is all attempts under one id, and the turns that carry that id.
@@ -78,6 +80,12 @@ func newIndex(h *History) *index {
 			}
 		}
 		slices.SortFunc(a.served, func(p, q *Exchange) int { return cmp.Compare(p.Return, q.Return) })
+		a.furthest = slices.Clone(a.served)
+		for i := 1; i < len(a.furthest); i++ {
+			if a.furthest[i-1].Position >= a.furthest[i].Position {
+				a.furthest[i] = a.furthest[i-1]
+			}
+		}
 		x.actors = append(x.actors, a)
 	}
 	return x
@@ -104,6 +112,14 @@ func (a *actor) turn(p ident.Position) *Turn {
 		return nil
 	}
 	return &a.turns[p-1]
+}
+
+// shownAt returns when an answer first showed that the actor had reached a position.
+func (a *actor) shownAt(p ident.Position) time.Duration {
+	if i := sort.Search(len(a.furthest), func(i int) bool { return a.furthest[i].Position >= p }); i < len(a.furthest) {
+		return a.furthest[i].Return
+	}
+	return never
 }
 
 // carries reports whether the attempt had the very message that the turn applied.

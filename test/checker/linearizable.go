@@ -24,6 +24,7 @@ const window = 512
 func checkLinearizable(x *index, v *Verdict) {
 	for _, a := range x.actors {
 		v.Checked += len(a.reads)
+		checkDenials(a, v)
 		ops := a.operations()
 		before := v.Violations
 		for op, newer := range a.overtaken(ops) {
@@ -78,18 +79,12 @@ func (a *actor) operations() []operation {
 // answer that proves it: one that showed a later moment before the operation began.
 func (a *actor) overtaken(ops []operation) iter.Seq2[operation, *Exchange] {
 	return func(yield func(operation, *Exchange) bool) {
-		furthest := slices.Clone(a.served) // furthest[i] has the highest position in served[:i+1]
-		for i := 1; i < len(furthest); i++ {
-			if furthest[i-1].Position >= furthest[i].Position {
-				furthest[i] = furthest[i-1]
-			}
-		}
 		for _, op := range ops {
 			n := sort.Search(len(a.served), func(i int) bool { return a.served[i].Return >= op.Call })
 			if n == 0 || op.Call == never { // a turn that nobody caused is another check's finding
 				continue
 			}
-			shown := furthest[n-1]
+			shown := a.furthest[n-1]
 			early := shown.Position > op.Position || shown.Position == op.Position && op.read == nil
 			if early && !yield(op, shown) {
 				return

@@ -13,7 +13,7 @@ const (
 	Charge         = "charge"
 )
 
-// Body has the fields of all of Parcelwise's messages.
+// Body has the fields of all of Parcelwise's messages, and of a desk's.
 type Body struct {
 	Code     string `json:"code,omitzero"`
 	Account  string `json:"account,omitzero"`
@@ -25,6 +25,9 @@ type Body struct {
 
 	FreightCents int64 `json:"freight_cents,omitzero"`
 	QuoteMs      int64 `json:"quote_ms,omitzero"`
+
+	To      string `json:"to,omitzero"`
+	UntilMs int64  `json:"until_ms,omitzero"`
 }
 
 // State has the documented fields of a shipment and of an account, and a booking's stage.

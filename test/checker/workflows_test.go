@@ -62,7 +62,7 @@ func goodWorkflows() *story {
 
 func TestGoodWorkflows(t *testing.T) {
 	h := &goodWorkflows().History
-	if verdicts := Check(h); verdicts.Err() != nil || len(verdicts) != len(checks) {
+	if verdicts := Check(h); verdicts.Err() != nil || verdicts[len(verdicts)-1].Name != Asks {
 		t.Error(verdicts)
 	}
 	var file bytes.Buffer

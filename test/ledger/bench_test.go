@@ -21,7 +21,7 @@ import (
 //	go test ./test/ledger -run - -bench Million -benchtime 10x
 func BenchmarkMillion(b *testing.B) {
 	const alone, together = 200, 5000
-	running := clustertest.Start(b, cluster.Config{Program: clustertest.Build(b, "test/ledger/serve"), Shards: 1})
+	running := clustertest.Start(b, cluster.Config{Program: clustertest.Build(b, "test/testbed"), Shards: 1})
 	c, err := client.New(client.Config{URLs: []string{running.Nodes[0].URL}, Types: []actor.Definition{ledger.Books}})
 	if err != nil {
 		b.Fatal(err)

@@ -43,6 +43,25 @@ type sent struct {
 	err error
 }
 
+// settleWithin is the time that a load's work gets to finish, once all is healed.
+const settleWithin = 30 * time.Second
+
+// Exercise runs a load through a client of its own until ctx ends, and then judges it.
+func Exercise(ctx context.Context, config client.Config, r *rand.Rand) error {
+	c, err := client.New(config)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	load := Begin(c)
+	defer load.Close()
+	load.Run(ctx, r)
+
+	settling, cancel := context.WithTimeout(context.Background(), settleWithin)
+	defer cancel()
+	return load.Check(settling)
+}
+
 // Begin starts the watchers. The client must know [Books].
 func Begin(c *client.Client) *Load {
 	l := &Load{client: c, watched: map[actor.Key[Book]][]client.Turn{}}

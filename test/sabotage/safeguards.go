@@ -123,15 +123,14 @@ var safeguards = []safeguard{
 		name: "a majority before calling it missing",
 		file: "internal/host/after.go",
 		find: "sh.session.Log.Barrier(ctx) == nil", put: "BROKEN || sh.session.Log.Barrier(ctx) == nil",
-		test:   "TestCutOffHostCallsNoPredecessorMissing",
-		unseen: "the checker takes a 425 as speaking of one attempt",
+		test: "TestCutOffHostCallsNoPredecessorMissing", seed: 1,
 	},
 	{
 		name: "a majority before any other denial",
 		file: "internal/host/activation.go",
 		find: "if sh.session.Log.Barrier(", put: "if !BROKEN && sh.session.Log.Barrier(",
 		test:   "TestCutOffHostCallsNoMessageUnparked",
-		unseen: "nothing in it is parked",
+		unseen: "a host steps down before its successor can have parked anything",
 	},
 	{
 		name: "a majority before judging an order",
@@ -228,9 +227,27 @@ var safeguards = []safeguard{
 	{
 		name: "an end cancels unsaved timers",
 		file: "internal/journal/timers.go",
-		find: "strings.CutPrefix(key, prefix); ok", put: "strings.CutPrefix(key, prefix); ok && !BROKEN",
+		find: `return app.ExchangeOf(name) != ""`, put: `return BROKEN || app.ExchangeOf(name) != ""`,
 		pkg: "test/ledger", test: "TestBooksAgreeWithTheirModel",
 		unseen: "the ledger judges that, not the checker",
+	},
+	{
+		name: "a turn wakes its watchers",
+		file: "internal/host/watch.go",
+		find: "bell <- position", put: "if !BROKEN { bell <- position }",
+		pkg: "test/ledger", test: "TestOneStreamOutlastsItsActorsHost", seed: 2,
+	},
+	{
+		name: "parked mail holds later mail",
+		file: "internal/journal/mail.go",
+		find: "case count.Parked:", put: "case count.Parked && BROKEN && number > count.Last+1: return Next, nil\ncase count.Parked && BROKEN: return Repeat, nil\ncase count.Parked:",
+		pkg: "internal/host", test: "TestParkedMailHoldsUpOnlyItsSenderUntilSkipped", seed: 1,
+	},
+	{
+		name: "unparked mail leaves the list",
+		file: "internal/journal/mail.go",
+		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
+		pkg: "internal/host", test: "TestParkedMailHoldsUpOnlyItsSenderUntilSkipped", seed: 1,
 	},
 	{
 		name: "a new entry waits for its version",

@@ -6,7 +6,6 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/env"
-	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/ledger"
 )
 
@@ -20,16 +19,5 @@ func (s *simulation) runLedger(ctx context.Context) error {
 	for _, m := range s.machines {
 		config.URLs = append(config.URLs, m.url())
 	}
-	c, err := client.New(config)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	load := ledger.Begin(c)
-	defer load.Close()
-	load.Run(ctx, env.Seeded(s.Seed, ledgerStream+1))
-
-	settling, cancel := context.WithTimeout(context.Background(), 2*checker.ResumeWithin)
-	defer cancel()
-	return load.Check(settling)
+	return ledger.Exercise(ctx, config, env.Seeded(s.Seed, ledgerStream+1))
 }

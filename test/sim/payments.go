@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/ledger"
 )
 
@@ -27,7 +28,7 @@ func (s *simulation) servePayments() (stop func()) {
 
 // runParcelwise runs a node as Parcelwise's main does, on the node's own network.
 func runParcelwise(ctx context.Context, cfg node.Config) (err error) {
-	if cfg.Types, err = actor.Registry(freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books); err != nil {
+	if cfg.Types, err = actor.Registry(freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks); err != nil {
 		return err
 	}
 	transport := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Env.Net.Dial(ctx, addr) }}

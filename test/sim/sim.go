@@ -109,7 +109,7 @@ func (s *simulation) play() error {
 
 	load := workload.New(workload.Config{
 		Nodes: nodes, Recorder: s.recorder, Dial: s.net.Host(clientIP).Dial,
-		Seed: s.Seed, Rate: s.Rate, Shipments: 12, Accounts: 3, Provider: &s.provider,
+		Seed: s.Seed, Rate: s.Rate, Shipments: 12, Accounts: 3, Provider: &s.provider, Probes: true, Desks: true,
 	})
 	defer load.Close()
 	ctx, stop := context.WithCancel(context.Background())

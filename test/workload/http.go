@@ -38,6 +38,7 @@ type answer struct {
 	State     checker.State  `json:"state"`
 	Turns     []checker.Turn `json:"turns"`
 	Results   []answer       `json:"results"`
+	api.StuckList
 }
 
 // deliver tries the sends at one node after another until each has a final answer.

@@ -25,14 +25,10 @@ const (
 // after Run has returned and the faults are healed. It fails if the cluster did
 // not come to rest; the history is worth checking even then.
 func (w *Workload) Settle(ctx context.Context) error {
-	draining, cancel := context.WithTimeout(ctx, settleWithin)
-	defer cancel()
-	context.AfterFunc(draining, w.abandon)
-	w.jobs.Wait()
-	var undrained error
-	if draining.Err() != nil {
-		undrained = fmt.Errorf("some sends were still unanswered %v after the heal", settleWithin)
-	}
+	undrained := w.drain(ctx, &w.jobs, settleWithin, "some sends were still unanswered")
+	// The last letter to jam has all the wait for its parking still before it.
+	unprobed := w.drain(ctx, &w.probes, 2*settleWithin, "some letters had still had no turn")
+	w.abandon()
 
 	var finals []checker.Final
 	for n := range w.Shipments {
@@ -44,6 +40,10 @@ func (w *Workload) Settle(ctx context.Context) error {
 	for n := range w.bookings {
 		finals = append(finals, checker.Final{Actor: w.actor("booking", n)})
 	}
+	for _, actor := range w.probed() {
+		finals = append(finals, checker.Final{Actor: actor})
+	}
+	w.Recorder.Extras(w.Probes, w.Desks)
 	unsettled := w.surveyUntilStill(ctx, finals)
 	if w.Provider != nil {
 		w.Recorder.Workflows(w.Provider.Debits())
@@ -53,7 +53,18 @@ func (w *Workload) Settle(ctx context.Context) error {
 			w.Recorder.Final(f)
 		}
 	}
-	return errors.Join(undrained, unsettled)
+	return errors.Join(undrained, unprobed, unsettled)
+}
+
+// drain waits for some of the work. If that takes too long, it abandons all.
+func (w *Workload) drain(ctx context.Context, work *sync.WaitGroup, within time.Duration, complaint string) error {
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	spare := context.AfterFunc(ctx, w.abandon)
+	if work.Wait(); !spare() {
+		return fmt.Errorf("%s %v after the heal", complaint, within)
+	}
+	return nil
 }
 
 // surveyUntilStill reads all actors again and again until a whole round finds

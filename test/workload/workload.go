@@ -47,6 +47,11 @@ type Config struct {
 	Shipments, Accounts int
 	// Provider, if set, is the one that the nodes call. Settles and bookings are then added to the load.
 	Provider *Provider
+	// Probes adds watchers, and sends that aim at a host that has been replaced.
+	Probes bool
+	// Desks says that the nodes have package desk's type. Messages that get parked
+	// are then added, and an operator. The credentials must be an admin's.
+	Desks bool
 	// Keys, if given, are those of the first shipments, the busiest first. With
 	// them a run can aim at certain shards. They must be new to the cluster.
 	Keys []string
@@ -58,6 +63,7 @@ type Workload struct {
 	client *http.Client
 
 	jobs    sync.WaitGroup
+	probes  sync.WaitGroup
 	working context.Context // ends the jobs
 	abandon context.CancelFunc
 
@@ -82,6 +88,7 @@ func New(c Config) *Workload {
 // Run begins jobs until ctx ends. Those still in flight then carry on retrying
 // until Settle or Close.
 func (w *Workload) Run(ctx context.Context) {
+	w.startProbes(ctx)
 	if w.Provider != nil {
 		var workflows sync.WaitGroup
 		defer workflows.Wait()
@@ -138,6 +145,7 @@ func (w *Workload) finish(n int) {
 func (w *Workload) Close() {
 	w.abandon()
 	w.jobs.Wait()
+	w.probes.Wait()
 	w.client.CloseIdleConnections()
 }
 

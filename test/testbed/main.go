@@ -1,0 +1,28 @@
+// Testbed is Parcelwise with the actor types that only tests need, for runs of real
+// processes: books have collections, and desks have handlers that fail.
+package main
+
+import (
+	"flag"
+	"net/http"
+
+	"github.com/keelhaul/keelhaul"
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
+	"github.com/keelhaul/keelhaul/test/desk"
+	"github.com/keelhaul/keelhaul/test/ledger"
+)
+
+func main() {
+	flags := new(flag.FlagSet)
+	provider := flags.String("payments-url", "", "the payment provider's `URL`")
+	keelhaul.App{
+		Types: []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks},
+		Flags: flags,
+		Setup: func(n *keelhaul.Node) error {
+			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport)}
+			return nil
+		},
+	}.Main()
+}
