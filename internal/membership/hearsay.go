@@ -14,7 +14,8 @@ import (
 
 // hearsay lists the seats that have been in touch within the reprieve, and that
 // memberlist does not know or knows only as starting. The caller holds mu.
-func (m *Membership) hearsay(now instant, reprieve time.Duration) (members []Member) {
+func (m *Membership) hearsay(now instant, reprieve time.Duration) []Member {
+	members := make([]Member, 0, len(m.census.hearsay))
 	for i, s := range m.contacts.seats {
 		p, known := m.census.latest[s.ID]
 		if s.ID == m.name.id || known && !(p.starting && p.present(m.self.Cluster)) {

@@ -92,21 +92,22 @@ func (m *Membership) beat() {
 // addresses from the view, so the lease is right even when gossip is wrong.
 // The caller holds mu.
 func (m *Membership) choosePeers(now instant) []netip.AddrPort {
-	var inTouch, silent []Seat
+	inTouch := make([]ident.Node, 0, len(m.contacts.seats))
+	var silent []ident.Node
 	for i, s := range m.contacts.seats {
 		switch {
 		case s.ID == 0 || s.ID == m.name.id:
 		case now.since(m.contacts.last[i]) < leaseTerm:
-			inTouch = append(inTouch, s)
+			inTouch = append(inTouch, s.ID)
 		default:
-			silent = append(silent, s)
+			silent = append(silent, s.ID)
 		}
 	}
 	fanout := 1
 	if !m.contacts.seated() {
 		// There is no lease to keep, but stamps and member lists still matter.
 		for id := range m.census.addrs {
-			inTouch = append(inTouch, Seat{ID: id})
+			inTouch = append(inTouch, id)
 		}
 	} else if instant(m.leaseEnd.Load()).since(now) < hurryWithin {
 		fanout = hurryFanout
@@ -118,10 +119,10 @@ func (m *Membership) choosePeers(now instant) []netip.AddrPort {
 	}
 
 	var peers []netip.AddrPort
-	for _, seats := range [][]Seat{inTouch, silent} {
+	for _, seats := range [][]ident.Node{inTouch, silent} {
 		for range min(fanout, len(seats)) {
 			i := m.cfg.Env.Rand.IntN(len(seats))
-			if addr, ok := m.addrOf(seats[i].ID); ok {
+			if addr, ok := m.addrOf(seats[i]); ok {
 				peers = append(peers, addr)
 			}
 			seats[i], seats = seats[0], seats[1:]
