@@ -42,7 +42,7 @@ type census struct {
 	digest    uint32 // of listed; equal lists have equal digests
 
 	// What the latest view was made of.
-	latest  map[ident.Node]profile        // of each other node's latest life
+	latest  map[ident.Node]entry          // of each other node's latest life
 	addrs   map[ident.Node]netip.AddrPort // of those among them that are present
 	hearsay []Member
 	dirty   bool // latest and addrs may be out of date
@@ -50,16 +50,17 @@ type census struct {
 
 type entry struct {
 	profile
-	addr netip.AddrPort
-	hash uint32
-	gone instant // when it was condemned
+	addr  netip.AddrPort
+	hash  uint32
+	heard instant // when memberlist last told of it
+	gone  instant // when it was condemned
 }
 
 func newCensus() census {
 	return census{
 		listed:    map[gossipName]entry{},
 		reprieved: map[gossipName]entry{},
-		latest:    map[ident.Node]profile{},
+		latest:    map[ident.Node]entry{},
 		addrs:     map[ident.Node]netip.AddrPort{},
 	}
 }
@@ -131,7 +132,7 @@ func (c *census) resolve(self Member) {
 		if !ok {
 			e = c.reprieved[name]
 		}
-		c.latest[id] = e.profile
+		c.latest[id] = e
 		if e.present(self.Cluster) {
 			c.addrs[id] = e.addr
 		}
@@ -154,11 +155,17 @@ func (c *census) members(self Member) []Member {
 	return members
 }
 
-// size is how many members memberlist itself has found, this one included.
-func (m *Membership) size() int {
+// reachable is how many members of the view have a known address, this one included.
+func (m *Membership) reachable() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return len(m.census.addrs) + 1
+	n := 1
+	for _, member := range m.View().members {
+		if _, ok := m.addrOf(member.ID); ok && member.ID != m.name.id {
+			n++
+		}
+	}
+	return n
 }
 
 // refresh brings the view up to date with memberlist, and memberlist with our profile.

@@ -6,19 +6,22 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-// When a whole cluster starts, memberlist must bring every node two rumours of
-// every other: that it is there, and then that it is willing. That takes time in
-// proportion to the cluster. The lease's contacts say both things of the whole
-// roster in one packet, and spread in about a second at any size. So the view
-// takes their word for any seat of which memberlist has nothing to say.
+// When a whole cluster starts, or a cut heals, memberlist must bring every node
+// two rumours of hundreds of others: that each is there, and then that it is
+// willing. That takes time in proportion to the cluster. The lease's contacts say
+// both things of the whole roster in one packet, and spread in a second or two at
+// any size. So the view takes their word wherever memberlist has no later one.
 
 // hearsay lists the seats that have been in touch within the reprieve, and that
-// memberlist does not know or knows only as starting. The caller holds mu.
+// memberlist does not know, or of which it has old news. The caller holds mu.
 func (m *Membership) hearsay(now instant, reprieve time.Duration) []Member {
 	members := make([]Member, 0, len(m.census.hearsay))
 	for i, s := range m.contacts.seats {
 		p, known := m.census.latest[s.ID]
-		if s.ID == m.name.id || known && !(p.starting && p.present(m.self.Cluster)) {
+		// A contact is never dated late, so one dated after a rumour's arrival is newer
+		// than the rumour. That a node is starting is old news whenever it arrives.
+		outdated := p.Willing != m.contacts.willing[i] && (p.starting || p.heard < m.contacts.last[i])
+		if s.ID == m.name.id || known && !(outdated && p.present(m.self.Cluster)) {
 			continue
 		}
 		// It takes a fresher contact to enter the view than to stay in it, or late

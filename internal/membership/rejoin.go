@@ -66,7 +66,8 @@ func (m *Membership) reconcileLists(ctx context.Context) {
 			return
 		case addr := <-m.reconcile:
 			_ = m.exchange(addr) // if it still matters, we are asked again
-			wake.After(ctx, exchangeInterval(m.size()))
+			// Hearsay makes lists less urgent, except to learn the addresses behind host names.
+			wake.After(ctx, exchangeInterval(m.reachable()))
 		}
 	}
 }

@@ -84,6 +84,7 @@ func (d delegate) NotifyUpdate(n *memberlist.Node) {
 	d.m.census.list(name, entry{
 		profile: p,
 		addr:    netip.AddrPortFrom(ip.Unmap(), n.Port),
+		heard:   d.m.clock.now(),
 		hash:    uint32(xxhash.Sum64String(n.Name + string(n.Meta))),
 	})
 	wake.Up(d.m.stirred)
