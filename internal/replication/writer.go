@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/try"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -68,9 +70,15 @@ func (w *writer) close() {
 func (w *writer) run() {
 	defer close(w.done)
 	var writes []write
+	crowded := false
 	for {
 		select {
 		case <-w.wake:
+			if crowded && try.Pause {
+				time.Sleep(100 * time.Microsecond)
+			} else if crowded && try.Long {
+				time.Sleep(300 * time.Microsecond)
+			}
 		case <-w.quit:
 			return
 		}
@@ -93,6 +101,13 @@ func (w *writer) run() {
 				wr.g.release(wr.then)
 			})
 		}
+		size := 0
+		for _, wr := range writes {
+			for _, e := range wr.entries {
+				size += len(e.Data)
+			}
+		}
+		crowded = len(writes) > 2 && size >= 8<<10
 		clear(writes)
 	}
 }
