@@ -2,11 +2,8 @@ package keelhaul
 
 import (
 	"errors"
-	"github.com/keelhaul/keelhaul/internal/try"
 	"os"
-	"runtime"
 	"runtime/debug"
-	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
@@ -34,11 +31,6 @@ func defaultMemory() int64 {
 // unless the operator has set a limit of their own.
 func limitMemory(budget int64) {
 	heap := budget - reserveOutsideHeap(budget)
-	if try.Huge {
-		b := make([]byte, heap/2)
-		_ = syscall.Madvise(b, 14)
-		runtime.GC()
-	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)
 	}

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"github.com/keelhaul/keelhaul/internal/try"
 	"io/fs"
 	"strings"
 	"sync"
@@ -106,11 +105,7 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasSuffix(path, ".log") {
 		return g.open("create", path, func() (vfs.File, error) { return asLog(g.FS.Create(path, c)) })
 	}
-	f, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
-	if try.Buf && strings.HasSuffix(path, ".sst") {
-		f = newTableFile(f)
-	}
-	return f, err
+	return g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
 }
 
 func (g *guard) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {

@@ -1,9 +1,7 @@
 package replication
 
 import (
-	"github.com/keelhaul/keelhaul/internal/try"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -70,15 +68,9 @@ func (w *writer) close() {
 func (w *writer) run() {
 	defer close(w.done)
 	var writes []write
-	crowded := false
 	for {
 		select {
 		case <-w.wake:
-			if crowded && try.Pause {
-				time.Sleep(100 * time.Microsecond)
-			} else if crowded && try.Long {
-				time.Sleep(300 * time.Microsecond)
-			}
 		case <-w.quit:
 			return
 		}
@@ -101,13 +93,6 @@ func (w *writer) run() {
 				wr.g.release(wr.then)
 			})
 		}
-		size := 0
-		for _, wr := range writes {
-			for _, e := range wr.entries {
-				size += len(e.Data)
-			}
-		}
-		crowded = len(writes) > 2 && size >= 8<<10
 		clear(writes)
 	}
 }

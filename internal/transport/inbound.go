@@ -2,8 +2,6 @@ package transport
 
 import (
 	"context"
-	"github.com/keelhaul/keelhaul/internal/try"
-	"runtime"
 	"sync"
 	"time"
 
@@ -126,18 +124,14 @@ func (in *inbound) enqueue(f frame) {
 }
 
 func (in *inbound) write(ctx context.Context) {
-	var b batch
 	for {
 		select {
 		case <-in.queued:
-			if try.Yield && b.frames > 1 {
-				runtime.Gosched()
-			}
 		case <-ctx.Done():
 			return
 		}
 		in.mu.Lock()
-		b = in.queue.take()
+		b := in.queue.take()
 		in.mu.Unlock()
 		if b.flush(in.conn, in.t.metrics) != nil {
 			in.close()

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"github.com/keelhaul/keelhaul/internal/try"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -247,9 +245,6 @@ func (l *lane) write(ctx context.Context, c *conn) error {
 		}
 		select {
 		case <-l.queued:
-			if try.Yield && b.frames > 1 {
-				runtime.Gosched()
-			}
 		case <-ctx.Done():
 		case <-idle.C:
 			if l.unused() {
