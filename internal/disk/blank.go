@@ -3,14 +3,14 @@ package disk
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 const (
-	blankBytes = 64 << 10
-	// A larger write shares the cost among many turns, and would soon use the blanks up.
-	smallWrite = blankBytes / 4
+	// Fewer blanks make too many syncs slow, and more make those few too slow. They are
+	// written in pieces, since the kernel may cache one write as one large page.
+	blankBytes, blankPiece = 256 << 10, 64 << 10
 	// blankAfter spares a log that is hardly used.
 	blankAfter = 100 // writes
 )
 
-var blanks [blankBytes]byte
+var blanks [blankPiece]byte
 
 // logFile is a write-ahead log that keeps zeros written ahead of its end.
 //
@@ -39,9 +39,10 @@ func (f *logFile) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
 	f.writes++
 	f.written += int64(n)
-	if err == nil && f.written > f.size && n <= smallWrite && f.writes > blankAfter {
-		_, err = f.File.WriteAt(blanks[:], f.written)
-		f.size = f.written + blankBytes
+	if f.written > f.size && f.writes > blankAfter {
+		for f.size = f.written; err == nil && f.size < f.written+blankBytes; f.size += blankPiece {
+			_, err = f.File.WriteAt(blanks[:], f.size)
+		}
 	}
 	return n, err
 }
