@@ -117,6 +117,7 @@ func (x *exchange) workContext() (context.Context, context.CancelFunc) {
 var (
 	typeJSON    = []string{"application/json"}
 	typeProblem = []string{"application/problem+json"}
+	oneSecond   = []string{"1"}
 )
 
 func (x *exchange) write(status int, contentType []string, body []byte) {
@@ -174,11 +175,22 @@ func problemOf(err error) *api.Error {
 	return api.Errorf(api.CodeUnavailable, "%v", err)
 }
 
+func encodeProblem(e *api.Error) []byte {
+	body, _ := api.Encode(problem{http.StatusText(e.Status), *e}) // strings and numbers always encode
+	return body
+}
+
+// refusals are encoded once, since they are wanted most when there is least time.
+var refusals = map[*api.Error][]byte{errBusy: encodeProblem(errBusy), errOverloaded: encodeProblem(errOverloaded)}
+
 func (x *exchange) fail(err error) {
 	e := problemOf(err)
 	if e.Code == api.CodeOverloaded {
-		x.w.Header().Set("Retry-After", "1")
+		x.w.Header()["Retry-After"] = oneSecond
 	}
-	body, _ := api.Encode(problem{http.StatusText(e.Status), *e}) // strings and numbers always encode
+	body := refusals[e]
+	if body == nil {
+		body = encodeProblem(e)
+	}
 	x.write(e.Status, typeProblem, body)
 }

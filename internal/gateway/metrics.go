@@ -18,6 +18,7 @@ type metrics struct {
 	latency            *prometheus.HistogramVec
 	sends              *prometheus.CounterVec
 	applied, duplicate prometheus.Counter
+	overloaded         prometheus.Counter
 	exporter           http.Handler
 }
 
@@ -47,7 +48,8 @@ func newMetrics(registry *prometheus.Registry, b *budget) *metrics {
 		exporter: promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}),
 	}
 	m.applied, m.duplicate = m.sends.WithLabelValues("applied"), m.sends.WithLabelValues("duplicate")
-	for _, code := range []api.Code{api.CodeUnavailable, api.CodeMinority, api.CodeOverloaded} {
+	m.overloaded = m.sends.WithLabelValues(string(api.CodeOverloaded))
+	for _, code := range []api.Code{api.CodeUnavailable, api.CodeMinority} {
 		m.sends.WithLabelValues(string(code)) // Prometheus misses the first rise of a series that is new
 	}
 	return m
@@ -64,6 +66,8 @@ func (m *metrics) countSends(results ...api.Result) {
 	applied := 0
 	for _, r := range results {
 		switch {
+		case r.Err != nil && r.Err.Code == api.CodeOverloaded:
+			m.overloaded.Inc()
 		case r.Err != nil:
 			m.sends.WithLabelValues(string(r.Err.Code)).Inc()
 		case r.Ack.Duplicate:
