@@ -63,6 +63,7 @@ The bugs that were found in code that we had thought finished. Where a number li
 | A state that embedded a `time.Time`, or two structs with a field of one name, lost fields on every turn. | `encoding/json` drops them without an error. | Rejected at start-up. |
 | A `big.Int` in a message, a reply or a map was saved as `{}`. | Its marshaler is on the pointer, and was not called. | Encode through a pointer. In a map, rejected at start-up. |
 | A state whose `UnmarshalBinary` kept its argument could lose acknowledged turns. | The handler changed the old state too, so the journal saw no change to write. | It is given a copy. |
+| A node whose disk stalled during a flush never stopped, even on SIGTERM. | It waited for the chore that shrinks its cache, and that for the store's manifest. | Wait for it only within the limit on stopping. |
 | A pending call was due in 1970. | The shard's age was shown as a date. | Convert it ([47](47-where-features-meet.md)). |
 | "Not applied" after a try that may have been. | An older host's 404 was passed on. | It becomes 503 ([47](47-where-features-meet.md)). |
 | A token limited to one type could learn other types' keys. | A listing's cursor was the next row's key, whatever its type. | It is the place that the listing would seek to. |

@@ -46,7 +46,8 @@ type life struct {
 	backups   *backups
 	api       *gateway.Gateway
 
-	wired atomic.Bool // gossip may call into the other parts
+	wired   atomic.Bool    // gossip may call into the other parts
+	resting sync.WaitGroup // for rest, which a stalled disk can hold up, so only end waits for it
 	condition
 }
 
@@ -130,16 +131,15 @@ func begin(cfg Config) (*life, error) {
 // error as soon as the disk has failed.
 func (l *life) live(ctx context.Context) error {
 	living, stop := context.WithCancel(ctx)
-	var chores sync.WaitGroup
 	checked := make(chan struct{})
-	chores.Go(func() {
+	go func() {
 		defer close(checked)
 		l.witness.Check(living)
-	})
-	chores.Go(func() { l.rest(living) })
+	}()
+	l.resting.Go(func() { l.rest(living) })
 	l.supervise(ctx, checked)
 	stop()
-	chores.Wait()
+	<-checked
 	if l.disk.Err() == nil {
 		l.leave()
 	}
@@ -166,6 +166,7 @@ func (l *life) end() error {
 		l.monitor.Close()
 		l.tracer.Close()
 		l.backups.cuts.Close()
+		l.resting.Wait()
 		gossip.Wait()
 		ended <- l.disk.Close()
 	}()

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 )
 
@@ -42,6 +45,36 @@ func TestNodeThatIsOnlyReadDoesNotRest(t *testing.T) {
 		}
 		if time.Sleep(2 * spell); rests.Load() == 0 {
 			t.Fatal("it did not rest after the load")
+		}
+	})
+}
+
+// To shrink its cache a node asks the store for figures, and that waits for any
+// write to the store's manifest.
+func TestRestOnAStalledDiskDoesNotHoldUpAStop(t *testing.T) {
+	runLone(t, false, func(n *lone) {
+		n.stop()
+		<-n.exit
+		var stuck atomic.Bool
+		defer stuck.Store(false)
+		n.config.Env.Metrics = prometheus.NewRegistry()
+		n.config.Env.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			for stuck.Load() && op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") {
+				time.Sleep(time.Second)
+			}
+			return nil
+		}))
+		n.start()
+		n.found()
+		stuck.Store(true)
+		n.expect("POST", "/v1/actors/shipment/1/carrier_event", `{"code": "`+strings.Repeat("x", 900<<10)+`"}`, 200, "") // for a flush
+		time.Sleep(3 * spell)
+		n.expect("GET", "/v1/cluster", "", 200, "its disk has stalled")
+		n.stop()
+		select {
+		case <-n.exit:
+		case <-time.After(5 * time.Second):
+			t.Fatal("the node has not stopped")
 		}
 	})
 }
