@@ -67,6 +67,7 @@ type Client struct {
 	maxPending     int
 	attemptTimeout time.Duration
 	randN          func(int64) int64
+	lateReads      chan struct{} // a slot for each that is under way
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -103,6 +104,7 @@ func New(config Config) (*Client, error) {
 		maxPending:     cmp.Or(config.MaxPendingBytes, 64<<20),
 		attemptTimeout: cmp.Or(config.AttemptTimeout, 1400*time.Millisecond),
 		randN:          rand.Int64N,
+		lateReads:      make(chan struct{}, maxLateReads),
 		ordered:        map[ident.Actor]*line{},
 		lines:          map[*line]struct{}{},
 		holds:          map[ident.Shard]*hold{},

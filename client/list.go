@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 	"net/url"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -23,9 +22,7 @@ func (c *Client) List(ctx context.Context, actorType string) iter.Seq2[Listed, e
 	return pages(func(after string) ([]Listed, string, error) {
 		var page api.ActorList
 		path := "/v1/actors/" + url.PathEscape(actorType) + "?after=" + url.QueryEscape(after)
-		err := c.persist(ctx, 0, "listing "+actorType, func(ctx context.Context, n *node) (time.Duration, error) {
-			return c.getJSON(ctx, n, path, &page)
-		})
+		err := c.persist(ctx, 0, "listing "+actorType, c.fetch(path, &page))
 		return page.Actors, page.Next, err
 	})
 }

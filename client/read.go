@@ -55,19 +55,18 @@ func (c *Client) get(ctx context.Context, of ident.Actor, suffix string, documen
 	if !ident.ValidKey(of.Key) {
 		return errBadKey()
 	}
-	return c.persist(ctx, of.Slice(), "reading "+of.String(), func(ctx context.Context, n *node) (time.Duration, error) {
-		return c.getJSON(ctx, n, api.ActorPath(of)+suffix, document)
-	})
+	return c.persist(ctx, of.Slice(), "reading "+of.String(), c.fetch(api.ActorPath(of)+suffix, document))
 }
 
 // persist tries a read at one node after another, those of the slice first, until
 // it succeeds, fails for good, or ctx ends.
-func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, try func(context.Context, *node) (retryAfter time.Duration, err error)) error {
+func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, try attempt) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 
 	var lastErr error
+	late := false
 	for failures := 0; ctx.Err() == nil; failures++ {
 		c.mu.Lock()
 		if c.closed {
@@ -77,7 +76,7 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		n := c.pick(c.route(slice), failures)
 		c.mu.Unlock()
 
-		retryAfter, err := try(ctx, n)
+		retryAfter, err := try(ctx, n, late)
 		if problem, ok := err.(*api.Error); err == nil || (ok && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed)) {
 			return err
 		}
@@ -92,8 +91,8 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		case <-time.After(c.backoff(failures+1, pauseAsked(err, retryAfter))):
 		case <-ctx.Done():
 		}
-		if c.awaitHope(ctx, slice) {
-			failures = -1 // begin again, at the host
+		if failures > 0 && c.awaitHope(ctx, slice) {
+			failures, late = -1, true // begin again, at the host
 		}
 	}
 	if lastErr != nil {

@@ -18,10 +18,9 @@ const (
 	// would come closer than trialGap.
 	leastPatience = 8 * time.Second
 	trialGap      = 200 * time.Millisecond
-	// Reads cannot be batched, and each needs a connection. So when their shards are
-	// back they leave about readGap apart, unless that would take over readSpread.
-	readGap    = 3 * time.Millisecond
-	readSpread = 5 * time.Second
+	// maxLateReads of the reads that have waited go at a time. They cannot be batched,
+	// and all at once would each open a connection to a node that has least to spare.
+	maxLateReads = 32
 )
 
 // nextTrial draws the time at which something that begins to wait now is tried regardless.
@@ -75,19 +74,34 @@ func (c *Client) awaitHope(ctx context.Context, slice ident.Slice) (back bool) {
 	}
 	c.hoping++
 	defer func() { c.hoping-- }()
-	sleep := func(d time.Duration) {
+	for trial := c.nextTrial(); time.Now().Before(trial); {
 		c.mu.Unlock()
-		defer c.mu.Lock()
 		select {
-		case <-time.After(d):
+		case <-time.After(lookEvery):
 		case <-ctx.Done():
 		}
-	}
-	for trial := c.nextTrial(); time.Now().Before(trial); {
-		if sleep(lookEvery); c.closed || ctx.Err() != nil || !c.stillStranded(slice) {
-			sleep(time.Duration(c.randN(int64(min(time.Duration(c.hoping)*readGap, readSpread)))))
+		c.mu.Lock()
+		if c.closed || ctx.Err() != nil || !c.stillStranded(slice) {
 			return true
 		}
 	}
 	return false
+}
+
+// attempt is one try at a read. It is late if the read has waited for a stranded shard.
+type attempt func(ctx context.Context, n *node, late bool) (retryAfter time.Duration, err error)
+
+// fetch makes attempts at getting a document.
+func (c *Client) fetch(path string, document any) attempt {
+	return func(ctx context.Context, n *node, late bool) (time.Duration, error) {
+		if late {
+			select {
+			case c.lateReads <- struct{}{}:
+				defer func() { <-c.lateReads }()
+			case <-ctx.Done():
+				return 0, ctx.Err()
+			}
+		}
+		return c.getJSON(ctx, n, path, document)
+	}
 }

@@ -123,7 +123,7 @@ func TestReadsOfAStrandedShardShareTheirTrials(t *testing.T) {
 		}
 		w.Play(standin.Script{})
 		healed := time.Now()
-		if readers.Wait(); time.Since(healed) > 2500*time.Millisecond {
+		if readers.Wait(); time.Since(healed) > 1500*time.Millisecond {
 			w.Errorf("they ended %v after the heal", time.Since(healed))
 		}
 	})

@@ -55,7 +55,7 @@ type watch struct {
 
 // follow reads one connection to its end, which is an error unless the caller has
 // stopped.
-func (w *watch) follow(ctx context.Context, n *node) (retryAfter time.Duration, err error) {
+func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Duration, err error) {
 	base := n.url
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
