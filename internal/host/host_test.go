@@ -459,6 +459,9 @@ func TestMailForAStrandedShardSleepsUntilThatIsBack(t *testing.T) {
 		if time.Sleep(time.Minute); tries.Load() != 2 {
 			t.Errorf("two routes were tried %d times", tries.Load())
 		}
+		if n := w.node.Metric("keelhaul_host_routes_stuck"); n != 2 {
+			t.Errorf("%v routes count as stuck", n)
+		}
 		w.intercept.Store(nil)
 		back()
 		time.Sleep(10 * time.Millisecond)

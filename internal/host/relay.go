@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// maxReceivers have deliveries under way from one shard. It is they that are
-	// counted, so that a slow one takes one place however many senders it has.
+	// maxReceivers have deliveries under way from one shard. Receivers are counted
+	// and not deliveries, so that a slow one takes one place however many senders it has.
 	maxReceivers = 1024
 	// sharedDeliveries are divided among the receivers that have several senders.
 	sharedDeliveries = 512
@@ -243,13 +243,15 @@ func (r *relay) retry(rt *route, futile context.Context) {
 	})
 }
 
-// sleep puts a route by until its receiver's shard is back. A long cut leaves a node
+// sleep sets a route aside until its receiver's shard is back. A long cut leaves a node
 // with a route for every sender, and meanwhile they cost it nothing but their memory.
 func (r *relay) sleep(rt *route, until context.Context) {
+	rt.failures = stuckAfter // for the gauge, since it will fail no more while it sleeps
 	if r.asleep[until] = append(r.asleep[until], rt); len(r.asleep[until]) > 1 {
 		return
 	}
-	// Either end lets go of the other, which may last far longer.
+	// The routes wake when until or the session ends. Whichever is first, the hook on
+	// the other is removed, since that may last far longer.
 	over, end := context.WithCancel(until)
 	forget := context.AfterFunc(r.session.Context(), end)
 	context.AfterFunc(over, func() {
