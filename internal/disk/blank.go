@@ -3,7 +3,8 @@ package disk
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 const (
-	// Fewer blanks make too many syncs slow, and more make those few too slow. They are
+	// blankBytes of zeros are written at a time, and the sync after that is slow. With fewer,
+	// too many syncs are slow, and with more, those few are too slow. They are
 	// written in pieces, since the kernel may cache one write as one large page.
 	blankBytes, blankPiece = 256 << 10, 64 << 10
 	// blankAfter spares a log that is hardly used.

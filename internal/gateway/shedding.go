@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// shedFor is how long a send that was turned away stays away: its Retry-After.
+// shedFor is how soon a send that was turned away may be back: its Retry-After.
 const shedFor = time.Second
 
 // shedding remembers whether sends have lately been turned away.
@@ -13,7 +13,7 @@ const shedFor = time.Second
 // A send that comes after one of those would wait out its time-out at the host, and
 // its batch and its connection with it. We cannot tell which sends these are, since
 // a batch is turned away unparsed. But a predecessor that was let in is at most
-// maxWait late, so while any are being shed, none is waited for longer.
+// maxWait late, so while sends are being shed, no predecessor is awaited for longer.
 type shedding struct {
 	epoch time.Time
 	until atomic.Int64 // since epoch

@@ -20,8 +20,8 @@ type Delivery struct {
 type Receipt struct {
 	Saved       int // how many of its first pieces have had their turn, now or before
 	BackupEpoch uint64
-	// Futile, unless nil, lasts for as long as the receiver's shard is cut off. All
-	// receipts from that shard have the same.
+	// Futile, unless nil, says that the receiver's shard is cut off, and ends when it is
+	// back. All receipts from that shard share one context.
 	Futile context.Context
 }
 

@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// maxSeated actors of a shard have timers firing at once.
-	maxSeated = 256
-	// One that takes longer than seatTime is slow, or has many. It gives its seat up
-	// and goes on standing, as maxStanding may over the node.
-	seatTime    = 100 * time.Millisecond
-	maxStanding = 8192
+	// maxPrompt actors of a shard have timers firing at once.
+	maxPrompt = 256
+	// One that takes longer than promptTime is slow, or has many. It gives up its place
+	// among those, for one of the node's maxSlow.
+	promptTime = 100 * time.Millisecond
+	maxSlow    = 8192
 	// sharedFirings are divided among the node's actors that have timers firing.
 	sharedFirings = 4096
 )
@@ -34,7 +34,7 @@ func fairShare(pool, claimants int) int { return 1 + min(pool/max(claimants, 1),
 // reads them again for itself, at its own pace. What waits stays on the disk.
 type firing struct {
 	*timers
-	seats      chan struct{}
+	prompt     chan struct{}
 	catchingUp sync.WaitGroup
 
 	mu    sync.Mutex
@@ -43,10 +43,10 @@ type firing struct {
 
 // lane is an actor that has timers firing.
 type lane struct {
-	actor ident.Actor
-	place chan struct{} // where it is counted: seats or standing
-	stand *time.Timer
-	out   int // timers in its mailbox, or being saved
+	actor    ident.Actor
+	place    chan struct{} // where it is counted: prompt, or the host's slowLanes
+	demotion *time.Timer
+	out      int // timers in its mailbox, or being saved
 
 	// While it is catching up, it fires its own timers and the scan fires none.
 	room     chan struct{} // not nil then, and told when out falls
@@ -54,7 +54,7 @@ type lane struct {
 }
 
 func newFiring(t *timers) *firing {
-	return &firing{timers: t, seats: make(chan struct{}, maxSeated), lanes: map[ident.Actor]*lane{}}
+	return &firing{timers: t, prompt: make(chan struct{}, maxPrompt), lanes: map[ident.Actor]*lane{}}
 }
 
 func (f *firing) run() {
@@ -64,7 +64,7 @@ func (f *firing) run() {
 	f.catchingUp.Wait()
 }
 
-// due is the scan's. It waits for nothing but a seat.
+// due takes a timer from the scan. It waits for nothing but a place among the prompt.
 func (f *firing) due(timer journal.Firing) {
 	l, passed := f.join(timer)
 	if l == nil {
@@ -105,38 +105,39 @@ func (f *firing) claim(l *lane) bool {
 // open makes a lane with one timer counted. It is nil if the session ends first.
 func (f *firing) open(actor ident.Actor) *lane {
 	select {
-	case f.seats <- struct{}{}:
+	case f.prompt <- struct{}{}:
 	case <-f.session.Context().Done():
 		return nil
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	l := &lane{actor: actor, place: f.seats, out: 1}
-	l.stand = time.AfterFunc(seatTime, func() { f.unseat(l) })
+	l := &lane{actor: actor, place: f.prompt, out: 1}
+	l.demotion = time.AfterFunc(promptTime, func() { f.demote(l) })
 	f.lanes[actor] = l
 	f.nLanes.Add(1)
 	return l
 }
 
-func (f *firing) unseat(l *lane) {
+// demote moves a lane from the prompt to the slow, as soon as there is room.
+func (f *firing) demote(l *lane) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.lanes[l.actor] != l {
 		return
 	}
 	select {
-	case f.standing <- struct{}{}:
-		<-f.seats
-		l.place = f.standing
+	case f.slowLanes <- struct{}{}:
+		<-f.prompt
+		l.place = f.slowLanes
 	default:
-		l.stand.Reset(seatTime)
+		l.demotion.Reset(promptTime)
 	}
 }
 
 // closeIfIdle ends a lane that has nothing left to do. The caller holds the lock.
 func (f *firing) closeIfIdle(l *lane) {
 	if l.out == 0 && l.room == nil {
-		l.stand.Stop()
+		l.demotion.Stop()
 		<-l.place
 		delete(f.lanes, l.actor)
 		f.nLanes.Add(-1)

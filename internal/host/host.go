@@ -79,7 +79,7 @@ type Host struct {
 	crowding  atomic.Int64             // and the part that is mail far back in a mailbox
 	requests  atomic.Uint64            // for any shard
 	loading   chan struct{}            // a slot for each activation being read
-	standing  chan struct{}            // and for each actor that is long in firing its timers
+	slowLanes chan struct{}            // and for each actor that is slow to get through its due timers
 	nLanes    atomic.Int64             // actors that have timers firing
 	workers   workers
 	hung      hung
@@ -103,7 +103,7 @@ func New(c Config) *Host {
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	h := &Host{
 		Config: c, services: map[string]service{},
-		loading: make(chan struct{}, maxLoading), standing: make(chan struct{}, maxStanding),
+		loading: make(chan struct{}, maxLoading), slowLanes: make(chan struct{}, maxSlow),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	for name, s := range c.Services {

@@ -6,7 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-// Requests counts all that has been asked of this host's shards.
+// Requests is how many requests of any kind this host has had. It shows when a node is idle.
 func (h *Host) Requests() uint64 { return h.requests.Load() }
 
 // Forget drops every activation that has nothing to do.

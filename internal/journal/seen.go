@@ -22,10 +22,11 @@ const (
 // seen takes over from [names] for a busy actor. It is a filter of the actor's ids
 // that lives only as long as the activation, and says for certain when one is new.
 //
-// To read all the ids at once would hold the actor up. So it reads a few whenever
-// the store has had to be asked, and speaks only for those that it has got to.
+// To read all the ids at once would hold the actor up. So it reads a few whenever the
+// store has had to be asked, and answers only for the ids that sort before where it
+// has got to.
 type seen struct {
-	asked int // the store, in vain
+	asked int // how often the store was asked for an id that it lacked
 	// The filter has every id that sorts before upTo, and every id that has been added
 	// since it was made. If done, it has them all.
 	filter filter

@@ -27,11 +27,11 @@ func reprieveTime(n int, roundTrip time.Duration) time.Duration {
 
 // census is our copy of memberlist's list, from which views are made.
 //
-// It differs from that list in one way, besides hearsay.go. When a cut heals, each side tells the
-// other that all of its members are dead, and hundreds of refutations do not
-// spread before the suspicions run out; an overloaded node spreads false deaths
-// too. So a member that memberlist condemns is reprieved for as long as the
-// lease has proof of contact with it within the last [reprieveTime].
+// It differs from that list in two ways. One is in hearsay.go. The other: when a cut
+// heals, each side tells the other that all of its members are dead, and hundreds of
+// refutations do not spread before the suspicions run out; an overloaded node spreads
+// false deaths too. So a member that memberlist condemns is reprieved for as long as
+// the lease has proof of contact with it within the last [reprieveTime].
 //
 // A life that has left is remembered for a [leaseTerm] instead. The node's life
 // before that may have crashed so lately that it is still listed, and must not

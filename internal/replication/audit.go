@@ -31,7 +31,7 @@ type audit struct {
 	sums    map[ident.Node]uint64
 }
 
-// restingPace is how many times more seldom a node at rest begins a check. Its rows
+// restingPace is how many times longer a node at rest waits between checks. Its rows
 // hardly change, and checks would be half of all that it does.
 const restingPace = 6
 

@@ -30,7 +30,7 @@ type group struct {
 
 	applyWake chan struct{}
 	applyDone chan struct{}
-	dropCache atomic.Bool // asks the applier to
+	dropCache atomic.Bool // asks the applier to empty cache
 	cache     any         // the machine's, and so the applier's
 
 	mu      sync.Mutex

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // A cut can strand thousands of shards, and every node has mail for most of them.
@@ -16,8 +17,8 @@ const (
 	watchEvery = 250 * time.Millisecond
 	// wakeAtOnce spreads the mail that a heal sets free: for 2,000 shards, over 4 s.
 	wakeAtOnce = 128
-	// Gossip may be wrong, so each look also probes the route that has gone longest
-	// without, if that is probeAfter or more.
+	// Gossip may be wrong, so each look also probes the route that was probed longest
+	// ago, if that was at least probeAfter.
 	probeAfter = 8 * time.Second
 )
 
@@ -41,10 +42,7 @@ func (rt *route) strand() {
 		c.futile = s.over
 		c.fail(rt.errNoHost())
 	}
-	select {
-	case rt.strandings <- struct{}{}:
-	default:
-	}
+	wake.Up(rt.strandings)
 }
 
 // revive ends a stranding. The host is a guess: the first call tests it, and costs
@@ -85,7 +83,8 @@ func (r *Router) watchStranded() {
 	}
 }
 
-// lookAtStranded reports whether there were any. Every node takes the shards in the
+// lookAtStranded revives the routes whose shards are back, probes one of the others,
+// and reports whether any was stranded. Every node takes the shards in the
 // same order, so a shard's mail arrives together from all, and shares entries and syncs.
 func (r *Router) lookAtStranded() (found bool) {
 	var (
@@ -100,8 +99,11 @@ func (r *Router) lookAtStranded() (found bool) {
 		}
 		rt := known.(*route)
 		s := rt.stranding.Load()
-		switch found = found || s != nil; {
-		case s == nil:
+		if s == nil {
+			continue
+		}
+		found = true
+		switch {
 		case rt.reviveIfBack(s):
 			woken++
 		case s.probed.Before(oldest.probed):
