@@ -3,6 +3,7 @@ package journal
 import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -57,7 +58,7 @@ func (a *Actor) Bytes() int {
 
 // lookup reads one of the actor's rows. Only this Actor adds them to unsaved,
 // and they leave it after they reach the disk, so there is no gap between the two.
-func (a *Actor) lookup(k kind, name string, m message) (found bool, err error) {
+func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err error) {
 	if !a.names.mayHave(k, name) {
 		return false, nil
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -17,8 +18,8 @@ import (
 
 // Whatever an entry says, applying it neither panics nor writes outside the shard.
 func FuzzEntry(f *testing.F) {
-	f.Add(encode(&pb.Entry{Fence: &pb.Fence{}}))
-	f.Add(encode(&pb.Entry{
+	f.Add(codec.Encode(&pb.Entry{Fence: &pb.Fence{}}))
+	f.Add(codec.Encode(&pb.Entry{
 		SweepBefore: 2,
 		Trims:       []*pb.Trim{{From: "a/b", To: "c/d", First: 1, Count: 2}},
 		Turns:       []*pb.Turn{{Actor: "a/b", Position: 1, Writes: []*pb.Write{{Kind: uint32(kindTimer), Name: []byte("t")}}}},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -69,7 +70,7 @@ func (d *draft) noteRefusal(t *Turn) {
 		Node: r.Node, TimeMs: r.TimeMs, Message: r.Message, Reason: Brief(r.Reason),
 		From: r.From, Timer: r.Timer, Service: r.Service, Exchange: r.Exchange,
 	}}
-	d.write(kindRefused, be32(d.s.eraAt(d.s.age())), be64(uint64(t.Position)), encode(brief), false)
+	d.write(kindRefused, be32(d.s.eraAt(d.s.age())), be64(uint64(t.Position)), codec.Encode(brief), false)
 }
 
 // Brief cuts a reason to a length that suits a list.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -22,7 +23,7 @@ var (
 // The shard takes the age of the backup's oldest shard: then new turns are filed after
 // all old ones, and no pending call is due later than it was.
 func Load(ctx context.Context, log Log, l api.Cargo, retention time.Duration) error {
-	result, err := log.Commit(ctx, encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs, Restored: &pb.Restored{
+	result, err := log.Commit(ctx, codec.Encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs, Restored: &pb.Restored{
 		YoungerByMs: l.AgeMs - min(l.LeastAgeMs, l.AgeMs), UntilAgeMs: l.AgeMs + 2*uint64(retention.Milliseconds()),
 	}}}))
 	if err != nil {

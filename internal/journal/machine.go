@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -73,7 +74,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 			return nil, err
 		}
 	}
-	tx.Meta = encode(v.Meta)
+	tx.Meta = codec.Encode(v.Meta)
 	return v, nil
 }
 

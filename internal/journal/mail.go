@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -46,7 +47,7 @@ func (d *draft) send(t *Turn) error {
 		count.Last = max(count.Last, uint64(d.s.desc.Epoch)*epochNumbers) + 1
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending)}
 		t.Mail = append(t.Mail, mail)
-		d.write(kindOutbox, nil, mailName(to, mail.Number), encode(mail), false)
+		d.write(kindOutbox, nil, mailName(to, mail.Number), codec.Encode(mail), false)
 	}
 	for _, m := range t.Output.Sends { // not the map, whose order would differ from run to run
 		if count := counts[m.To]; count != nil {

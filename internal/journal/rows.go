@@ -6,22 +6,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-type message interface {
-	MarshalVT() ([]byte, error)
-	UnmarshalVT([]byte) error
-}
-
-// encode marshals a generated message, which cannot fail.
-func encode(m message) []byte {
-	data, _ := m.MarshalVT()
-	return data
-}
-
-func decode(key, value []byte, m message) error {
+func decode(key, value []byte, m codec.Message) error {
 	if m.UnmarshalVT(value) != nil {
 		return malformed(key)
 	}
@@ -33,7 +23,7 @@ func malformed(key []byte) error {
 }
 
 // get reads a row into m, and leaves m alone if there is none.
-func get(r pebble.Reader, key []byte, m message) (found bool, err error) {
+func get(r pebble.Reader, key []byte, m codec.Message) (found bool, err error) {
 	value, closer, err := r.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
@@ -54,7 +44,7 @@ func walk(r pebble.Reader, s replication.Span, f func(*pebble.Iterator) error) e
 }
 
 // current reads the iterator's row into m.
-func current(it *pebble.Iterator, m message) error {
+func current(it *pebble.Iterator, m codec.Message) error {
 	value, err := it.ValueAndErr()
 	if err != nil {
 		return err

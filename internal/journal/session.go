@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -85,7 +86,7 @@ func (b *batch) weight() int { return max(len(b.appends), 1) }
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
 	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: uint64(desc.Epoch) * api.TokensPerRecovery}}
-	result, err := c.Log.Commit(ctx, encode(fence))
+	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +184,7 @@ func (s *Session) propose() {
 		age := s.age()
 		e := &b.entry
 		e.Token, e.AgeMs, e.Era, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.eraAt(age), s.backupEpoch
-		s.Log.Propose(encode(e), func(result any, err error) { s.settle(b, result, err) })
+		s.Log.Propose(codec.Encode(e), func(result any, err error) { s.settle(b, result, err) })
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -53,7 +54,7 @@ func (a *Actor) Append(t *Turn, done func(error)) error {
 	}
 	d := draft{Actor: a, turn: &pb.Turn{
 		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
-		Record: encode(t.Record),
+		Record: codec.Encode(t.Record),
 	}}
 	if state := t.Output.State; state.Version == a.state.Version && bytes.Equal(state.Data, a.state.Data) {
 		d.turn.KeepsState = true
@@ -99,10 +100,10 @@ func (d *draft) write(k kind, order, name, value []byte, del bool) *pb.Write {
 }
 
 // put adds a row that later turns must see at once; nil deletes it.
-func (d *draft) put(k kind, name string, m message) {
+func (d *draft) put(k kind, name string, m codec.Message) {
 	var value []byte
 	if m != nil {
-		value = encode(m)
+		value = codec.Encode(m)
 		d.names.add(k, name)
 	}
 	w := d.write(k, nil, []byte(name), value, m == nil)
