@@ -59,6 +59,10 @@ type Disk struct {
 	trusted  atomic.Bool
 	marks    marks
 
+	debt     atomic.Int32
+	reshaped chan struct{} // a flush or a compaction has ended
+	watching sync.WaitGroup
+
 	failOnce sync.Once
 	failed   chan struct{}
 	err      error // set before failed is closed
@@ -97,6 +101,8 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		failed: make(chan struct{}),
 		wedged: make(chan struct{}),
 		stop:   make(chan struct{}),
+
+		reshaped: make(chan struct{}, 1),
 	}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	d.guard = newGuard(e.FS, d.Fail, d.failed)
@@ -112,6 +118,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	}
 	d.metrics = newMetrics(d)
 	d.stopped.Go(d.saveMarks)
+	d.watching.Go(d.watchDebt)
 	return d, nil
 }
 
@@ -266,6 +273,7 @@ func (d *Disk) Close() error {
 	select {
 	case <-d.wedged: // Pebble is parked, perhaps with its locks held
 	default:
+		d.watching.Wait()
 		if d.DB != nil {
 			err = d.DB.Close()
 		}

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -85,13 +87,15 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		// New rows fall evenly among the old, so to add to a level is to rewrite all of
 		// it. Each level, the first too, is therefore only a few times what arrives
 		// at once. Reads can afford the deeper tree: the journal seldom has to ask it.
-		L0CompactionThreshold: 24, // half as many flushes
+		L0CompactionThreshold: 2 * flushesGathered, // Pebble halves it
 		LBaseMaxBytes:         4 * memTable,
 		// Slower reads are better than a stop of the writes, which would stop Raft.
 		L0StopWritesThreshold:      1000,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.failStore,
+			FlushEnd:        func(pebble.FlushInfo) { wake.Up(d.reshaped) },
+			CompactionEnd:   func(pebble.CompactionInfo) { wake.Up(d.reshaped) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.Fail(fmt.Errorf("%w: %s: %w", ErrCorrupt, d.env.FS.PathBase(info.Path), info.Details))
 			},
@@ -102,7 +106,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		},
 	}
 	o.Experimental.LevelMultiplier = 3
-	// Nearly every send looks up an id that is not there. Lower levels inherit this.
+	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10
 	o.TargetFileSizes[0] = memTable / 8

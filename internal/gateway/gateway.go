@@ -59,6 +59,8 @@ type Config struct {
 	Keys Keys
 	// MemoryBudget bounds the bytes held for requests in flight; 256 MiB if zero.
 	MemoryBudget int64
+	// Debt, if set, is how far the store is behind with its own work; see [turnstile].
+	Debt func() int
 }
 
 // Gateway is the API's handler.
@@ -78,7 +80,7 @@ type Gateway struct {
 // New returns a gateway. Give it, or its [Front], to the server directly: an
 // [http.ServeMux] between them would redirect the paths of keys such as "..".
 func New(c Config) *Gateway {
-	g := &Gateway{Config: c, turnstile: newTurnstile(), pageFetches: make(chan struct{}, maxPageFetches)}
+	g := &Gateway{Config: c, turnstile: newTurnstile(c.Debt), pageFetches: make(chan struct{}, maxPageFetches)}
 	g.shedding.epoch = time.Now()
 	g.budget.limit = cmp.Or(c.MemoryBudget, defaultBudget)
 	g.watchers.limit, g.watchPages.limit = g.budget.limit/watchShare, g.budget.limit/watchShare

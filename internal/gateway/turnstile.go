@@ -20,6 +20,10 @@ const (
 	bytesPerWork = 256
 	// maxWait is the longest that a request waits to be let in.
 	maxWait = 250 * time.Millisecond
+	// A round rests for this times the square of the store's debt, and at most for
+	// maxRest, which still lets in over a thousand sends a second for each core.
+	restPerDebt = time.Millisecond / 2
+	maxRest     = 25 * time.Millisecond
 )
 
 var errBusy = api.Errorf(api.CodeOverloaded, "this node has more work than processor time; retry after a pause, or on another node")
@@ -35,8 +39,12 @@ var errBusy = api.Errorf(api.CodeOverloaded, "this node has more work than proce
 // that comes to the front. With a processor idle this takes no time, so requests
 // that only wait, for a failover or a slow disk, keep nobody out. With all busy,
 // the excess stays out here, unparsed, where it is cheap to turn away.
+//
+// Compaction is work too, but it is one goroutine among thousands, and nobody waits for
+// it. So while the store is in debt the rounds rest, ever longer, until it keeps up.
 type turnstile struct {
 	perRound, free int64
+	debt           func() int
 	inside         atomic.Int64 // the work of requests that came in and are not yet answered
 	credit         atomic.Int64 // what may still come in; a large request leaves a debt
 	turning        atomic.Bool  // a goroutine is on its way round
@@ -50,9 +58,9 @@ type entrant struct {
 	admitted chan struct{}
 }
 
-func newTurnstile() *turnstile {
+func newTurnstile(debt func() int) *turnstile {
 	cores := int64(runtime.GOMAXPROCS(0))
-	t := &turnstile{perRound: workPerCore * cores, free: freePerCore * cores}
+	t := &turnstile{perRound: workPerCore * cores, free: freePerCore * cores, debt: debt}
 	t.credit.Store(t.perRound)
 	return t
 }
@@ -61,7 +69,7 @@ func newTurnstile() *turnstile {
 // to leave it most of its time.
 func (t *turnstile) enter(x *exchange, bodyBytes int) *api.Error {
 	work := int64(1 + bodyBytes/bytesPerWork)
-	if t.inside.Load() >= t.free {
+	if t.inside.Load() >= t.free || t.rest() > 0 {
 		if err := t.await(work, min(maxWait, time.Until(x.work)/3)); err != nil {
 			return err
 		}
@@ -110,10 +118,19 @@ func (t *turnstile) turn() {
 		return
 	}
 	go func() {
-		for runtime.Gosched(); t.round(); {
+		for again := true; again; again = t.round() {
+			time.Sleep(t.rest())
 			runtime.Gosched()
 		}
 	}()
+}
+
+func (t *turnstile) rest() time.Duration {
+	if t.debt == nil {
+		return 0
+	}
+	debt := time.Duration(t.debt())
+	return min(debt*debt*restPerDebt, maxRest)
 }
 
 // round shares out one round's credit, and reports whether another is needed.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +15,7 @@ func arrival(timeout time.Duration) *exchange {
 // Virtual time passes only when no goroutine can run, so a node is never busy here.
 func TestTurnstileDelaysNobodyWhileAProcessorIsIdle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		turnstile, start := newTurnstile(), time.Now()
+		turnstile, start := newTurnstile(nil), time.Now()
 		var requests sync.WaitGroup
 		for i := range 2000 {
 			requests.Go(func() {
@@ -60,6 +61,30 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 		requests.Wait()
 		if turnstile.queue.Len() != 0 {
 			t.Error("a request that was turned away is still in the queue")
+		}
+	})
+}
+
+func TestTurnstileSlowsDownWhileTheStoreIsInDebt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var debt atomic.Int64
+		turnstile := newTurnstile(func() int { return int(debt.Load()) })
+		tenRounds := func(owed int64) time.Duration {
+			debt.Store(owed)
+			start := time.Now()
+			for range 10 * turnstile.perRound {
+				x := arrival(time.Second)
+				if err := turnstile.enter(x, 0); err != nil {
+					t.Fatal(err)
+				}
+				turnstile.leave(x)
+			}
+			took := time.Since(start)
+			time.Sleep(time.Second) // for the last round
+			return took
+		}
+		if none, some, much := tenRounds(0), tenRounds(2), tenRounds(100); none != 0 || some == 0 || much < 5*some || much > 10*maxRest {
+			t.Errorf("ten rounds took %v without debt, %v with some and %v with much", none, some, much)
 		}
 	})
 }

@@ -117,7 +117,7 @@ func begin(cfg Config) (*life, error) {
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
 		Env: e, Types: cfg.Types, Actors: l.actors(), Cluster: cluster{l.directory, l}, Operator: l.directory, Parking: l.router, Browser: l.router,
-		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), MemoryBudget: cfg.requestMemory(),
+		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), MemoryBudget: cfg.requestMemory(), Debt: d.Debt,
 	})
 
 	l.transport.Start()

@@ -1,0 +1,30 @@
+package disk
+
+const (
+	// flushesGathered is how many lie on top of each other before they are compacted.
+	flushesGathered = 12
+	// flushesTolerated leaves room for those that come while that is under way.
+	flushesTolerated = flushesGathered + 4
+)
+
+// Debt is how far compaction has fallen behind the writes, in flushes.
+//
+// The store never slows a write for it, since that would stop Raft. But each flush that
+// waits makes reads dearer, and those take the processor from compaction, so a debt
+// that is left alone feeds on itself. Whoever lets work in must heed it.
+func (d *Disk) Debt() int { return int(d.debt.Load()) }
+
+// watchDebt measures it after each flush and each compaction. Pebble tells of those
+// under the lock that measuring takes.
+func (d *Disk) watchDebt() {
+	for {
+		select {
+		case <-d.reshaped:
+		case <-d.stop:
+			return
+		}
+		if d.Err() == nil {
+			d.debt.Store(max(0, d.DB.Metrics().Levels[0].Sublevels-flushesTolerated))
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package disk
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+func TestDebtRisesWhileCompactionIsStuckAndIsThenPaid(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var stuck atomic.Bool
+		freed := make(chan struct{})
+		d := mustOpen(t, inject(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileReadAt && stuck.Load() { // flushes only write
+				<-freed
+			}
+			return nil
+		})))
+		defer d.Close()
+		flush := func(times int) (debt int) {
+			for range times {
+				must(t, put(d, "\x20row", noise(100)))
+				must(t, d.DB.Flush())
+				synctest.Wait()
+			}
+			return d.Debt()
+		}
+		if debt := flush(3 * flushesTolerated); debt != 0 {
+			t.Errorf("a debt of %d while compaction keeps up", debt)
+		}
+		stuck.Store(true)
+		if debt := flush(flushesTolerated + 5); debt < 5 {
+			t.Errorf("a debt of %d while it is stuck", debt)
+		}
+		close(freed)
+		if debt := flush(1); debt != 0 {
+			t.Errorf("a debt of %d is left", debt)
+		}
+	})
+}
