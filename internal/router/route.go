@@ -148,18 +148,8 @@ func (rt *route) search() {
 		case <-rt.ctx.Done():
 		}
 
-		now, failure := time.Now(), rt.Ready()
-		if rt.ctx.Err() != nil {
-			failure = errStopping
-		}
-		calls, ended := rt.remove(func(c *call) bool { return failure != nil || now.After(c.deadline) }, failure != nil)
-		if failure == nil && len(calls) > 0 {
-			failure = rt.errNoHost()
-		}
-		for _, c := range calls {
-			c.fail(failure)
-		}
-		if ended {
+		now := time.Now()
+		if rt.expire(now) {
 			return
 		}
 		switch {
@@ -175,6 +165,23 @@ func (rt *route) search() {
 			return
 		}
 	}
+}
+
+// expire fails the calls whose time is up, or all if this node can serve none. It
+// reports whether the search has ended.
+func (rt *route) expire(now time.Time) (ended bool) {
+	failure := rt.Ready()
+	if rt.ctx.Err() != nil {
+		failure = errStopping
+	}
+	calls, ended := rt.remove(func(c *call) bool { return failure != nil || now.After(c.deadline) }, failure != nil)
+	if failure == nil && len(calls) > 0 {
+		failure = rt.errNoHost()
+	}
+	for _, c := range calls {
+		c.fail(failure)
+	}
+	return ended
 }
 
 // remove takes calls out of the queue, and ends the search if told to or if it
