@@ -78,6 +78,8 @@ type Event struct {
 	Kind  Kind `json:"kind"`
 	Start Time `json:"start"`
 	End   Time `json:"end"`
+	// Connected is when a request had its TLS connection. It helps to tell who was late, and excuses nobody.
+	Connected Time `json:"connected,omitempty"`
 
 	// The request.
 	Node      string `json:"node,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"os"
 	"strconv"
@@ -74,8 +75,16 @@ func (s *stage) newRequest(ctx context.Context, n *node, method, path, body stri
 // do makes one request, as an admin unless the headers say otherwise. It waits
 // 2.5 s longer than the node may take. With no answer, the body is the error.
 func (s *stage) do(n *node, method, path, body string, timeoutMs int64, headers ...string) (status int, answer []byte) {
+	return s.doFor(new(record.Event), n, method, path, body, timeoutMs, headers...)
+}
+
+// doFor is do, and notes the node and the times in an event.
+func (s *stage) doFor(e *record.Event, n *node, method, path, body string, timeoutMs int64, headers ...string) (status int, answer []byte) {
+	e.Node, e.TimeoutMs, e.Start = n.name, timeoutMs, record.Now()
+	defer func() { e.End = record.Now() }()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeoutMs+2500)*time.Millisecond)
 	defer cancel()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { e.Connected = record.Now() }})
 	response, err := s.web.Do(s.newRequest(ctx, n, method, path, body, timeoutMs, headers...))
 	if err == nil {
 		defer response.Body.Close()
@@ -143,8 +152,8 @@ func (s *stage) send(n *node, m message, timeoutMs int64) record.Event {
 		headers = append(headers, "Keelhaul-After", m.after)
 	}
 	e := m.attempt(timeoutMs)
-	e.Node = n.name
-	return s.sent(m, e, s.answer(s.do(n, "POST", route(m.actor)+"/"+m.name, m.body, timeoutMs, headers...)))
+	a := s.answer(s.doFor(&e, n, "POST", route(m.actor)+"/"+m.name, m.body, timeoutMs, headers...))
+	return s.sent(m, e, a)
 }
 
 func batchOf(messages ...message) string {
@@ -168,9 +177,8 @@ func batchOf(messages ...message) string {
 }
 
 func (s *stage) batch(n *node, messages []message, timeoutMs int64) (events []record.Event) {
-	request, start := batchOf(messages...), record.Now()
-	status, body := s.do(n, "POST", "/v1/batch", request, timeoutMs)
-	end := record.Now()
+	var times record.Event
+	status, body := s.doFor(&times, n, "POST", "/v1/batch", batchOf(messages...), timeoutMs)
 	var all struct {
 		record.Answer
 		Results []record.Answer
@@ -182,7 +190,7 @@ func (s *stage) batch(n *node, messages []message, timeoutMs int64) (events []re
 	}
 	for i, m := range messages {
 		e, a := m.attempt(timeoutMs), all.Answer
-		if e.Node, e.Start, e.End = n.name, start, end; all.OK() {
+		if e.Node, e.Start, e.Connected, e.End = n.name, times.Start, times.Connected, times.End; all.OK() {
 			a = all.Results[i]
 		}
 		events = append(events, s.sent(m, e, a))
@@ -192,9 +200,8 @@ func (s *stage) batch(n *node, messages []message, timeoutMs int64) (events []re
 
 // look reads something of an actor, and leaves it to the caller to record that.
 func (s *stage) look(kind record.Kind, n *node, actor, suffix string, timeoutMs int64) record.Event {
-	e := record.Event{Kind: kind, Start: record.Now(), Node: n.name, Actor: actor, TimeoutMs: timeoutMs}
-	status, body := s.do(n, "GET", route(actor)+suffix, "", timeoutMs)
-	e.End = record.Now()
+	e := record.Event{Kind: kind, Actor: actor}
+	status, body := s.doFor(&e, n, "GET", route(actor)+suffix, "", timeoutMs)
 	e.Answer = s.answer(status, body)
 	return e
 }
