@@ -35,7 +35,9 @@ func lessRecovered(events []*record.Event) []*record.Event {
 	loss, survived := recovery.Loss, map[string]int64{}
 	for _, e := range byKind(events)[record.Journal] {
 		for _, t := range e.Turns {
-			if t.Time() < loss.At {
+			// What the laggard hosted while it was cut off became history only by the
+			// recovery, at positions where clients had been shown other turns.
+			if t.Time() < loss.At && (t.Node != loss.Laggard || t.Time() < loss.Lagging) {
 				survived[e.Actor] = t.Position
 			}
 		}

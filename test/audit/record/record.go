@@ -131,7 +131,8 @@ type Fault struct {
 
 // Loss is the loss of most of some shards' disks.
 type Loss struct {
-	Lagging Time     `json:"lagging"` // since when a surviving replica had been kept behind
+	Laggard string   `json:"laggard"` // a surviving replica's node
+	Lagging Time     `json:"lagging"` // since when it had been cut off
 	At      Time     `json:"at"`
 	Nodes   []string `json:"nodes"`
 	Shards  []int    `json:"shards"` // those that the plan listed

@@ -25,7 +25,7 @@ func forcedRecovery(s *stage) {
 
 	f := s.newFault("lose", laggard)
 	f.strand(lost, lockers)
-	loss := &record.Loss{Lagging: f.Began, Nodes: names(lost)}
+	loss := &record.Loss{Laggard: laggard.name, Lagging: f.Began, Nodes: names(lost)}
 	split([]*node{laggard}, s.others(laggard))
 	sleep(3)
 	each(lost, (*node).kill)
