@@ -3,7 +3,7 @@
 ## Why
 
 The checker and the system grew up together, so they may share a misreading. A second recorder and checker were
-written from the promises alone, sharing no code with `test/`, and are kept out of this repository for that reason.
+written from the promises alone, sharing no code with the other tests. They were kept apart at first, and are now [test/audit](../test/audit).
 They drive real processes over HTTP: clusters of 3, 5, 6 and 7 nodes, with and without machines and zones, through kills,
 pauses, empty and old disks, cuts in one or both directions, and overload.
 
@@ -74,4 +74,28 @@ in the new recorder: it wanted a drained node to be `alive`, left stray sends ou
 A fourth correction accepts 422 for cents that are not positive. A second reader found that none loosens a check, though the sends that
 wake actors now avoid the checked ones, which is coverage lost. Seven forgeries of the new records were each caught.
 
-Not recorded here: mixed versions, parked messages, collections, `recover`, S3, an interrupted restore, and the client libraries.
+## Every promise
+
+That left out mixed versions, parked messages, collections, `recover`, S3, an interrupted restore, the client libraries and bad disks.
+So the audit was rewritten as `make audit`, with those added, keys on everywhere, and the earlier limits and faults kept.
+[Its page](../docs/audit.md) lists each promise with its check. The latest records of its 18 plans, from several commits, have 257 faults and
+563,087 successful sends, and all 62 forgeries of them are caught. Three of the new plans each found something.
+
+| Plan | What the record showed | Since then |
+| --- | --- | --- |
+| `disks` | A node whose newest log was corrupt started empty, and said nothing. By hand, one flipped bit took a cluster of one from position 40 to 18. | It exits 1 ([25](25-when-the-disk-fails.md)), and the plan holds. |
+| `recover` | An empty disk was admitted while a dead node left some shards no majority without the old one. | It is refused, and the plan holds. |
+| `upgrade` | A send was told 404 by an old host, and was applied 25 s later by a new one that had been cut off. One in 38,724, in one run of two. | Open. |
+
+**`deadline` is not settled.** We had four cores of a busy machine. With up to four clusters on them it failed in seven plans, and with one
+cluster in two: five answers, up to 1.5 s over, after all nodes restarted or under overload. Of that, 0.6 to 0.9 s was the TLS handshake, which
+a node cannot count and the check does. Counted from the connection, none of the five was over by more than 0.7 s. The check stays as it was.
+
+The audit was wrong four times itself.
+
+- It called a node down that was running on an empty disk.
+- It expected a disk that a recovery had given up to be set aside. The documents say only that it cannot rejoin.
+- It ended the old cluster of a backup with letters still parked, and then missed them.
+- It took what a recovery keeps for a start of what had been committed. But a survivor that was cut off as host keeps turns that it could
+  not commit, at positions where clients had seen others. Their senders had been told "unknown", so no promise is broken,
+  and [the documents](../docs/cluster.md#when-most-of-a-shards-disks-are-lost) now say so.
