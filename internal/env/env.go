@@ -28,7 +28,10 @@ type Env struct {
 	FS      vfs.FS
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
-	Pulse   *Pulse // may be nil
+	// Waited is for how long the process's threads, together, have been ready to run
+	// without a processor. It may be nil.
+	Waited func() time.Duration
+	Pulse  *Pulse // may be nil
 }
 
 // Network opens TCP and UDP sockets. Addresses are "host:port".
@@ -47,6 +50,7 @@ func System(log *slog.Logger) Env {
 		FS:      vfs.Default,
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
+		Waited:  threadsWaited,
 	}
 }
 

@@ -12,7 +12,7 @@
 //
 // Each queue takes all that has gathered when it comes round, so batches grow
 // with the load and nothing waits for a timer. A leader's own sync runs beside
-// its followers'.
+// its followers'. Only a node that is short of processor time waits; see pace.go.
 //
 // A replica has a simple life: it is opened from rows on disk, runs, and stops.
 // Whatever changes it from outside (a snapshot, removal, a forced recovery)

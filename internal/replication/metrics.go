@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	leads, snapshots, snapshotBytes, checks, divergences prometheus.Counter
+	leads, snapshots, snapshotBytes, checks, divergences, paced prometheus.Counter
 }
 
 func newMetrics(s *Store) metrics {
@@ -24,6 +24,7 @@ func newMetrics(s *Store) metrics {
 		snapshots:     counter("snapshots_installed_total", "Snapshots that this node installed."),
 		snapshotBytes: counter("snapshot_received_bytes_total", "Bytes of snapshots that this node received."),
 		checks:        counter("checksums_compared_total", "Checksums compared with another replica's."),
+		paced:         counter("paced_rounds_total", "Writes of the log after which this node rested, because its machine is short of processor time."),
 		divergences:   counter("divergences_total", "Checksums that differed from another replica's. Always a fault."),
 	}
 }

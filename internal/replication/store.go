@@ -81,7 +81,6 @@ func New(c Config) *Store {
 	s := &Store{
 		Config:     c,
 		self:       c.Disk.Node(),
-		writer:     startWriter(c.Disk),
 		sending:    throttle{make(slots, maxCopies), rate.NewLimiter(rate.Limit(c.CopyRate), chunkBytes)},
 		receiving:  throttle{make(slots, maxCopies), rate.NewLimiter(rate.Limit(c.CopyRate), chunkBytes)},
 		checking:   make(slots, 2),
@@ -91,6 +90,7 @@ func New(c Config) *Store {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
+	s.writer = startWriter(s)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleStream(transport.KindSnapshot, s.receiveSnapshot)

@@ -82,6 +82,9 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 // leaves only after its sync, so the number that it carries covers it.
 func (s *Store) post(to ident.Node, w *pb.Message) bool {
 	w.Syncs = s.Disk.Syncs()
+	if raftpb.MessageType(w.Type) == raftpb.MsgApp {
+		return s.writer.gate.post(to, codec.Encode(w))
+	}
 	return s.Transport.Post(to, transport.KindRaft, codec.Encode(w))
 }
 

@@ -2,8 +2,10 @@ package replication
 
 import (
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -33,12 +35,19 @@ type writer struct {
 	quit chan struct{}
 	done chan struct{}
 
+	gauge gauge
+	gate  gate
+	paced prometheus.Counter
+
 	mu    sync.Mutex
 	queue []write
 }
 
-func startWriter(d *disk.Disk) *writer {
-	w := &writer{disk: d, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{})}
+func startWriter(s *Store) *writer {
+	w := &writer{
+		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
+		gauge: gauge{store: s}, gate: gate{transport: s.Transport}, paced: s.metrics.paced,
+	}
 	go w.run()
 	return w
 }
@@ -74,6 +83,7 @@ func (w *writer) run() {
 		case <-w.quit:
 			return
 		}
+		began := time.Now()
 		w.mu.Lock()
 		writes, w.queue = w.queue, writes[:0]
 		w.mu.Unlock()
@@ -83,7 +93,11 @@ func (w *writer) run() {
 			w.disk.Fail(err)
 			return
 		}
+		wrote := 0
 		for _, wr := range writes {
+			for _, e := range wr.entries {
+				wrote += len(e.Data)
+			}
 			if wr.flushed != nil {
 				close(wr.flushed)
 				continue
@@ -94,6 +108,7 @@ func (w *writer) run() {
 			})
 		}
 		clear(writes)
+		w.pace(began, wrote)
 	}
 }
 
