@@ -81,6 +81,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [51](51-packets-are-the-cost.md) Why packets are the cost, and three ways to send fewer.
 - [52](52-what-broke-at-each-size.md) What broke at each size.
 - [53](53-hot-shards.md) Shedding shards from a hot node.
+- [55](55-the-tail.md) The tail at a low rate: zeros ahead of the log, and rounds on a crowded machine.
 
 ## Testing, and what it found
 
