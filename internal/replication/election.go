@@ -47,6 +47,7 @@ type Advisor interface {
 // stays loyal, refusing all other candidates, until it decides here to forget
 // its leader, and a leader is replaced only when a majority has done so.
 type election struct {
+	roleSince  tick       // when its role or its leader last changed
 	lost       ident.Node // the leader last given up on
 	campaignAt tick       // the earliest time, for the first in line
 	ballots    int        // real elections seen since there was a leader
@@ -82,7 +83,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 		g.endLead()
 	}
 	g.resetGait(now)
-	g.role, g.leader, g.heirReady = role, leader, 0
+	g.role, g.leader, g.heirReady, g.roleSince = role, leader, 0, now
 }
 
 // awaitBallot leaves a real election time to finish, and more after each that

@@ -57,13 +57,14 @@ type group struct {
 
 // peer is what a replica knows of another.
 type peer struct {
-	node    ident.Node
-	heard   tick   // when it last spoke
-	applied uint64 // as it last said
-	probe   bool   // it last sent something that Raft may follow up with an empty append
-	copying bool   // a snapshot is on its way to it
-	copyAt  tick   // the earliest time for another
-	keepLog tick   // until when it may catch up from its last snapshot
+	node     ident.Node
+	heard    tick   // when it last spoke
+	applied  uint64 // as it last said
+	probe    bool   // it last sent something that Raft may follow up with an empty append
+	copying  bool   // a snapshot is on its way to it
+	copyAt   tick   // the earliest time for another
+	keepLog  tick   // until when it may catch up from its last snapshot
+	replayAt tick   // when it is sent what it missed in a long absence
 
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
@@ -285,7 +286,7 @@ func (g *group) send(m *raftpb.Message) {
 		// Raft tells followers of each commit at once, and they answer, which doubles
 		// the packets of an append. Nobody waits for a follower to apply, so the news
 		// can ride on the next append or beat.
-		if len(m.Entries) == 0 && !p.probe {
+		if len(m.Entries) == 0 && !p.probe || g.putsOff(m, p) {
 			return
 		}
 		p.probe = false
@@ -317,6 +318,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		return
 	}
 	now := g.store.now()
+	g.welcome(p, now)
 	p.heard = now
 	p.probe = w.Reject || raftpb.MessageType(w.Type) == raftpb.MsgHeartbeatResp
 	g.floor = max(g.floor, w.Floor)

@@ -1,0 +1,33 @@
+package replication
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// When a long cut heals, thousands of replicas have minutes of log to replay, on the
+// very nodes whose own shards have minutes of messages waiting. The messages are
+// urgent. The replay is not: its group has done without that replica all along. So each
+// leader puts it off by a random part of the absence, which spreads the work as well.
+const (
+	// A replica that was away for less than longAbsence, or missed fewer entries
+	// than muchMissed, catches up at once.
+	longAbsence tick = 300
+	muchMissed       = 1000
+	// Others wait for up to one part in waitShare of the rest, and longestWait at most.
+	waitShare        = 9
+	longestWait tick = 300
+)
+
+// welcome runs at every word from a peer, before that is noted.
+func (g *group) welcome(p *peer, now tick) {
+	// A leader knows nothing of the time before it led, since followers do not talk.
+	if most := min((now-max(p.heard, g.roleSince)-longAbsence)/waitShare, longestWait); most > 0 && p.heard != 0 {
+		p.replayAt = now + most - tick(g.store.Env.Rand.IntN(int(most)*3/4+1))
+	}
+}
+
+// putsOff reports whether an append is to be withheld. Raft sends it again at every
+// beat, so the wait ends as soon as the group needs the replica.
+func (g *group) putsOff(m *raftpb.Message, to *peer) bool {
+	now := g.store.now()
+	return now < to.replayAt && m.GetIndex()+muchMissed < g.hard.commit && !g.handingOver() && !g.copying() &&
+		g.desc.hasQuorum(func(id uint64) bool { return id == g.id || g.responsive(id, now) && now >= g.peers[id].replayAt })
+}
