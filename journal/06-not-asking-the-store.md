@@ -29,7 +29,7 @@ in a 1 GiB node, so every new id would have cost reads from the disk.
 
 An actor with more than 128 rows has no names, and asks the store. Under Zipf keys such actors
 get much of the traffic, and `Get` is back at 7%. A larger filter kept in the activation
-would help only an actor that has been in memory since its birth: a benchmark's, not a user's.
+would help only an actor that has been in memory since its birth: a benchmark's, not a user's. That proved wrong: see [89](89-a-full-store.md).
 
 ## A mistake
 

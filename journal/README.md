@@ -99,4 +99,5 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [84](84-memory-for-an-actor.md) What an idle actor costs.
 - [87](87-documents-that-run.md) Documents that run as tests.
 - [88](88-the-whole-load-on-one-machine.md) The whole load on one machine, and why it misses.
+- [89](89-a-full-store.md) Making a full store cheaper: learned filters, the shape of the tree, and pages.
 - [90](90-the-last-campaign.md) The last campaign, and a seed where the test was wrong.
