@@ -79,3 +79,4 @@ The bugs that were found in code that we had thought finished. Where a number li
 | A dozen slow receivers made a node shed all sends. | Their mailboxes filled its budget. | Mail far back in a mailbox has its own ([48](48-slow-actors.md)). |
 | One flipped bit made a cluster of one forget acknowledged turns, or start empty. | Pebble took damage in the newest log for a torn write. | We read past it, for syncs that came later ([25](25-when-the-disk-fails.md#the-newest-log)). |
 | A volume that did not mount could cost a shard, while another of its nodes was down. | The old disk was retired because that node's replica still counted. | Only running replicas count. |
+| In an upgrade, a message was told 404 and applied 25 s later. | Its first try was held up in a cut, an older host denied the second, and the first then reached a newer one. | After a doubtful try, every denial that rests on no saved turn becomes 503. |

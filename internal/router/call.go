@@ -127,10 +127,15 @@ func (c *call) finish(a *pb.Answer) {
 	c.done(a)
 }
 
-// speaksOfOneTry reports whether a code says "not applied" of this try alone, because
-// the host did not find that out from the actor's saved ids.
+// speaksOfOneTry reports whether a code says "not applied" of this try alone. All do,
+// but those that rest on a saved turn: a later host may have more room, another state
+// or a newer program, and the earlier try may reach it.
 func speaksOfOneTry(code api.Code) bool {
-	return code.Retryable() && !code.Uncertain() || code == api.CodeUnknownType
+	switch code {
+	case "", api.CodeRefused, api.CodeIDReused, api.CodeNotFound:
+		return false
+	}
+	return !code.Uncertain()
 }
 
 func final(err *api.Error) *pb.Answer {

@@ -35,6 +35,9 @@ func TestNotAppliedIsNeverSaidAfterADoubtfulTry(t *testing.T) {
 		api.CodePredecessorMissing: api.CodeUnavailable,
 		api.CodeHandlerFailed:      api.CodeUnavailable,
 		api.CodeUnknownType:        api.CodeUnavailable, // a host with an older program says so before it looks for the id
+		api.CodeUnknownMessage:     api.CodeUnavailable, // and the earlier try may yet reach a later host, with a newer one
+		api.CodeInvalid:            api.CodeUnavailable, // likewise
+		api.CodeNotFound:           api.CodeNotFound,
 		api.CodeRefused:            api.CodeRefused,
 		api.CodeIDReused:           api.CodeIDReused,
 		api.CodeMinority:           api.CodeMinority,
