@@ -98,4 +98,4 @@ The audit was wrong four times itself.
 - It ended the old cluster of a backup with letters still parked, and then missed them.
 - It took what a recovery keeps for a start of what had been committed. But a survivor that was cut off as host keeps turns that it could
   not commit, at positions where clients had seen others. Their senders had been told "unknown", so no promise is broken,
-  and [the documents](../docs/cluster.md#when-most-of-a-shards-disks-are-lost) now say so.
+  and [the documents](../docs/cluster.md#when-most-of-a-shards-disks-are-lost) now say so. That took two runs to mend, since two checks had assumed it.

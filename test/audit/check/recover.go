@@ -25,6 +25,13 @@ func recovered(events []*record.Event) (recovery *record.Event, listed map[strin
 	return recovery, listed
 }
 
+// adopted reports whether the laggard ran a turn after it was cut off and before it
+// had to know that. Such a turn became history only by the recovery, at a position
+// where clients may have been shown another.
+func adopted(loss *record.Loss, t *record.Turn) bool {
+	return t.Node == loss.Laggard && t.Time() >= loss.Lagging && t.Time() < loss.Lagging+stopWithin
+}
+
 // lessRecovered takes back the answers that showed turns which a recovery was
 // allowed to lose, and did. Every other answer binds the cluster as ever.
 func lessRecovered(events []*record.Event) []*record.Event {
@@ -35,9 +42,7 @@ func lessRecovered(events []*record.Event) []*record.Event {
 	loss, survived := recovery.Loss, map[string]int64{}
 	for _, e := range byKind(events)[record.Journal] {
 		for _, t := range e.Turns {
-			// What the laggard hosted while it was cut off became history only by the
-			// recovery, at positions where clients had been shown other turns.
-			if t.Time() < loss.At && (t.Node != loss.Laggard || t.Time() < loss.Lagging) {
+			if t.Time() < loss.At && !adopted(loss, &t) {
 				survived[e.Actor] = t.Position
 			}
 		}
@@ -96,7 +101,7 @@ func recovery(j *judge) {
 	}
 	j.that(anyLost, "the run lost no turn, so it shows little")
 	for s := range j.steps {
-		if listed[s.Actor] && s.Time() > loss.At {
+		if listed[s.Actor] && s.Time() > loss.At && !adopted(loss, &s.Turn) {
 			j.that(s.TimeMs >= recovery.Start.Ms() && s.Token > highest[s.Actor], "a turn of a lost shard, or a token given out again", s)
 		}
 	}
