@@ -10,7 +10,8 @@ Each disk numbers its syncs. The number travels with Raft messages and gossip,
 and each peer saves the highest that it saw, its *mark*. A starting node asks for
 the marks (`internal/witness`). One mark above its own number convicts it. To be
 cleared it needs a record from half of the roster, itself not counted, and an
-answer from every replica peer that seems to be up.
+answer from every replica peer that seems to be up. Each question is
+[one packet](56-starting-a-thousand-nodes.md).
 
 The alternatives were not measured, because they fail on their face. Rebuilding
 after every restart turns a power cut of the whole cluster into total loss.

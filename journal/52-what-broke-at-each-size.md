@@ -33,5 +33,5 @@ machines had healed, and all 23 came in between. It now takes the agreed time.
 advance and sized by `--memory`. With 256 MiB for each node in place of 1 GiB, the same run finished. The drill now uses that.
 
 **1,000 nodes** formed in 17 s, and came through a kill and a split at 20,000 events a second with no change. Their cold start took 31 s, with
-messages, fees and timers later than promised, and an earlier try had given no result when we ended it after 32 s. Open. Each node asks half the
-roster about its disk while gossip is still finding the others: the node that we watched was waiting for that after 26 s.
+messages, fees and timers later than promised, and an earlier try had given no result when we ended it after 32 s. See [56](56-starting-a-thousand-nodes.md). Each node dialled the whole
+roster about its disk while gossip was still finding the others: the node that we watched was waiting for that after 26 s.

@@ -80,3 +80,5 @@ The bugs that were found in code that we had thought finished. Where a number li
 | One flipped bit made a cluster of one forget acknowledged turns, or start empty. | Pebble took damage in the newest log for a torn write. | We read past it, for syncs that came later ([25](25-when-the-disk-fails.md#the-newest-log)). |
 | A volume that did not mount could cost a shard, while another of its nodes was down. | The old disk was retired because that node's replica still counted. | Only running replicas count. |
 | In an upgrade, a message was told 404 and applied 25 s later. | Its first try was held up in a cut, an older host denied the second, and the first then reached a newer one. | After a doubtful try, every denial that rests on no saved turn becomes 503. |
+| A cold start of 1,000 nodes took 31 s. | Each dialled all others, and waited for two rumours of each. | Single packets, and a view filled from the lease ([56](56-starting-a-thousand-nodes.md)). |
+| An idle node's memory grew after a restart. | Comparing replicas filled the store's cache. | An idle node keeps little cache ([57](57-what-an-idle-node-costs.md)). |
