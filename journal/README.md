@@ -17,6 +17,8 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [06](06-not-asking-the-store.md) Removing the two reads that every turn made.
 - [07](07-where-the-log-lives.md) Where the log lives, and how the store is tuned.
 - [08](08-larger-entries.md) Larger entries, by fewer shards and fewer in flight.
+- [09](09-past-net-http.md) A short cut past `net/http` for small, plain requests.
+- [34](34-what-is-left-under-zipf.md) What is left under Zipf keys: seven rivals, and one gain.
 - [37](37-the-benchmark.md) A benchmark that knows the right answers.
 
 ## Network and membership
@@ -56,6 +58,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [31](31-json-at-the-gateway.md) JSON at the gateway.
 - [32](32-bounding-the-gateway.md) Bounding the gateway's memory and time.
 - [82](82-overload.md) Three times too much: letting work in at the pace of the processors.
+- [85](85-cheaper-refusals.md) Cheaper refusals, and sends behind a refused predecessor.
 - [35](35-order-in-the-client.md) Order in the client, without a round trip for each message.
 - [36](36-batches-and-lanes.md) Batches and lanes in the client.
 - [86](86-clients-in-other-languages.md) Clients in Python and TypeScript.
