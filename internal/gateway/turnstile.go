@@ -46,7 +46,7 @@ type turnstile struct {
 	perRound, free int64
 	debt           func() int
 	inside         atomic.Int64 // the work of requests that came in and are not yet answered
-	credit         atomic.Int64 // what may still come in; a large request leaves a debt
+	credit         atomic.Int64 // what may still come in; a large request takes it below zero
 	turning        atomic.Bool  // a goroutine is on its way round
 
 	mu    sync.Mutex
