@@ -50,7 +50,7 @@ thirty-second of `--memory`, up to 256 MiB.
 ## History in pages: built, and dropped
 
 Compaction costs by the row, about a microsecond each time. Commit `ddfd82a` appends a turn to a page of its actor's history by Pebble's merge operator,
-so that a busy actor's rows fold into few as they sink. Both tables above were made with it.
+so that a busy actor's rows fold into few as they sink. The figures above were taken with it.
 
 | | A row for each turn | Pages |
 | --- | --- | --- |
