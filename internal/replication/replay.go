@@ -9,11 +9,11 @@ import "go.etcd.io/raft/v3/raftpb"
 const (
 	// A replica that was away for less than longAbsence, or missed fewer entries
 	// than muchMissed, catches up at once.
-	longAbsence tick = 300
-	muchMissed       = 1000
+	longAbsence = tick(300)
+	muchMissed  = 1000
 	// Others wait for up to one part in waitShare of the rest, and longestWait at most.
-	waitShare        = 9
-	longestWait tick = 300
+	waitShare   = 9
+	longestWait = tick(300)
 )
 
 // welcome runs at every word from a peer, before that is noted.
