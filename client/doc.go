@@ -47,7 +47,7 @@
 // be slow: each node has one for the actors that it hosts, one for those that it
 // would forward to, and one for retries. The lines of a shard that fails wait apart
 // (hold.go), in silence if it is cut off (stranded.go). When it is back they go by a
-// fourth lane, as fast as the host can take them and in nobody's way. Routes and
+// fourth lane, in batches of a size that the host answers in good time. Routes and
 // the nodes' health (routes.go, node.go) only choose between lanes. They may be
 // wrong at no cost but time, since every node answers for every actor.
 package client

@@ -25,7 +25,7 @@ of about 1 s. What is left, by the nodes' counters: 18,000 failed dials and 30,0
 That run also showed 23 answers from a minority, and those were the drill's mistake. It noted the heal when it got round to it, 0.37 s after the
 machines had healed, and all 23 came in between. It now takes the agreed time.
 
-**300 nodes, a cut of five minutes: 30 s to serve everything after the heal.** Open. Nothing paces the backlog, or lets a fresh message ahead of it.
+**300 nodes, a cut of five minutes: 30 s to serve everything after the heal.** See [54](54-after-a-long-cut.md).
 
 ![The long cut](../docs/scale/split-long.svg)
 

@@ -32,6 +32,8 @@ The bugs that were found in code that we had thought finished. Where a number li
 | A saturated node exited when handed a shard. | A soak | The log was truncated past Raft's own applied mark. | Truncate by that mark. |
 | At three times capacity, goodput fell below a tenth. | An overload | Admission counted only bytes, so work expired in Go's run queue. | A turnstile at the gateway. |
 | A wiped node would have silenced the alerts. | A real Prometheus | It exported zeros, and the rules take the minimum. | It exports nothing ([77](77-metrics-alerts-and-logs.md)). |
+| After a long cut, a busy cluster took 30 s to serve everything. | `drill split-long` | Late answers were retried in small requests, while every laggard replayed its log. | Time-outs that stretch, a paced backlog, a later replay ([54](54-after-a-long-cut.md)). |
+| The heal of a long cut began to move dozens of replicas. | The directory's log, in that drill | The stretched grace ended before the last nodes were seen again. | A return leaves the others half the grace. |
 
 ## By tests, fuzzers and benchmarks
 
