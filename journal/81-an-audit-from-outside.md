@@ -99,3 +99,10 @@ The audit was wrong four times itself.
 - It took what a recovery keeps for a start of what had been committed. But a survivor that was cut off as host keeps turns that it could
   not commit, at positions where clients had seen others. Their senders had been told "unknown", so no promise is broken,
   and [the documents](../docs/cluster.md#when-most-of-a-shards-disks-are-lost) now say so. That took two runs to mend, since two checks had assumed it.
+
+A second reader found the first three sound, and a hole in the fourth. We took that record and turned the cut-off host's 503 for such a turn
+into a 200, and the audit passed it. `recover` now checks that those turns were shown to nobody. It catches that lie, and holds on the
+true record and on a new run. The rewrite had also lengthened five plans' rest between faults from 1 s to 1.5 s, and stopped asking whether a revoked watch had ever been served. Both are as they were.
+
+After `deadline` failed, the default went from a cluster for every two processors to one for every four. On 32 that is eight at once, where the
+first audit ran seven, but `contract` now runs alone.

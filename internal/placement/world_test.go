@@ -71,13 +71,22 @@ func (w *world) join(zone string) ident.Node {
 	return m.ID
 }
 
-// wipe brings a node back with an empty disk. That is admitted whoever else is absent,
-// as happens when gossip has not yet missed them.
+// wipe brings a node back with an empty disk. Others who are absent keep it out only if
+// they leave one of its groups no majority. It is admitted even then, as happens when
+// gossip has not yet missed them.
 func (w *world) wipe(n ident.Node) ident.Node {
 	m := *w.table.Member(n)
 	m.ID = ident.Node(w.next)
 	w.next++
 	delete(w.absent, n)
+	needed := false
+	for s := range w.table.Groups {
+		others := count(s.Replicas, func(r ident.Node) bool { return r != n && w.up(r) })
+		needed = needed || slices.Contains(s.Replicas, n) && 2*others <= len(s.Replicas)
+	}
+	if _, err := w.table.Admit(m, w.up); needed != (err != nil) {
+		w.t.Fatalf("the old disk of %s is needed: %v; its new one is told: %v", m.Name, needed, err)
+	}
 	w.commit(w.table.Admit(m, w.table.Seated))
 	return m.ID
 }

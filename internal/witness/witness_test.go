@@ -377,6 +377,8 @@ func TestWhoseSilenceIsARecord(t *testing.T) {
 
 func FuzzNote(f *testing.F) {
 	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7, Testimony: &witnesspb.Testimony{Mark: 9, Table: 1, Standing: witnesspb.Standing_STANDING_STALE}}))
+	f.Add(codec.Encode(&witnesspb.Note{Nonce: 8, Testimony: &witnesspb.Testimony{Mark: 9, Table: 1}}))
+	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7})) // a question
 	f.Add([]byte{0xff})
 	table := (*placement.Table)(nil).With(1, placement.Rows{Members: []placement.Member{{ID: 1, Name: "a"}, {ID: 2, Name: "b", Seat: 1}}})
 	f.Fuzz(func(t *testing.T, packet []byte) {

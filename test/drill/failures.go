@@ -201,10 +201,8 @@ func (s *stage) judgeDisplaced(stream, volleys probes) {
 func (s *stage) judgeBystanders(stream probes, spared readings) {
 	stream = stream.of(bystander)
 	s.note("bystanders' p99 before", stream.between(s.began, s.faulted).wait(0.99))
-	// On slow disks a send waits for the sync under way, and then for its own.
-	limit := bystandersP99 + 2*s.shape.syncDelay
-	s.time(Target, "bystanders' p99 in the first 10 s", stream.between(s.faulted, s.faulted.Add(shock)).wait(0.99), limit)
-	s.time(Target, "bystanders' p99 from the fault to the end", stream.between(s.faulted, s.ended).wait(0.99), limit)
+	s.time(Target, "bystanders' p99 in the first 10 s", stream.between(s.faulted, s.faulted.Add(shock)).wait(0.99), bystandersP99)
+	s.time(Target, "bystanders' p99 from the fault to the end", stream.between(s.faulted, s.ended).wait(0.99), bystandersP99)
 	s.count(Target, "healthy nodes that any one node took for dead", max(0, spared.max("gossip_departures_total")-float64(len(s.victims))), 0)
 	s.count(Target, "lapses of a healthy node's lease", spared.sum("lease_lapses_total"), 0)
 }

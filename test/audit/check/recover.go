@@ -105,4 +105,23 @@ func recovery(j *judge) {
 			j.that(s.TimeMs >= recovery.Start.Ms() && s.Token > highest[s.Actor], "a turn of a lost shard, or a token given out again", s)
 		}
 	}
+	adoptedUnseen(j)
+}
+
+// adoptedUnseen: a turn that ran behind the cut had no majority, so the laggard
+// showed it to nobody before the recovery. No other check would notice if it had,
+// since [lessRecovered] takes back the answers about those positions.
+func adoptedUnseen(j *judge) {
+	loss, first := j.recovery.Loss, map[string]*step{}
+	for s := range j.steps {
+		if j.listed[s.Actor] && first[s.Actor] == nil && adopted(loss, &s.Turn) && s.Time() > loss.Cut {
+			first[s.Actor] = s
+		}
+	}
+	for _, e := range j.recorded {
+		s := first[e.Actor]
+		if s != nil && e.End < j.recovery.Start && (e.Node == loss.Laggard || e.Token == s.Token) {
+			j.that(!e.Settled() || shown(e) < s.Position, "a cut-off host showed a turn that it could not commit", e, s)
+		}
+	}
 }

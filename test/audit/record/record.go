@@ -132,7 +132,8 @@ type Fault struct {
 // Loss is the loss of most of some shards' disks.
 type Loss struct {
 	Laggard string   `json:"laggard"` // a surviving replica's node
-	Lagging Time     `json:"lagging"` // since when it had been cut off
+	Lagging Time     `json:"lagging"` // when its cut began to be set up
+	Cut     Time     `json:"cut"`     // when that was in force
 	At      Time     `json:"at"`
 	Nodes   []string `json:"nodes"`
 	Shards  []int    `json:"shards"` // those that the plan listed

@@ -1,6 +1,7 @@
 package stage
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -69,7 +70,7 @@ func (s *stage) deal(faults ...string) {
 		s.expect("complete", "there is time left for "+name, true, record.Now()-began < 250*record.Second)
 		deck[name](s.newFault(name, s.hostOf(shipments[random.IntN(8)])))
 		s.awaitWhole(name)
-		sleep(1.5)
+		sleep(cmp.Or(s.plan.rest, 1.5))
 	}
 }
 

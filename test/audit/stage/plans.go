@@ -18,8 +18,9 @@ type Plan struct {
 	replicas, shards int // or 0 for the default
 	together         int // how many nodes share a machine or a zone
 	retention        time.Duration
-	repairs          bool // within one long fault
-	depot            bool // in place of Parcelwise
+	rest             float64 // seconds between faults, or 0 for the default
+	repairs          bool    // within one long fault
+	depot            bool    // in place of Parcelwise
 	flags            func(node int) []string
 	play             func(*stage)
 }
@@ -42,13 +43,13 @@ var Plans = []Plan{
 	{Name: "libraries", nodes: 3, play: libraries},
 	{Name: "upgrade", nodes: 3, shards: 12, depot: true, play: upgrade},
 	{Name: "backup-s3", nodes: 4, spares: 1, shards: 12, depot: true, play: backupToS3},
-	{Name: "backup", nodes: 4, spares: 1, shards: 12, play: backupToFolder},
+	{Name: "backup", nodes: 4, spares: 1, shards: 12, rest: 1, play: backupToFolder},
 	{Name: "recover", nodes: 5, shards: 20, depot: true, play: forcedRecovery},
 	{Name: "disks", nodes: 4, repairs: true, flags: given("--repair-after 5s"), play: disks},
-	{Name: "secure", nodes: 3, spares: 1, shards: 12, flags: given("--log-level debug"), play: secure},
-	{Name: "rolling", nodes: 3, shards: 12, play: rolling},
-	{Name: "resize", nodes: 3, spares: 4, shards: 12, play: resize},
-	{Name: "retention", nodes: 3, shards: 12, retention: 14 * time.Second, play: shortRetention},
+	{Name: "secure", nodes: 3, spares: 1, shards: 12, flags: given("--log-level debug"), rest: 1, play: secure},
+	{Name: "rolling", nodes: 3, shards: 12, rest: 1, play: rolling},
+	{Name: "resize", nodes: 3, spares: 4, shards: 12, rest: 1, play: resize},
+	{Name: "retention", nodes: 3, shards: 12, retention: 14 * time.Second, rest: 1, play: shortRetention},
 	{Name: "contract", Alone: true, nodes: 3, flags: given("--memory 256MiB"), play: contract},
 }
 

@@ -27,6 +27,7 @@ func forcedRecovery(s *stage) {
 	f.strand(lost, lockers)
 	loss := &record.Loss{Laggard: laggard.name, Lagging: f.Began, Nodes: names(lost)}
 	split([]*node{laggard}, s.others(laggard))
+	loss.Cut = record.Now()
 	sleep(3)
 	each(lost, (*node).kill)
 	loss.At = record.Now()

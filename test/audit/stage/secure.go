@@ -112,7 +112,7 @@ func (s *stage) revokeUnderAWatch(name, token string) {
 	s.expect("auth", "a watch has ended before its token was revoked", false, len(ended) > 0)
 	s.operate(n, "token", "revoke", s.path("keys"), name)
 	sleep(3)
-	s.expect("auth", "a watch has ended 3 s after its token was revoked", true, len(ended) > 0)
+	s.expect("auth", "a watch that was served has ended 3 s after its token was revoked", true, len(ended) > 0 && (<-ended).Status == http.StatusOK)
 	sleep(1)
 }
 
