@@ -54,5 +54,8 @@ Run 2 has four of the load's six parts. In run 3 the data was on another file sy
 
 Rounds are no use there, and with four processors on one core the node still chooses them, since its threads wait for each other. That is a fault of the gauge.
 
+The finished code ran once more, for a minute, with `GOMAXPROCS=4`, the 16 peers that 48 nodes get by default, and 18 points of steal: **15 / 78 ms**, and 164 at p99.9.
+Fee to charge is timed by two nodes' clocks, and these machines' were up to 90 ms apart. Its p99 had been 73 to 120 ms in those three runs, and was 55 with the clocks set.
+
 **Not done.** 25 ms was not reached in any variant. A slow machine could give up hosting, at the price of even hosting. The stalls of several seconds did not recur: the longest was 1.2 s, and is unexplained.
 In the old record they build up over seconds and end at once, as one overloaded host would until it hands over, but that is a guess.
