@@ -38,3 +38,21 @@ every link is poor, every node would do so and nothing would be hosted. A hand-o
 The leader compares its followers with its own disk, so that uniformly slow disks move nothing. Replicas more than
 300 ms apart do look like a bad link, and would pass the shard round, each at most once in 10 s.
 The simulated loss is harsher than real TCP's, since it has no fast retransmit.
+
+## A leader whose words come late
+
+Later, seed 6266 of 10,000 waited 15.3 s under the same fault. The leader had noticed in two seconds, and had stopped beating so that the others would
+replace it. But what it had sent before was still queued on the lossy connections, and each piece that got through renewed a follower's loyalty. After 4.5 s
+the leader concluded that they could not do without it, and began again.
+
+One seed in 10,000 understated it. Aimed at one of three nodes with three shards, for 25 s, the loss gave these longest waits:
+
+| Version | Runs | Median | 99th percentile | Longest |
+| --- | --- | --- | --- | --- |
+| As it was | 600 | 6.9 s | 19.5 s | 25.4 s |
+| The leader stays back for as long as followers still answer | 400 | 6.9 s | 13.3 s | 16.5 s |
+| **Followers notice that their news is stale** | 400 | 3.8 s | 6.9 s | 7.9 s |
+
+The first try failed because the trickle itself can last ten seconds, and whatever the leader could say about it waits in the same queue. So the follower
+now judges alone. Its answer to a heartbeat carries its own tick, and the next heartbeat repeats that. If the tick that comes back is 3 s old, the
+leader is as good as silent. No two clocks are compared, and it still takes a majority to replace the leader.

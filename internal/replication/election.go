@@ -116,14 +116,16 @@ func (g *group) tick(now tick) {
 	}
 }
 
-// doubtsLeader weighs three kinds of evidence, from the quickest to the slowest:
-// the leader's port is closed, gossip has given up on it, or it is just silent.
+// doubtsLeader weighs four kinds of evidence, from the quickest to the slowest:
+// the leader's port is closed, gossip has given up on it, it is just silent, or all
+// that is heard from it is stale.
 func (g *group) doubtsLeader(now tick) bool {
 	p := g.peers[g.leader]
 	silence := now - p.heard
 	return silence > 0 && g.store.Transport.Refused(p.node) ||
 		silence > beat+1 && !g.store.Advisor.Willing(p.node) ||
-		silence > patience
+		silence > patience ||
+		p.reply.stale(g.hard.term, now)
 }
 
 func (g *group) forgetLeader() {

@@ -68,6 +68,7 @@ type peer struct {
 
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
+	reply    reply    // from the follower, if one of us leads the other
 	lateness lateness // of its acknowledgements; a late replica is not made leader
 }
 
@@ -297,9 +298,9 @@ func (g *group) send(m *raftpb.Message) {
 	case raftpb.MsgApp:
 		w.Floor = g.floor
 	case raftpb.MsgHeartbeat:
-		w.Floor, w.Beat = g.floor, int64(g.store.now())
+		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
 	case raftpb.MsgHeartbeatResp:
-		w.Applied, w.Beat = g.applied.Index, int64(p.beat)
+		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
 	}
@@ -330,9 +331,9 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 				disk.ErrStale, w.Commit, g.entries.last))
 			return
 		}
-		p.beat = tick(w.Beat)
+		p.beat, p.reply = tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 	case raftpb.MsgHeartbeatResp:
-		p.applied, p.echoed = w.Applied, tick(w.Beat)
+		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 	case raftpb.MsgTimeoutNow:
 		if w.Limping {
 			p.lateness = maxLateness

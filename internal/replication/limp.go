@@ -18,7 +18,8 @@ import (
 // A hand-over takes three trips over the bad links, and meanwhile the beats that
 // trickle through keep the followers loyal. So the leader also stands back: it
 // stops beating and does not campaign, and if the hand-over is slow the others
-// elect one of themselves over their own good links.
+// elect one of themselves over their own good links. What it sent before may
+// take ten seconds more to trickle through, so followers also note how old that is.
 
 const (
 	// lateAfter is how long after the leader's own sync an acknowledgement is late.
@@ -32,6 +33,9 @@ const (
 
 	// standBackFor covers the beats still on their way, the followers' patience and an election.
 	standBackFor = 3 * patience
+
+	// staleAfter is far above the two beats by which a quiet leader's news of a follower is old.
+	staleAfter = 2 * patience
 )
 
 // lateness scores how often something has recently been late.
@@ -44,6 +48,23 @@ func (l *lateness) note(late bool) {
 		*l = max(*l-1, 0)
 	}
 }
+
+// reply is the last answer to a heartbeat that a leader is known to have had from a
+// follower. Each heartbeat tells the follower of it.
+type reply struct {
+	term uint64
+	sent tick // by the follower's count
+}
+
+// in is when the reply was sent, or zero if there has been none in that term.
+func (r reply) in(term uint64) tick {
+	if r.term != term {
+		return 0
+	}
+	return r.sent
+}
+
+func (r reply) stale(term uint64, now tick) bool { return r.in(term) != 0 && now-r.sent > staleAfter }
 
 // gait is how promptly a leader's entries commit.
 type gait struct {

@@ -67,6 +67,25 @@ func TestLimpingLeaderStandsBackUntilItsLinksAreWell(t *testing.T) {
 	})
 }
 
+// A lossy link backs up. The followers then hear their leader every moment, and ever later.
+func TestFollowersGiveUpALeaderWhoseNewsIsStale(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		limper, others := w.Nodes[0], w.Nodes[1:]
+		w.Prefer(limper, rig.Shard)
+		defer w.keepProposing()()
+		time.Sleep(10 * time.Second)
+		start := time.Now()
+		for time.Since(start) < 2*time.Second {
+			time.Sleep(50 * time.Millisecond)
+			w.Net.Degrade(ips(limper), ips(others...), memnet.Conditions{Delay: 8 * time.Since(start)})
+		}
+		w.Leader(rig.Shard, others...)
+		if took := time.Since(start); took > 4*time.Second {
+			t.Errorf("the others took %v to elect one of themselves", took)
+		}
+	})
+}
+
 func TestOneSlowFollowerMovesNothing(t *testing.T) {
 	inWorld(t, three, func(t *testing.T, w *world) {
 		lead := w.Prefer(w.Nodes[0], rig.Shard)

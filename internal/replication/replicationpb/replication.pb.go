@@ -642,7 +642,9 @@ type Message struct {
 	// On a hand-over: the sender's commits were slow, so it should not get the shard back soon.
 	Limping bool `protobuf:"varint,18,opt,name=limping,proto3" json:"limping,omitempty"`
 	// On a heartbeat: the leader's tick. The answer repeats it, and so times the link without the disk.
-	Beat          int64 `protobuf:"varint,19,opt,name=beat,proto3" json:"beat,omitempty"`
+	Beat int64 `protobuf:"varint,19,opt,name=beat,proto3" json:"beat,omitempty"`
+	// The same the other way round: on an answer the follower's tick, which the next heartbeat repeats.
+	FollowerBeat  int64 `protobuf:"varint,20,opt,name=follower_beat,json=followerBeat,proto3" json:"follower_beat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -806,6 +808,13 @@ func (x *Message) GetLimping() bool {
 func (x *Message) GetBeat() int64 {
 	if x != nil {
 		return x.Beat
+	}
+	return 0
+}
+
+func (x *Message) GetFollowerBeat() int64 {
+	if x != nil {
+		return x.FollowerBeat
 	}
 	return 0
 }
@@ -1091,7 +1100,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xe2\x03\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\x87\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1113,7 +1122,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\acontext\x18\x10 \x01(\fR\acontext\x125\n" +
 	"\aentries\x18\x11 \x03(\v2\x1b.keelhaul.replication.EntryR\aentries\x12\x18\n" +
 	"\alimping\x18\x12 \x01(\bR\alimping\x12\x12\n" +
-	"\x04beat\x18\x13 \x01(\x03R\x04beat\"s\n" +
+	"\x04beat\x18\x13 \x01(\x03R\x04beat\x12#\n" +
+	"\rfollower_beat\x18\x14 \x01(\x03R\ffollowerBeat\"s\n" +
 	"\x05Offer\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\"?\n" +

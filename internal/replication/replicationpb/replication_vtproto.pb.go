@@ -557,6 +557,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowerBeat != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FollowerBeat))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Beat != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Beat))
 		i--
@@ -1182,6 +1189,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.Beat != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Beat))
+	}
+	if m.FollowerBeat != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowerBeat))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2808,6 +2818,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Beat |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerBeat", wireType)
+			}
+			m.FollowerBeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowerBeat |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4839,6 +4868,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Beat |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowerBeat", wireType)
+			}
+			m.FollowerBeat = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FollowerBeat |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
