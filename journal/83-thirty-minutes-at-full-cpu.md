@@ -38,3 +38,21 @@ commit without waiting for it to apply, so nothing slowed down for it. From the 
 We tried letting only half of the processors sweep at once. That run held about 10,000 a second for ten minutes with no change of host,
 but it also had 8 shards for 32, and reads there still came to need 32 tables. It proves nothing, so the change is not kept. What is missing
 is a way for a replica's debt, in applying and compacting, to slow its leaders down.
+
+## The third run: debt slows the door
+
+On the tree of [89](89-a-full-store.md), with 8 shards, the trap was still there. After seven minutes two nodes' reads needed 33 to 46 tables and
+rising, and we stopped the run.
+
+We thought of having followers report their debt, so that leaders could slow down for them. But then one slow disk would slow every shard that it has a
+replica of, and that is just what a majority is there to prevent. So each node heeds only its own. While more than 16 flushes wait, its
+[turnstile](82-overload.md) rests between rounds, for longer as the debt grows. On a small cluster its clients' work is also its peers' work, and on a large one the
+rest is too short to touch a node's usual load.
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Events a second | 15,800 | 9,100 | 8,200 | 8,200 | 7,600 | 8,300 |
+
+Reads never needed more than 27 tables, nobody was taken for dead, one shard changed host once, and every answer was right. The rate still halves, as the store
+goes from empty to compacting and sweeping, but from the tenth minute on it is level. This is one run, on a busy machine, and the filters and the tree changed too.
+With 8,192 sends always waiting the tail is long: p99 was 8.7 s, and the longest wait 42 s.
