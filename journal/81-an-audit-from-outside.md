@@ -78,16 +78,16 @@ wake actors now avoid the checked ones, which is coverage lost. Seven forgeries 
 
 That left out mixed versions, parked messages, collections, `recover`, S3, an interrupted restore, the client libraries and bad disks.
 So the audit was rewritten as `make audit`, with those added, keys on everywhere, and the earlier limits and faults kept.
-[Its page](../docs/audit.md) lists each promise with its check. The latest records of its 18 plans, from several commits, have 257 faults and
-563,087 successful sends, and all 62 forgeries of them are caught. Three of the new plans each found something.
+[Its page](../docs/audit.md) lists each promise with its check. The first records of its 18 plans, from several commits, had 257 faults and
+563,087 successful sends, and all 62 forgeries of them were caught. Three of the new plans each found something.
 
 | Plan | What the record showed | Since then |
 | --- | --- | --- |
 | `disks` | A node whose newest log was corrupt started empty, and said nothing. By hand, one flipped bit took a cluster of one from position 40 to 18. | It exits 1 ([25](25-when-the-disk-fails.md)), and the plan holds. |
 | `recover` | An empty disk was admitted while a dead node left some shards no majority without the old one. | It is refused, and the plan holds. |
-| `upgrade` | A send was told 404 by an old host, and was applied 25 s later by a new one that had been cut off. One in 38,724, in one run of two. | Open. |
+| `upgrade` | A send was told 404 by an old host, and was applied 25 s later by a new one that had been cut off. One in 38,724, in one run of two. | Fixed in `a443756`: such a denial is now 503 ([47](47-where-features-meet.md)), and the plan holds. |
 
-**`deadline` is not settled.** We had four cores of a busy machine. With up to four clusters on them it failed in seven plans, and with one
+**`deadline` failed.** We had four cores of a busy machine. With up to four clusters on them it failed in seven plans, and with one
 cluster in two: five answers, up to 1.5 s over, after all nodes restarted or under overload. Of that, 0.6 to 0.9 s was the TLS handshake, which
 a node cannot count and the check does. Counted from the connection, none of the five was over by more than 0.7 s. The check stays as it was.
 
@@ -106,3 +106,26 @@ true record and on a new run. The rewrite had also lengthened five plans' rest b
 
 After `deadline` failed, the default went from a cluster for every two processors to one for every four. On 32 that is eight at once, where the
 first audit ran seven, but `contract` now runs alone.
+
+## The full run
+
+With the code frozen, someone who had written none of it or its tests ran `make audit SEED=1` once, at `4e5af09`. It had 32 cores, less one
+that another test was using. **All 18 plans held**, over 265 faults and 566,621 successful sends, and all 62 forgeries were caught. Nothing failed, and nothing was run again.
+
+| Check | Facts judged | Worst | Limit |
+| --- | --- | --- | --- |
+| `deadline` | 997,533 | 0.5 s over | 1 s over |
+| `resume` | 156,612 | 4.0 s | 15 s |
+| `mail` | 105,738 | 2.2 s | 15 s |
+| `timers` | 95,808 | 1.5 s | 15 s |
+
+So `deadline` holds, unchanged, where there are processors to spare. On starved ones it did not, and nothing was mended for that.
+The 404 of `upgrade` was a race, so its test is better evidence of the fix than this pass. The same reader listed the promises
+afresh, and added six rows to [those that the audit leaves out](../docs/audit.md#what-is-not). Lossy links matter most, since the last change was made for them.
+
+Two late changes had been seen only by their authors.
+
+- *The stricter tests* (`72bfb12`) are right. In the new record of `recover` we again turned a cut-off host's 503 into a 200, and the new check alone caught it.
+- *Giving up a leader whose news is stale* (`4e5af09`) cannot cost an answer: it only frees a follower's vote, and reads are still confirmed by a majority.
+  We tried 22 cases in virtual time, with the rule and without: followers cut off, muted, restarted or slow to sync, and round trips to the leader of 0.6 to 3.2 s, each idle and busy.
+  The leader kept or lost its shard alike in all. Without the rule its own test fails, at 17.8 s.
