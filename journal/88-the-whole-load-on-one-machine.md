@@ -29,10 +29,16 @@ each read open more tables, and the reads take the processors that would clear t
 ## What we tried
 
 Six times the memory, in the second run. The CPU for an event did not move (284 against 285 µs), and the nodes used only 6.3 GiB of their 24.
-Its better p99 may be due only to its smaller store. Nothing else has been tried at this size.
+Its better p99 may be due only to its smaller store.
 
-## What to try next
+Then a learned filter for ids, another shape for the tree, history in pages ([89](89-a-full-store.md)), and a gateway that heeds compaction's debt ([83](83-thirty-minutes-at-full-cpu.md)).
+With all but the pages, the rate held for the whole 15 minutes at a p99 of 123 ms, and no send waited half a second.
 
-- Keep history, which is written once and never changed, out of the tree that compacts state.
-- Give busy actors a filter for their ids that does not end at 128 rows.
-- Refuse work when read amplification climbs, before reads starve compaction.
+## What is left
+
+An event still costs 271 µs. Compaction is 25% of that, applying entries 24%, taking turns 18%, and the collector 6%. Reads of the store, which are part of
+those, come to 10%. Syncs are not the tail: 0.14% took over 16 ms. With four times the memory compaction fell to 20%, but inserting into the larger write buffers rose from 14% to 21%, and
+nothing was gained.
+
+So the store still takes about half of the processors, at four rows an event on each of three replicas. Our reading is that the tail is the queue that forms whenever three nodes compact or collect at once; we have no trace that shows it.
+What would change that is to write fewer rows: gather an actor's turns in memory, since the log already makes them durable, and hand them to the store sorted.
