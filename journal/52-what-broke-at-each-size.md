@@ -25,9 +25,10 @@ of about 1 s. What is left, by the nodes' counters: 18,000 failed dials and 30,0
 That run also showed 23 answers from a minority, and those were the drill's mistake. It noted the heal when it got round to it, 0.37 s after the
 machines had healed, and all 23 came in between. It now takes the agreed time.
 
-**300 nodes, a cut of five minutes: 30 s to serve everything after the heal.** See [54](54-after-a-long-cut.md).
+**300 nodes, a cut of five minutes: 30 s to serve everything after the heal.** The checker found 51 messages and a fee later than promised, and two nodes
+of the larger side lost their lease for a moment. See [54](54-after-a-long-cut.md).
 
-![The long cut](../docs/scale/split-long.svg)
+![The long cut, before the fix](../docs/scale/split-long-before.svg)
 
 **300 nodes on one machine: growing filled the disk**, some 65 GB, with next to no data. We take that to be write-ahead logs, which are allocated in
 advance and sized by `--memory`. With 256 MiB for each node in place of 1 GiB, the same run finished. The drill now uses that.
@@ -35,3 +36,7 @@ advance and sized by `--memory`. With 256 MiB for each node in place of 1 GiB, t
 **1,000 nodes** formed in 17 s, and came through a kill and a split at 20,000 events a second with no change. Their cold start took 31 s, with
 messages, fees and timers later than promised, and an earlier try had given no result when we ended it after 32 s. See [56](56-starting-a-thousand-nodes.md). Each node dialled the whole
 roster about its disk while gossip was still finding the others: the node that we watched was waiting for that after 26 s.
+
+**The second sitting**, after the fixes in 54 to 57, ran each scenario once more at 300 and 1,000 nodes. The cold start of 1,000 took 6.5 s, the larger side's p99 in a split
+was 82 to 192 ms, and the checker found nothing. The long cut took 17.4 s, which is still too long, and one node peaked at 1,035 MiB, which is new and unexplained.
+We could not get as many machines as the first time, and took fewer and larger ones with the same cores in all. So the two sittings do not isolate what the fixes gained.

@@ -69,3 +69,9 @@ The last two rows' program also has an unrelated saving in HTTP.
 **The larger side is still slower during the cut than before it.** Each of its nodes then takes more sends, most of its shards must wait for their one
 remaining follower, and the drill's recorded workload, which is plain HTTP, retries 2,400 times a second. We did not separate these.
 Fresh messages also still wait at the heal: their p99 was 1 to 4 s for 6 s, where it had been 3 to 11 s for 12 s or more.
+
+## At full size
+
+One run on 300 nodes at 80,000 events a second, on larger machines than the first ([scale](../docs/scale.md#splits)): **17.4 s, down from 30, and still over the 15 promised.**
+Nothing collapsed. No lease lapsed on the larger side, and its p99 during the cut was 192 ms, not 3.3 s. This time the size of the backlog does seem to be the cause:
+some 3.4M events, answered at up to 568,000 a second, with the rate back to normal after 18 s.

@@ -68,9 +68,11 @@ Whole nodes in one process, in virtual time, starting within a second of each ot
 | All are ready | 3.5 s | 4.5 s | 3.5 s | 4.5 s |
 | CPU of a node until both | 75 ms | 279 ms | 143 ms | 252 ms |
 
+**1,000 real processes**, with 0.3 of a core each as before, but on 60 machines and not 150, served every shard **6.5 s** after a cold start, in one run, and the checker found nothing late.
+300 nodes with 40M actors took 5.3 s, which is no gain: they had taken 4.9 and 6.8 s.
+
 ## What is left
 
-- **1,000 real processes have not been started again.** They had 0.3 of a core each, at which 252 ms is about a second, but virtual time has no kernel to pay.
 - The cost is not constant: ten times the nodes take a little over three times the CPU. Each node still reads the whole table, asks half the roster, and in the end lists everybody.
 - Small clusters gain nothing. `drill cold-start --nodes 60` on four cores took 3.0 to 3.8 s before, and 3.4 to 5.7 s after, with other changes in between. A restart beside a dead replica peer takes 1.2 s longer.
 - Where nodes advertise host names, a peer can be asked only once gossip has found its address.

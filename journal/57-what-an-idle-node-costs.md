@@ -25,8 +25,9 @@ the moment when memberlist starts its own (`env.Pulse`), and 46 instants a secon
 | 200 nodes; and after a cold start | 1.49, 1.61% | 1.17, 1.22% |
 | Thread switches a second, in those without the drill | 539 to 588 | 296 to 318 |
 
-We aimed at under 1%, and **missed**. Sixty nodes with keys, which have 16 peers each, took 1.62%. We have not measured 300 again, here or on virtual
-machines, where a quarter less would still be over 2%. Failover is as it was: 3.2 s for a pause of 3 s, before and after; with keys, 2.3 s for a long pause, and 4.0 s for a minority to stop.
+We aimed at under 1%, and **missed**. Sixty nodes with keys, which have 16 peers each, took 1.62%. On virtual machines we expected a quarter less, and
+did not get it: 300 nodes took 3.4% where they had taken 3.6%, and 1,000 took 3.3% for 3.7%. The machines were of another size, and we did not profile there.
+Failover is as it was: 3.2 s for a pause of 3 s, before and after; with keys, 2.3 s for a long pause, and 4.0 s for a minority to stop.
 
 ## Memory: not what we thought
 
@@ -45,7 +46,9 @@ Three nodes with `--memory 1GiB`, each holding all of 400,000 actors. Mean resid
 | Before | 662 | 663 | not measured | 98 | 153 |
 | After | 587 | 253 | 125 | 37 | 37 |
 
-After load that is **still over 100 MiB**. Pebble keeps its write buffers at the size that they reached, and has no call to shrink them. A node that is never
+300 nodes with 40M actors, within a minute of a restart, had 47 MiB on average and at most 55. It had been 170 and 248.
+
+After load a node is **still over 100 MiB**. Pebble keeps its write buffers at the size that they reached, and has no call to shrink them. A node that is never
 quiet keeps its caches, up to its budget. Returning garbage only when there is much of it gave 1.08% against 1.12%, which is noise, so we left it out.
 
 ## Peers in unequal zones
