@@ -129,3 +129,25 @@ Two late changes had been seen only by their authors.
 - *Giving up a leader whose news is stale* (`4e5af09`) cannot cost an answer: it only frees a follower's vote, and reads are still confirmed by a majority.
   We tried 22 cases in virtual time, with the rule and without: followers cut off, muted, restarted or slow to sync, and round trips to the leader of 0.6 to 3.2 s, each idle and busy.
   The leader kept or lost its shard alike in all. Without the rule its own test fails, at 17.8 s.
+
+## Seven more plans
+
+Another reader who had written none of the code then added plans for what a client's history could still show, and left the earlier plans and checks as they were.
+Each was run once, on the code of `4e5af09` with seed 1, up to three at a time on 12 cores. They took at most 82 s each. The kernel had no netem, so a slow link goes through a tunnel device in the recorder.
+
+| Plan | Longest wait of a probe; the limit is 15 s | Result |
+| --- | --- | --- |
+| `bad-links` | 4.6 s under loss, 3.1 s under delay | Held |
+| `bad-links-five` | 4.5 s under loss, 4.3 s under delay | Held |
+| `single` | 2.3 s when killed for 2 s, 4.4 s when paused for 4 s | Held, with binary state too |
+| `two-zones` | 1.6 s | Held |
+| `slow-actors` | 0.2 s | Held. Each node had 4 calls open at the most, as allowed. |
+| `watchers` | | **Failed** |
+| `watchers-2gib` | 0.05 s | Held. The stalled watcher lost its seat after 30.2 s. |
+
+**A node admitted its 4,097th watcher,** where [the API's page](../docs/http-api.md#watch) promised 429 by default. Three later cases, which need a full node, failed with it. No answer was wrong.
+By the code, the limit is one for each 512 KiB of `--memory`, and at least 1,024. The default memory follows the machine, so that is 8,192 on this one and 1,536 on one of 1 GiB.
+`TestWatchersAreBoundedAndKeepNobodyElseOut` asks only for some limit of 5,000 or less.
+
+The plan stays as it was written. We added `watchers-2gib` after the failure, with the same cases and the one size for which 4,096 is right,
+so as to reach the cut-off at all. It is no evidence for the default.

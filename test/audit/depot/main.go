@@ -1,7 +1,8 @@
 // Depot is the program that the audit runs where Parcelwise is too well behaved.
-// It has Parcelwise's shipments and accounts, and two more types: lockers, which
-// use collections, questions and repeating timers and fail on request, and
-// tallies, which differ between its two releases.
+// It has Parcelwise's shipments and accounts, and four more types: lockers, which
+// use collections, questions and repeating timers and fail on request; tallies,
+// which differ between its two releases; porters, which are slow; and gauges,
+// whose state is binary.
 package main
 
 import (
@@ -17,19 +18,20 @@ import (
 var (
 	flags    = new(flag.FlagSet)
 	provider = flags.String("payments-url", "", "the payment provider's `URL`")
+	craneURL = flags.String("crane-url", "", "the `URL` of the service that porters call")
 	hazards  = flags.String("hazards", "", "a `folder`; a fragile letter panics while it has a file named for its serial")
 	release  = flags.Int("release", 1, "which release of the tallies to run, 1 or 2")
 )
 
 func main() {
 	types := func(tallies actor.Definition) []actor.Definition {
-		return []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings, lockers, tallies}
+		return []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings, lockers, tallies, porters, gauges}
 	}
 	keelhaul.App{Types: types(oldTallies), Flags: flags, Setup: func(n *keelhaul.Node) error {
 		if *release == 2 {
 			n.Types = types(newTallies)
 		}
-		n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport)}
+		n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport), provideCrane(*craneURL)}
 		return nil
 	}}.Main()
 }

@@ -48,6 +48,8 @@ var deck = map[string]func(*fault){
 	"cut-large":    (*fault).cutLarge,
 	"halve":        (*fault).halve,
 	"shatter":      (*fault).shatter,
+	"loss":         (*fault).loss,
+	"lag":          (*fault).lag,
 	"storm":        (*fault).storm,
 
 	"empty":          (*fault).emptyDisk,

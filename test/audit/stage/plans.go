@@ -50,6 +50,13 @@ var Plans = []Plan{
 	{Name: "rolling", nodes: 3, shards: 12, rest: 1, play: rolling},
 	{Name: "resize", nodes: 3, spares: 4, shards: 12, rest: 1, play: resize},
 	{Name: "retention", nodes: 3, shards: 12, retention: 14 * time.Second, rest: 1, play: shortRetention},
+	{Name: "bad-links", nodes: 3, play: under("loss lag")},
+	{Name: "bad-links-five", nodes: 5, play: under("loss lag")},
+	{Name: "two-zones", nodes: 5, together: 3, flags: zoned(3), play: twoZones},
+	{Name: "slow-actors", nodes: 3, shards: 12, depot: true, flags: given("--crane-url http://" + craneAddress), play: slowActors},
+	{Name: "watchers", nodes: 3, shards: 12, play: manyWatchers},
+	{Name: "watchers-2gib", nodes: 3, shards: 12, flags: given("--memory 2GiB"), play: manyWatchers},
+	{Name: "single", nodes: 1, depot: true, play: single},
 	{Name: "contract", Alone: true, nodes: 3, flags: given("--memory 256MiB"), play: contract},
 }
 
