@@ -15,7 +15,7 @@ import (
 const (
 	// Watchers stay, and so have budgets of their own, where they cannot keep sends
 	// out. One is for being there and one for pages, each this part of the main
-	// budget. By default that admits 4,096.
+	// budget. That admits one for each 512 KiB of the node's memory.
 	watchShare = 8
 
 	maxWatchPage   = 256 // turns

@@ -90,8 +90,8 @@ func serveCrane() (peak func(*node) int) {
 
 // manyWatchers fills a busy node's every seat for watchers. The last to come reads
 // nothing of a long history, so the time when a seat is free again is when it was cut off.
-func manyWatchers(s *stage) {
-	const seats, fat, turns, noteBytes = 4096, "shipment/fat", 300, 50 << 10
+func manyWatchers(s *stage, seats int64) {
+	const fat, turns, noteBytes = "shipment/fat", 300, 50 << 10
 	n, quiet := s.nodes()[0], numbered("shipment/quiet", 16)
 	s.found()
 	s.track(fat)

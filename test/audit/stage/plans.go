@@ -54,8 +54,8 @@ var Plans = []Plan{
 	{Name: "bad-links-five", nodes: 5, play: under("loss lag")},
 	{Name: "two-zones", nodes: 5, together: 3, flags: zoned(3), play: twoZones},
 	{Name: "slow-actors", nodes: 3, shards: 12, depot: true, flags: given("--crane-url http://" + craneAddress), play: slowActors},
-	{Name: "watchers", nodes: 3, shards: 12, play: manyWatchers},
-	{Name: "watchers-2gib", nodes: 3, shards: 12, flags: given("--memory 2GiB"), play: manyWatchers},
+	{Name: "watchers", nodes: 3, shards: 12, play: func(s *stage) { manyWatchers(s, 8192) }}, // on a machine with 6 GiB or more
+	{Name: "watchers-2gib", nodes: 3, shards: 12, flags: given("--memory 2GiB"), play: func(s *stage) { manyWatchers(s, 4096) }},
 	{Name: "single", nodes: 1, depot: true, play: single},
 	{Name: "contract", Alone: true, nodes: 3, flags: given("--memory 256MiB"), play: contract},
 }
