@@ -84,3 +84,4 @@ The bugs that were found in code that we had thought finished. Where a number li
 | In an upgrade, a message was told 404 and applied 25 s later. | Its first try was held up in a cut, an older host denied the second, and the first then reached a newer one. | After a doubtful try, every denial that rests on no saved turn becomes 503. |
 | A cold start of 1,000 nodes took 31 s. | Each dialled all others, and waited for two rumours of each. | Single packets, and a view filled from the lease ([56](56-starting-a-thousand-nodes.md)). |
 | An idle node's memory grew after a restart. | Comparing replicas filled the store's cache. | An idle node keeps little cache ([57](57-what-an-idle-node-costs.md)). |
+| Under packet loss, actors waited up to 25 s. | What a lossy leader had queued kept trickling through, and kept its followers loyal. | Followers give up a leader whose news is stale ([12](12-neither-dead-nor-well.md#a-leader-whose-words-come-late)). |
