@@ -20,8 +20,8 @@ so compare within a table only.
 
 An actor with more than 128 rows asked the store about every id, and such actors get two thirds of the traffic. [06](06-not-asking-the-store.md)
 dismissed a filter in the activation, because it would know only the ids that came after the activation began. That was wrong: it can read
-the older ones. One question to the store costs about as much as reading 256 ids in a row, so each question now buys that many, and
-the filter answers for the ids up to where it has got. The actor never stalls, nothing is added to the disk, and the waste is at most
+the older ones. We guessed, and did not measure, that one question to the store costs about as much as reading 256 ids in a row, so each question now buys that many, and
+the filter answers for the ids up to where it has got. The actor never stalls, nothing is added to the disk, and the waste should be no more than
 what the questions cost anyway. On a real cluster the share of looking for ids fell from 9% to 1%.
 
 We also thought of keeping only an actor's greatest id. That is cheaper still, but helps only clients whose ids rise, such as our own benchmark.
