@@ -98,6 +98,9 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	fmt.Fprintln(w)
 	row(w, "NAME", "STATE", "HOSTS", "REPLICAS", "MACHINE", "ZONE", "ADDRESS", "URL")
 	for _, n := range cluster.Nodes {
+		if n.Behind {
+			n.State += ", behind"
+		}
 		row(w, n.Name, n.State, n.Hosts, n.Replicas, n.Machine, n.Zone, n.Address, n.URL)
 	}
 }

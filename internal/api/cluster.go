@@ -55,6 +55,8 @@ type Node struct {
 	Hosts    int    `json:"hosts"`
 	// Speaks is the newest cluster version that its program knows. It is zero if the node is dead.
 	Speaks uint32 `json:"speaks,omitempty"`
+	// Behind is set from when it drops out until its replicas have caught up. Its shards count as under-replicated.
+	Behind bool `json:"behind,omitempty"`
 	// Directory says whether it also keeps a replica of the directory.
 	Directory bool `json:"directory"`
 }

@@ -2,9 +2,13 @@ package directory
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
 )
 
@@ -33,5 +37,22 @@ func (g *governor) setState(t *placement.Table, change *pb.StateChange) (placeme
 	if m == nil {
 		return placement.Rows{}, api.Errorf(api.CodeNotFound, "no member is named %.100q; `keelhaul status` lists them", change.Name)
 	}
-	return conflictIf(t.SetState(m.ID, placement.State(change.State), g.members.View().Willing))
+	view, state := g.members.View(), placement.State(change.State)
+	rows, err := t.SetState(m.ID, state, view.Willing)
+	if err == nil && state == placement.Retired {
+		err = checkCaughtUp(t, view, m)
+	}
+	return conflictIf(rows, err)
+}
+
+// checkCaughtUp refuses to give up a disk while one of its groups has a majority only by
+// counting replicas that are behind. A drain needs no such check: it copies before it drops.
+func checkCaughtUp(t *placement.Table, view *membership.View, m *placement.Member) error {
+	current := func(n ident.Node) bool { return n != m.ID && view.Willing(n) && !view.Behind(n) }
+	for s := range t.Groups {
+		if slices.Contains(s.Replicas, m.ID) && !s.Quorate(current) {
+			return fmt.Errorf("%v needs %s until its other replicas have caught up: try again when `keelhaul status` shows no node as behind", s, m.Name)
+		}
+	}
+	return nil
 }

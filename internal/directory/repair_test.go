@@ -167,6 +167,19 @@ func TestGrowAndShrink(t *testing.T) {
 	})
 }
 
+func TestDeadNodeIsNotRemovedWhileItsPeerIsBehind(t *testing.T) {
+	withFounded(t, 3, func(c *testCluster) {
+		remove := api.NodeChange{Name: c.nodes[2].name, Action: api.Remove}
+		c.nodes[1].members.SetBehind(true)
+		c.nodes[2].kill()
+		time.Sleep(10 * time.Second)
+		c.mustFail(c.nodes[0].ChangeNode(c.Context(), remove), api.CodeConflict)
+		c.nodes[1].members.SetBehind(false)
+		time.Sleep(time.Second)
+		c.must(c.nodes[0].ChangeNode(c.Context(), remove))
+	})
+}
+
 // What such a node has of the table may have been changed since, by the others.
 func TestCutOffNodeJudgesNoOrder(t *testing.T) {
 	for name, change := range map[string]api.NodeChange{

@@ -75,7 +75,7 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 	for _, m := range t.Members {
 		node := nodeStatus(m, api.NodeAlive)
 		if seen, alive := view.Member(m.ID); alive {
-			node.Speaks = seen.Version
+			node.Speaks, node.Behind = seen.Version, seen.Behind
 		}
 		if !view.Alive(m.ID) {
 			node.State = api.NodeDead
@@ -97,8 +97,9 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 func countShards(t *placement.Table, view *membership.View, inMajority bool) api.ShardCounts {
 	// In a minority no node is willing, but their replicas are none the worse for it.
 	sound := func(n ident.Node) bool { return t.Seated(n) && (view.Willing(n) || !inMajority && view.Alive(n)) }
+	lacking := func(n ident.Node) bool { return !sound(n) || inMajority && view.Behind(n) }
 	short := func(s *placement.Shard, copies int) bool {
-		return len(s.Replicas) < copies || slices.ContainsFunc(s.Replicas, func(n ident.Node) bool { return !sound(n) })
+		return len(s.Replicas) < copies || slices.ContainsFunc(s.Replicas, lacking)
 	}
 	counts := api.ShardCounts{Total: len(t.Shards)}
 	copies := t.Copies(t.Shards[0].ID)

@@ -201,6 +201,9 @@ func (m *Membership) SetWilling(willing bool) {
 	m.edit(func(p *profile) { p.Willing = willing && !p.left })
 }
 
+// SetBehind tells every node whether this one has yet to catch up.
+func (m *Membership) SetBehind(behind bool) { m.edit(func(p *profile) { p.Behind = behind }) }
+
 // edit changes this node's profile: in its own view at once, and then in the others'.
 func (m *Membership) edit(change func(*profile)) {
 	m.mu.Lock()

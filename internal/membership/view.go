@@ -17,6 +17,7 @@ type Member struct {
 	Zone    string
 	Cluster ident.Cluster // zero until it founds or joins one
 	Willing bool          // it wants to host shards
+	Behind  bool          // it has been away, and its replicas have not all caught up
 	Version uint32        // the newest cluster version that it speaks
 }
 
@@ -49,6 +50,12 @@ func (v *View) Alive(id ident.Node) bool {
 func (v *View) Willing(id ident.Node) bool {
 	i, ok := v.index[id]
 	return ok && v.members[i].Willing
+}
+
+// Behind reports whether the node is alive and has yet to catch up.
+func (v *View) Behind(id ident.Node) bool {
+	i, ok := v.index[id]
+	return ok && v.members[i].Behind
 }
 
 // Member returns the node's description if it is alive.

@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	stallLimit = time.Minute
 	// handOverLimit bounds the wait for others to take this node's shards.
 	handOverLimit = 2 * time.Second
+	// catchUpLimit bounds the wait after that, for replicas that are behind.
+	catchUpLimit = 10 * time.Second
 )
 
 // condition is what the supervisor has found. Only it writes here.
@@ -55,7 +58,7 @@ func (l *life) Preference(shard ident.Shard) []ident.Node {
 // supervise carries news between the parts until ctx ends or the disk fails.
 // It is level-triggered: whatever woke it, it looks at everything.
 func (l *life) supervise(ctx context.Context, checked <-chan struct{}) {
-	s := supervisor{life: l, story: newStory(l)}
+	s := supervisor{life: l, behind: l.self.Behind, story: newStory(l)}
 	timer := time.NewTimer(reviewEvery)
 	defer timer.Stop()
 	for {
@@ -85,6 +88,7 @@ type supervisor struct {
 	*life
 	fit        bool
 	fitSince   time.Time
+	behind     bool
 	stallSince time.Time
 	story      story
 }
@@ -104,6 +108,7 @@ func (s *supervisor) review() {
 	s.watchDisk()
 
 	fit := s.Fit()
+	s.watchCatchUp(fit)
 	if fit != s.fit {
 		s.members.SetWilling(fit)
 		s.fitSince = time.Now()
@@ -114,6 +119,21 @@ func (s *supervisor) review() {
 	if fit && !s.warm.Load() && !table.Restoring && (s.hosted(table) || time.Since(s.fitSince) >= warmUpLimit) {
 		s.warm.Store(true)
 		s.cfg.Env.Log.Info("ready", "cluster", table.Cluster, "nodes", len(table.Members))
+	}
+}
+
+// watchCatchUp has the node say that it is behind from when it drops out, and not only once
+// it is back and knows. So nobody counts its shards as whole for a moment in between.
+func (s *supervisor) watchCatchUp(fit bool) {
+	switch {
+	case s.fit && !fit:
+		s.behind = true
+		s.members.SetBehind(true)
+	case s.behind && fit && !s.fit:
+		s.store.Doubt()
+	case s.behind && fit && s.store.CaughtUp():
+		s.behind = false
+		s.members.SetBehind(false)
 	}
 }
 
@@ -155,4 +175,17 @@ func (l *life) leave() {
 	for start := time.Now(); l.store.Leading() > 0 && heirs() && time.Since(start) < handOverLimit; {
 		time.Sleep(reviewBriskly)
 	}
+	for start := time.Now(); l.standsIn() && time.Since(start) < catchUpLimit; {
+		time.Sleep(reviewBriskly)
+	}
+}
+
+// standsIn reports whether this node shares a shard with a replica that is back but far
+// behind. If it stopped, the shard might commit nothing until that one had caught up.
+func (l *life) standsIn() bool {
+	view := l.members.View()
+	catchingUp := func(n ident.Node) bool { return view.Willing(n) && view.Behind(n) }
+	return slices.ContainsFunc(l.store.Replicas(), func(r replication.Status) bool {
+		return r.Trailed && slices.ContainsFunc(r.Voters(), catchingUp)
+	})
 }

@@ -64,7 +64,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, err
 	}
 	l.cfg, l.disk, l.self = cfg, d, membership.Member{
-		ID: d.Node(), Cluster: d.Cluster(), Version: cfg.ClusterVersion,
+		ID: d.Node(), Cluster: d.Cluster(), Version: cfg.ClusterVersion, Behind: d.Cluster() != 0,
 		Name: cfg.Name, Addr: cfg.Advertise, URL: cfg.URL, Machine: cfg.Machine, Zone: cfg.Zone,
 	}
 	l.transport, err = transport.New(transport.Config{

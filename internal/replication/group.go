@@ -48,6 +48,7 @@ type group struct {
 	writing int               // writes handed to the writer and not yet done
 	toApply []*raftpb.Message // bounded by Raft's MaxCommittedSizePerReady
 	floor   uint64            // every replica has the log up to here
+	doubted tick              // since when it may be far behind, or zero; see [Store.Doubt]
 
 	lead *Lead // while this node may propose
 	gait gait
@@ -299,6 +300,7 @@ func (g *group) send(m *raftpb.Message) {
 		w.Floor = g.floor
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
+		w.FarBehind = g.farBehind(m, p)
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 	case raftpb.MsgTimeoutNow:
@@ -332,6 +334,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 			return
 		}
 		p.beat, p.reply = tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
+		g.reassure(w)
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 	case raftpb.MsgTimeoutNow:

@@ -29,5 +29,11 @@ func (g *group) welcome(p *peer, now tick) {
 func (g *group) putsOff(m *raftpb.Message, to *peer) bool {
 	now := g.store.now()
 	return now < to.replayAt && m.GetIndex()+muchMissed < g.hard.commit && !g.handingOver() && !g.copying() &&
-		g.desc.hasQuorum(func(id uint64) bool { return id == g.id || g.responsive(id, now) && now >= g.peers[id].replayAt })
+		g.desc.hasQuorum(func(id uint64) bool { return id == g.id || g.dependable(id, now) })
+}
+
+// dependable reports whether a replica answers, is not being put off, and is not about to stop.
+func (g *group) dependable(id uint64, now tick) bool {
+	p := g.peers[id]
+	return g.responsive(id, now) && now >= p.replayAt && g.store.Advisor.Willing(p.node)
 }

@@ -219,6 +219,8 @@ type Status struct {
 	Leader                ident.Node
 	Term, Commit, Applied uint64
 	LastTerm, LastIndex   uint64
+	// Trailed is set if some other replica, perhaps a dead one, is far behind this one.
+	Trailed bool
 }
 
 // Replicas reports on this node's replicas, by shard.
@@ -235,7 +237,7 @@ func (g *group) status() Status {
 	defer g.mu.Unlock()
 	st := Status{
 		Descriptor: g.desc, Term: g.hard.term, Commit: g.hard.commit, Applied: g.applied.Index,
-		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last,
+		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor+muchMissed < g.hard.commit,
 	}
 	if g.leader == g.id {
 		st.Leader = g.store.self

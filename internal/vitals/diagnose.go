@@ -98,7 +98,7 @@ func (d *diagnosis) shards() {
 			"A failover takes seconds, so look again. If it lasts, check that the replicas reach each other on the port after --listen.")
 	case c.Shards.UnderReplicated > 0:
 		d.add("under_replicated", api.Warning, nil, fmt.Sprintf("A replica is missing for %d of %d shards.", c.Shards.UnderReplicated, c.Shards.Total),
-			"Stop no other node now. Replicas are rebuilt after --repair-after, if there is a node to take them.")
+			"Stop no other node now. A node that is back catches up by itself. Replicas are rebuilt after --repair-after, if there is a node to take them.")
 	}
 	d.about("diverged", api.Critical, d.reporting(func(r *api.Report) bool { return r.Divergences > 0 }),
 		"Replicas that should be equal were found to differ, by %s.", "Keep the data folders and the logs, which name the shard and the other node. Suspect hardware first, then report a bug.")

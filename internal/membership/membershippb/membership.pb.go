@@ -36,7 +36,9 @@ type Profile struct {
 	// The member has announced a clean exit.
 	Left bool `protobuf:"varint,9,opt,name=left,proto3" json:"left,omitempty"`
 	// The member has not yet been willing in this life.
-	Starting      bool `protobuf:"varint,10,opt,name=starting,proto3" json:"starting,omitempty"`
+	Starting bool `protobuf:"varint,10,opt,name=starting,proto3" json:"starting,omitempty"`
+	// The member has been away, and its replicas have not all caught up.
+	Behind        bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -137,6 +139,13 @@ func (x *Profile) GetLeft() bool {
 func (x *Profile) GetStarting() bool {
 	if x != nil {
 		return x.Starting
+	}
+	return false
+}
+
+func (x *Profile) GetBehind() bool {
+	if x != nil {
+		return x.Behind
 	}
 	return false
 }
@@ -281,7 +290,7 @@ var File_internal_membership_membershippb_membership_proto protoreflect.FileDesc
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xef\x01\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\x87\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -293,7 +302,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\aversion\x18\b \x01(\rR\aversion\x12\x12\n" +
 	"\x04left\x18\t \x01(\bR\x04left\x12\x1a\n" +
 	"\bstarting\x18\n" +
-	" \x01(\bR\bstarting\"\xf2\x01\n" +
+	" \x01(\bR\bstarting\x12\x16\n" +
+	"\x06behind\x18\v \x01(\bR\x06behind\"\xf2\x01\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +

@@ -644,7 +644,9 @@ type Message struct {
 	// On a heartbeat: the leader's tick. The answer repeats it, and so times the link without the disk.
 	Beat int64 `protobuf:"varint,19,opt,name=beat,proto3" json:"beat,omitempty"`
 	// The same the other way round: on an answer the follower's tick, which the next heartbeat repeats.
-	FollowerBeat  int64 `protobuf:"varint,20,opt,name=follower_beat,json=followerBeat,proto3" json:"follower_beat,omitempty"`
+	FollowerBeat int64 `protobuf:"varint,20,opt,name=follower_beat,json=followerBeat,proto3" json:"follower_beat,omitempty"`
+	// On a heartbeat: the receiver lacks much of what is committed.
+	FarBehind     bool `protobuf:"varint,21,opt,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +819,13 @@ func (x *Message) GetFollowerBeat() int64 {
 		return x.FollowerBeat
 	}
 	return 0
+}
+
+func (x *Message) GetFarBehind() bool {
+	if x != nil {
+		return x.FarBehind
+	}
+	return false
 }
 
 // A snapshot is an Offer, a Verdict, Chunks, and a second Verdict.
@@ -1100,7 +1109,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\x87\x04\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xa6\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1123,7 +1132,9 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\aentries\x18\x11 \x03(\v2\x1b.keelhaul.replication.EntryR\aentries\x12\x18\n" +
 	"\alimping\x18\x12 \x01(\bR\alimping\x12\x12\n" +
 	"\x04beat\x18\x13 \x01(\x03R\x04beat\x12#\n" +
-	"\rfollower_beat\x18\x14 \x01(\x03R\ffollowerBeat\"s\n" +
+	"\rfollower_beat\x18\x14 \x01(\x03R\ffollowerBeat\x12\x1d\n" +
+	"\n" +
+	"far_behind\x18\x15 \x01(\bR\tfarBehind\"s\n" +
 	"\x05Offer\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\"?\n" +

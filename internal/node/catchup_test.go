@@ -1,0 +1,109 @@
+package node_test
+
+import (
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+// trio is three nodes with one shard, whose replicas are listed in order of preference.
+type trio struct {
+	*memcluster.Cluster
+	t                      *testing.T
+	host, second, absentee *memcluster.Node
+}
+
+func runTrio(t *testing.T, story func(trio)) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		r := trio{c, t, c.Nodes[0], c.Nodes[1], c.Nodes[2]}
+		if r.view(r.host).Nodes[0].Hosts != 1 {
+			t.Fatal("the story expects the first node to host")
+		}
+		story(r)
+	})
+}
+
+func (r trio) view(n *memcluster.Node) (view api.Cluster) {
+	_, body := n.Get("/v1/cluster")
+	r.Must(json.Unmarshal([]byte(body), &view))
+	return view
+}
+
+func (r trio) pay() (took time.Duration) {
+	began := time.Now()
+	_, err := r.Client.Send(r.t.Context(), client.Message{Type: "shipment", Key: "1", Name: "payment", Body: []byte(`{"cents": 1}`)})
+	r.Must(err)
+	return time.Since(began)
+}
+
+// carryOn makes an absence so long that the replay is put off, by 7 s at least.
+func (r trio) carryOn() {
+	time.Sleep(5 * time.Minute)
+	for range 1200 {
+		r.pay()
+	}
+}
+
+func (r trio) cut() { r.Net.Cut([]string{r.absentee.IP}, []string{r.host.IP, r.second.IP}) }
+
+func TestShardIsUnderReplicatedUntilItsReplicaHasCaughtUp(t *testing.T) {
+	for name, absence := range map[string]struct{ begin, end func(trio) }{
+		"cut":     {trio.cut, func(r trio) { r.Net.Heal() }},
+		"restart": {func(r trio) { r.Must(r.absentee.Stop()) }, func(r trio) { r.absentee.Start() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTrio(t, func(r trio) {
+				absence.begin(r)
+				r.carryOn()
+				absence.end(r)
+
+				back := time.Now()
+				wholeAfter := map[string]time.Duration{}
+				for ; time.Since(back) < 45*time.Second; time.Sleep(20 * time.Millisecond) {
+					for _, n := range []*memcluster.Node{r.host, r.second} {
+						_, was := wholeAfter[n.IP]
+						switch is := r.view(n).Shards.UnderReplicated == 0; {
+						case was && !is:
+							r.t.Fatalf("%s called the shard whole after %v, and has taken that back", n.IP, wholeAfter[n.IP])
+						case is && !was:
+							wholeAfter[n.IP] = time.Since(back)
+						}
+					}
+				}
+				if min(wholeAfter[r.host.IP], wholeAfter[r.second.IP]) < 7*time.Second {
+					r.t.Errorf("the shard was whole too soon, or never: %v", wholeAfter)
+				}
+			})
+		})
+	}
+}
+
+func TestStopWhileAReplicaIsBehindStallsNothing(t *testing.T) {
+	runTrio(t, func(r trio) {
+		r.cut()
+		r.carryOn()
+		r.Net.Heal()
+		time.Sleep(5 * time.Second)
+		if n := r.view(r.host).Nodes[2]; n.State != api.NodeAlive || !n.Behind {
+			r.t.Fatalf("the absentee is %+v", n)
+		}
+
+		stopped := make(chan error, 1)
+		go func() { stopped <- r.second.Stop() }()
+		var longest time.Duration
+		for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(10 * time.Millisecond) {
+			longest = max(longest, r.pay())
+		}
+		if longest > 20*time.Millisecond || len(stopped) == 0 {
+			r.t.Errorf("a send waited %v, and %d nodes have stopped", longest, len(stopped))
+		}
+		r.Must(<-stopped)
+	})
+}
