@@ -37,6 +37,24 @@ for twelve grace periods, and the table's version is the same after the heal.
 retired. The model had removed a live voter without asking whether the rest had a majority, which replication does ask.
 The model now does too.
 
+## A replica that is back, but behind
+
+After a long absence a replica's replay is [put off](54-after-a-long-cut.md). Its shard was called whole 0.1 s after the heal, and was not for 7 to 30 s more.
+No turn could be lost by trusting that, but to stop another replica stalled the shard until the first had caught up.
+
+| Who could say so | |
+| --- | --- |
+| The shard's leader, in the table | Exact. But every node syncs each version, at the worst moment, and the directory may be on the other side of the cut. Not built. |
+| Every node, when asked for a status | The cost grows with the cluster. Not built. |
+| The node, in gossip, when it finds itself behind | The count would go to zero and back, [as it has twice](81-an-audit-from-outside.md), and would follow every slow moment. Not built. |
+| **The node, from when it drops out** | It is *behind* before anyone sees it return, and until each leader's heartbeat says otherwise. One more rumour for each return, and nothing at rest. |
+
+A graceful stop ends the putting off at once, and waits up to 10 s for the replica. `node remove` does not count on replicas that are behind. A drain needed
+nothing, since it copies before it drops.
+
+The flag is the node's, so all its shards count until the last has caught up. A node known only from [the lease's packets](56-starting-a-thousand-nodes.md) counts as
+behind, so after a cold start of a large cluster the count reaches zero later than the shards serve. A replica that lags on a node that never lost its majority is still not counted.
+
 ## What churn found
 
 `TestChurn` crashes nodes and cuts links while others join, split, drain and are rebuilt, and wipes at most one disk.

@@ -7,7 +7,7 @@ a small cluster's load over 4,096 logs and make every failover 1,365 elections. 
 moves no data. All shards are halved when there are fewer than 4 a node. The founding figure is 8 or more, so that
 the first few nodes to join cause no split.
 
-The planner, against a model of the groups, growing one node by steps:
+The first planner, against a model of the groups, growing one node by steps:
 
 | Nodes | Shards | Replicas copied in this step | Replicas a node | Hosted a node | Most peers |
 | --- | --- | --- | --- | --- | --- |
@@ -17,8 +17,7 @@ The planner, against a model of the groups, growing one node by steps:
 | 100 | 512 | 1,020 | 15-16 | 5-6 | 23 |
 | 300 | 2,048 | 4,470 | 20-22 | 6-7 | 33 |
 
-A grown cluster has about twice the peers of a founded one, because a move only prefers familiar nodes. When a single
-node joins 3, 5, 12 or 100, every replica copied is one that it keeps.
+When a single node joins 3, 5, 12 or 100, every replica copied is one that it keeps.
 
 With real processes under the checked workload, on a machine busy with other tests, 3 nodes with 12 shards became 7
 with 48 in 4.1 s, and one was then drained and removed. The slowest answer to 2,284 sends took 244 ms. In two runs,
@@ -37,4 +36,34 @@ and otherwise one every 3 s. Going from one node to two still costs the first it
 every pair of nodes to find that out: 291 ms a plan, against 11 ms with one zone. It now asks once for each donor and
 zone, and takes 28 ms. (Best of five, on a busy machine.)
 
-**Not done.** Balance counts shards. A node whose shards are unusually busy does not shed others.
+## Fewer peers, and fewer copies
+
+A founded cluster of 300 gives a node 6 peers. A grown one gave it over 20, because the planner took from the fullest node whatever that had to offer.
+Counting the copies turned up a second fault. **Balancing ran while shards were splitting**, took a node whose shards had been halved for twice as full as one
+whose had not, and moved replicas to and fro. A third of all copies were of that kind, and the join that set off a split caused hundreds.
+
+Balancing now waits for the splits. And it chooses among all donors that are about as full as the fullest, for the move that most strengthens ties which exist
+and ends weak ones (`internal/placement/level.go`). The model again, from 3 nodes to 300 in three zones; *data* is bytes copied, in units of all that is stored:
+
+| Growth | Peers before: mean, most | Now | Copies before | Now | Data before | Now |
+| --- | --- | --- | --- | --- | --- | --- |
+| One node at a time | 21.2, 31 | 9.3, 18 | 7,549 | 4,902 | 5.5 | 4.1 |
+| Ten at a time | 21.9, 33 | 9.4, 17 | 7,170 | 4,980 | 4.6 | 3.5 |
+| Doubling | 21.1, 29 | 11.4, 17 | 5,655 | 5,139 | 4.6 | 3.3 |
+| All at once | 27.3, 36 | 10.9, 27 | 5,315 | 6,080 | 2.8 | 1.0 |
+| Founded on 300; 30 of a zone die, and are rebuilt | 6.9, 25 | the same | 1,231 | the same | | |
+| Then they return | 13.2, 41 | 7.7, 16 | 1,156 | 1,159 | | |
+
+Of the 297 single joins, one caused one copy that the newcomer did not keep. **That is half the peers, and still not the founded six.** What else we tried:
+
+| Variant | Result |
+| --- | --- |
+| Any fuller node may give, and is fed in turn | One at a time: 7.9 peers, for 7,110 copies, and 288 joins moved data between the others. No gain in large steps. We kept the fewer copies. |
+| No limit on the shards that two nodes share | 2.1 peers. A death then put 12 shards on a node and not 10, and hosting could not be evened. |
+| Replace several replicas of a shard in one move | No better: 11 to 14 peers in large steps. |
+| Look at every donor, not only at peers' peers | No better, and a plan for 1,000 nodes took 659 ms. It now takes 166 ms at worst, growing from 500. |
+
+The price of waiting: three founders that are joined by 297 at once hold all 2,048 shards for a while. Three real nodes with that many took 8% of a core
+each when idle, and served 1,000 events a second at a p99 of 34 ms.
+
+Balance here counts shards. [Busy shards](53-hot-shards.md) came later.

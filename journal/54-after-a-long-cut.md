@@ -41,7 +41,7 @@ We did not take the earlier changes out again to see which of them are still nee
 The second run missed the promise, and one recorded message was 9 ms over its 15 s. It did not collapse, but drained at 8,000 turns a second where the
 first did 13,000, on a tenth of a core for each node. Nothing here makes up for processor time that is not there.
 
-The price of the last row: after a long cut a shard stays at two current replicas for up to 30 s more, and `keelhaul status` does not show it.
+The price of the last row: after a long cut a shard stays at two current replicas for up to 30 s more, which [`keelhaul status` shows](22-repair.md#a-replica-that-is-back-but-behind).
 The price of the longer time-out: a node that pauses while it is slow is left after up to 4.2 s, not 1.4.
 
 **The needless repairs** showed in a log. The grace period is stretched while a fifth of the nodes are away. For a moment in the middle of a heal

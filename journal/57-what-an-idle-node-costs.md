@@ -55,4 +55,4 @@ quiet keeps its caches, up to its budget. Returning garbage only when there is m
 
 Each replica peer costs four packets a second. Zones of 170 and 130 gave a node up to 20, not 6: some nodes were in one set of replicas more than others, and the
 planner evened that out by moving single replicas to strangers. Founding now passes whole shards between the sets first, and the most is 8.
-A cluster that is grown from 3 nodes to 300 still ends with up to 34.
+A cluster that is grown from 3 nodes to 300 ended with up to 34, and [now has about 10 on average](23-growth.md#fewer-peers-and-fewer-copies).

@@ -5,65 +5,6 @@ import (
 	"slices"
 )
 
-// heaviestFirst sorts a copy of the sites by their replicas.
-func heaviestFirst(sites []*site) []*site {
-	return slices.SortedStableFunc(slices.Values(sites), func(a, b *site) int { return cmp.Compare(b.replicas, a.replicas) })
-}
-
-// worthMoving reports whether two loads differ by enough to copy a replica: by
-// more than one, and by more than a tenth.
-func worthMoving(from, to *site) bool { return from.replicas-to.replicas > max(1, from.replicas/10) }
-
-// balanceReplicas moves replicas from the fullest nodes to the emptiest, never at
-// a cost in risk. Each move lowers the sum of the squares of the loads, so the
-// moves end, and a newcomer causes no more of them than its share.
-func (p *planner) balanceReplicas() {
-	kept := p.resting()
-	donors := heaviestFirst(p.eligible)
-	takers := slices.Clone(donors)
-	slices.Reverse(takers)
-
-	// Zones of unequal size stay unequally loaded for good. Finding that out once
-	// for each donor and zone, not for each pair of nodes, keeps planning quick.
-	type route struct {
-		from *site
-		zone int
-	}
-	open := make(map[route]bool)
-	mayReach := func(from *site, zone int) bool {
-		r := route{from, zone}
-		if _, known := open[r]; !known {
-			stranger := &site{Member: new(Member), machine: -1, zone: zone}
-			open[r] = p.bestToMove(kept[from], from, stranger) != nil
-		}
-		return open[r]
-	}
-
-	// feed starts one move to a site, from the fullest donor that has a suitable shard.
-	feed := func(to *site) bool {
-		for _, from := range donors {
-			if !worthMoving(from, to) {
-				break
-			}
-			if !mayReach(from, to.zone) {
-				continue
-			}
-			if s := p.bestToMove(kept[from], from, to); s != nil {
-				goal := p.lookup(s.Replicas)
-				goal[slices.Index(goal, from)] = to
-				p.aim(s, goal)
-				donors = heaviestFirst(donors)
-				return true
-			}
-		}
-		return false
-	}
-	// Takers get one replica each in turn, so that newcomers fill up side by side.
-	for len(takers) > 0 {
-		takers = slices.DeleteFunc(takers, func(to *site) bool { return to.incoming >= p.Moves || !feed(to) })
-	}
-}
-
 // resting lists, for each site, its shards that are neither moving nor splitting.
 func (p *planner) resting() map[*site][]*Shard {
 	kept := make(map[*site][]*Shard)
@@ -75,36 +16,6 @@ func (p *planner) resting() map[*site][]*Shard {
 		}
 	}
 	return kept
-}
-
-// bestToMove picks the shard whose move also evens out hosting, and of those one
-// that brings the taker few new peers. It is nil if none can move.
-func (p *planner) bestToMove(shards []*Shard, from, to *site) (best *Shard) {
-	var bestScore int
-	var rest []*site
-	for _, s := range shards {
-		if busy(s) || slices.Contains(s.Replicas, to.ID) {
-			continue
-		}
-		rest = rest[:0]
-		for _, n := range s.Replicas {
-			if n != from.ID {
-				rest = append(rest, p.sites[n])
-			}
-		}
-		if size := len(s.Replicas); p.addedRisk(rest, to, size) > p.addedRisk(rest, from, size) {
-			continue
-		}
-		score := count(rest, func(peer *site) bool { return to.shared[peer] > 0 })
-		// Hosting moves with the replica, which is wanted only if from hosts too much.
-		if hosting := s.Replicas[0] == from.ID; hosting == (from.hosts > to.hosts+1) {
-			score += len(s.Replicas)
-		}
-		if best == nil || score > bestScore {
-			best, bestScore = s, score
-		}
-	}
-	return best
 }
 
 // balanceHosts reorders replicas until hosting is as even as their places allow.

@@ -151,12 +151,15 @@ func checkEven(t rapid.TB, what string, loads []int) {
 	}
 }
 
-func mostPeers(t *Table) (most int) {
-	for _, site := range newPlanner(t, Outlook{}).sites {
-		most = max(most, count(slices.Collect(maps.Values(site.shared)), func(n int) bool { return n > 0 }))
+// peers counts each member's peers.
+func peers(t *Table) (counts []int) {
+	for _, site := range newPlanner(t, Outlook{}).eligible {
+		counts = append(counts, len(site.shared))
 	}
-	return most
+	return counts
 }
+
+func mostPeers(t *Table) int { return slices.Max(peers(t)) }
 
 func TestFoundingSpreadsReplicas(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -34,6 +34,9 @@ func Plan(t *Table, o Outlook) Rows {
 	}
 	if calm {
 		p.split()
+	}
+	// Halfway through the splits, nodes would seem to differ in load when they do not.
+	if calm && !slices.ContainsFunc(p.shards, splitting) {
 		p.respread()
 		p.balanceReplicas()
 		if !slices.ContainsFunc(p.groups, busy) {
@@ -79,6 +82,8 @@ func (p *planner) troubled(n ident.Node) bool { return !p.present(n) || p.sites[
 
 // busy reports whether a shard is moving, splitting or being recovered.
 func busy(s *Shard) bool { return s.Target != nil || s.SplitTo != 0 || s.Recovering }
+
+func splitting(s *Shard) bool { return s.SplitTo != 0 }
 
 // movable reports whether the group could act on a new Target.
 func (p *planner) movable(s *Shard) bool {

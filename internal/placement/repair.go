@@ -157,11 +157,11 @@ func (p *planner) split() {
 	for _, s := range p.shards {
 		last = max(last, s.ID, s.SplitTo)
 	}
-	splitting := count(p.shards, func(s *Shard) bool { return s.SplitTo != 0 })
+	begun := count(p.shards, splitting)
 	for _, s := range p.shards {
-		if splitting < maxSplits && !busy(s) && s.Range.End-s.Range.Start > widest {
+		if begun < maxSplits && !busy(s) && s.Range.End-s.Range.Start > widest {
 			last++
-			splitting++
+			begun++
 			s.SplitTo = last
 		}
 	}

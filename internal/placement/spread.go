@@ -88,7 +88,9 @@ func tally(set []*site, n int) {
 		a.replicas += n
 		for _, b := range set {
 			if a != b {
-				a.shared[b] += n
+				if a.shared[b] += n; a.shared[b] == 0 {
+					delete(a.shared, b)
+				}
 			}
 		}
 	}
