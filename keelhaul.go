@@ -84,7 +84,7 @@ type Node struct {
 	// Log defaults to [slog.Default].
 	Log *slog.Logger
 
-	resting func() // set where the process is ours
+	resting func() (resident int64) // set where the process is ours
 }
 
 // Run runs the node until ctx ends; it then hands its actors to other nodes and

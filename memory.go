@@ -2,6 +2,7 @@ package keelhaul
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"runtime/debug"
 
@@ -30,15 +31,31 @@ func defaultMemory() int64 {
 // limitMemory has the collector work harder as the process nears its budget,
 // unless the operator has set a limit of their own.
 func limitMemory(budget int64) {
-	heap := budget - reserveOutsideHeap(budget)
+	heap := budget - headroom(budget) - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)
 	}
 }
 
+// headroom is the part of a budget that the collector is not told about. Garbage
+// fills whatever limit Go is given, and that limit leaves out the program's own
+// code, and is overrun by what a burst allocates while a collection is under way.
+func headroom(budget int64) int64 {
+	const code = 32 << 20
+	return min(code+budget/8, budget/4) // a tiny heap would be collected without a pause
+}
+
 // returnMemory hands garbage back to the system. Left alone, Go collects it only
-// when the heap has doubled, and keeps room for it to double again.
-func returnMemory() { debug.FreeOSMemory() }
+// when the heap has doubled, and keeps room for it to double again. The result is
+// what stays resident, or zero on a system that does not say.
+func returnMemory() (resident int64) {
+	debug.FreeOSMemory()
+	returnOutsideHeap()
+	var mapped, pages int64
+	text, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(text), &mapped, &pages)
+	return pages * int64(os.Getpagesize())
+}
 
 // byteSize is a flag such as "512MiB".
 type byteSize int64

@@ -10,8 +10,10 @@ package keelhaul
 // and carves them from each thread's arena, which seldom gives anything back.
 // Setting the threshold, even to its default, stops it from adapting.
 static void return_large_blocks(void) { mallopt(M_MMAP_THRESHOLD, 128 << 10); }
+static void return_free_pages(void) { malloc_trim(0); }
 #else
 static void return_large_blocks(void) {}
+static void return_free_pages(void) {}
 #endif
 */
 import "C"
@@ -24,3 +26,6 @@ func reserveOutsideHeap(budget int64) int64 {
 	C.return_large_blocks()
 	return node.StoreMemory(budget)
 }
+
+// returnOutsideHeap hands back what the store's cache has freed, which malloc would keep.
+func returnOutsideHeap() { C.return_free_pages() }

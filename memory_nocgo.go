@@ -2,5 +2,8 @@
 
 package keelhaul
 
-// reserveOutsideHeap has nothing to do: without cgo, all memory is Go's.
+// Without cgo, all memory is Go's, and these have nothing to do.
+
 func reserveOutsideHeap(int64) int64 { return 0 }
+
+func returnOutsideHeap() {}

@@ -59,6 +59,8 @@ type Disk struct {
 	trusted  atomic.Bool
 	marks    marks
 
+	renewedAt uint64 // bytes written when the write buffers were last renewed
+
 	debt     atomic.Int32
 	reshaped chan struct{} // a flush or a compaction has ended
 	watching sync.WaitGroup

@@ -1,9 +1,8 @@
 package disk
 
 import (
-	"strings"
-
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/wal"
 )
 
 const (
@@ -23,15 +22,12 @@ func (d *Disk) ShrinkCache() (restore func()) {
 // Pebble's write buffers grow during a replay, and never shrink. This way the
 // store that stays open starts with small ones, however busy its last life was.
 func (d *Disk) replayApart(options *pebble.Options) error {
-	names, _ := d.guard.List(d.folder.store) // whatever is wrong here, Open will say
-	var size int64
-	for _, name := range names {
-		if !strings.HasSuffix(name, ".log") {
-			continue
-		}
-		if info, err := d.guard.Stat(d.guard.PathJoin(d.folder.store, name)); err == nil {
-			size += info.Size()
-		}
+	// Whatever is wrong with the logs, Open will say.
+	logs, _ := wal.Scan(wal.Dir{FS: d.guard, Dirname: d.folder.store})
+	var size uint64
+	for _, log := range logs {
+		n, _ := log.PhysicalSize()
+		size += n
 	}
 	if size < longLog {
 		return nil

@@ -50,8 +50,9 @@ type Config struct {
 	// Memory is the node's budget in bytes; [DefaultMemory] if zero.
 	Memory int64
 	// Resting, if set, is called now and then while the node has next to nothing to
-	// do, and has let go of memory.
-	Resting func()
+	// do, and has let go of memory. It is to hand that back to the system, and say
+	// how many bytes the process still has.
+	Resting func() (resident int64)
 	// RepairAfter is how long a node stays dead before its replicas are rebuilt
 	// elsewhere, and TurnTimeout how long a handler may run. Zero means the default.
 	RepairAfter, TurnTimeout time.Duration

@@ -36,6 +36,9 @@ func (l *life) rest(ctx context.Context) {
 				l.store.DropCaches()
 			}
 			if l.cfg.Resting != nil {
+				if spells >= spellsToForget { // a trickle of writes wears the new ones too
+					l.disk.RenewBuffers(l.cfg.Resting)
+				}
 				l.cfg.Resting()
 			}
 			quiet = l.quietSpell(ctx)

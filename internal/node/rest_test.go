@@ -31,7 +31,7 @@ func TestNodeThatIsOnlyReadDoesNotRest(t *testing.T) {
 		n.stop()
 		<-n.exit
 		var rests atomic.Int64
-		n.config.Resting = func() { rests.Add(1) }
+		n.config.Resting = func() int64 { rests.Add(1); return 0 }
 		n.config.Env.Metrics = prometheus.NewRegistry()
 		n.start()
 		time.Sleep(time.Second)
@@ -75,6 +75,27 @@ func TestRestOnAStalledDiskDoesNotHoldUpAStop(t *testing.T) {
 		case <-n.exit:
 		case <-time.After(5 * time.Second):
 			t.Fatal("the node has not stopped")
+		}
+	})
+}
+
+func TestIdleNodeRenewsItsWriteBuffers(t *testing.T) {
+	runLone(t, false, func(n *lone) {
+		n.stop()
+		<-n.exit
+		var collections atomic.Int64
+		n.config.Resting = func() int64 { collections.Add(1); return 0 }
+		n.config.Env.Metrics = prometheus.NewRegistry()
+		n.config.Env.FS = vfs.NewMem()
+		n.start()
+		n.found()
+		for range 5 {
+			n.expect("POST", "/v1/actors/shipment/1/carrier_event", `{"code": "`+strings.Repeat("x", 900<<10)+`"}`, 200, "")
+		}
+		const spells = spellsToForget + 2
+		time.Sleep(spells * spell)
+		if got := collections.Load(); got <= spells {
+			t.Errorf("%d collections in %d spells leave none for a renewal", got, spells)
 		}
 	})
 }
