@@ -78,14 +78,14 @@ func (c *Client) judge(n *node, left time.Time, lines []*line, outcomes []outcom
 	return freed
 }
 
-// release ends a shard's hold, if it has one, and returns its lines, which are now a backlog.
+// release ends a shard's hold, if it has one, and returns its lines. Their failures were the shard's.
 func (c *Client) release(shard ident.Shard) (lines []*line) {
 	if h := c.holds[shard]; h != nil {
 		lines, h.lines = h.lines, nil
 		delete(c.holds, shard)
 	}
 	for _, l := range lines {
-		l.queued, l.late = false, true
+		l.queued, l.failures = false, 0
 	}
 	return lines
 }

@@ -41,7 +41,7 @@ type laneKind uint8
 const (
 	fresh   laneKind = iota // messages on their first way, which wait for nothing
 	retry                   // those that have failed or try a shard on hold, and may well hang
-	backlog                 // those that were on hold, and should work now
+	backlog                 // those that have fallen behind, as on hold, and should work now
 )
 
 // wake queues all the lines and then sends what can be sent, so that they leave in batches.
@@ -72,10 +72,10 @@ func (c *Client) queue(l *line) (ln *lane) {
 		return nil
 	}
 	switch n := c.pick(r, 0); {
-	case l.late:
-		ln = &n.backlog
 	case l.failures > 0:
 		ln = &n.retry
+	case time.Since(l.head.taken) > c.attemptTimeout:
+		ln = &n.backlog
 	case n == r.host || r.host == nil:
 		ln = &n.direct
 	default:
@@ -113,23 +113,24 @@ func (c *Client) pumpLater(ln *lane, wait time.Duration) {
 	}
 }
 
-// take launches a batch's worth of calls from the front of the queue.
+// take launches a batch's worth of calls from the front of the queue. A line that has
+// more goes to the back, so that one busy actor does not keep the others waiting.
 func (ln *lane) take() []*call {
 	calls := make([]*call, 0, min(len(ln.queue), ln.stride))
 	bytes := 0
-	for len(ln.queue) > 0 {
+	room := func() bool { return len(calls) < ln.stride && bytes < batchBytes }
+	for len(ln.queue) > 0 && room() {
 		l := ln.queue[0]
-		for k := l.sendable(); k != nil; k = l.sendable() {
-			if len(calls) == ln.stride || bytes >= batchBytes {
-				return calls
-			}
+		ln.queue[0] = nil
+		ln.queue = ln.queue[1:]
+		for k := l.sendable(); k != nil && room(); k = l.sendable() {
 			l.launch(k)
 			calls = append(calls, k)
 			bytes += len(k.Body)
 		}
-		l.queued, l.late = false, false
-		ln.queue[0] = nil
-		ln.queue = ln.queue[1:]
+		if l.queued = l.sendable() != nil; l.queued {
+			ln.queue = append(ln.queue, l)
+		}
 	}
 	return calls
 }

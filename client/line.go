@@ -24,6 +24,7 @@ type call struct {
 	Message
 	done    func(Ack, error) // nil once the caller has been answered
 	unwatch func() bool      // stops watching the caller's context
+	taken   time.Time
 
 	line       *line // nil once settled
 	prev, next *call
@@ -75,7 +76,6 @@ type line struct {
 	resting   bool // it waits for a back-off to end
 	restUntil time.Time
 	failures  int  // since it last settled a call
-	late      bool // it was on hold, and has not been sent since
 	stalled   bool // its bytes count in Client.stalled
 }
 
@@ -247,7 +247,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		c.settle(k, Ack{}, k.failure(o.err), out)
 	default:
 		k.lastErr, k.uncertain = o.err, k.uncertain || o.uncertain
-		l.cursor, l.late = l.head, false
+		l.cursor = l.head
 		if k.droppable() {
 			c.settle(k, Ack{}, nil, out)
 		}

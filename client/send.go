@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -102,6 +103,7 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	if err := c.admit(ctx, to, slice, patient); err != nil {
 		return err
 	}
+	k.taken = time.Now()
 	c.enqueue(k, to, slice)
 	if ctx.Done() != nil {
 		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
