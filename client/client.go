@@ -43,7 +43,8 @@ type Config struct {
 
 	// AttemptTimeout is how long a node may stay silent before the Client turns
 	// to another. The default, 1.4 s, suits a cluster up to 200 ms away. A node
-	// whose answers have been slow gets up to three times as long.
+	// whose answers have been slow, or that is sent a backlog, gets up to three
+	// times as long.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP.

@@ -61,8 +61,7 @@ func (c *Client) newTransport(dial func(context.Context, string) (net.Conn, erro
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, method string, n *node, path string, body []byte) ([]byte, time.Duration, error) {
-	base, patience := n.url, c.patience(n)
+func (c *Client) exchange(ctx context.Context, method, base, path string, body []byte, patience time.Duration) ([]byte, time.Duration, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	upload := time.Duration(len(body)) * time.Second / slowestUpload
@@ -129,7 +128,7 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
-	answer, retryAfter, err := c.exchange(ctx, http.MethodGet, n, path, nil)
+	answer, retryAfter, err := c.exchange(ctx, http.MethodGet, n.url, path, nil, c.patience(n))
 	if err != nil {
 		return retryAfter, err
 	}

@@ -138,7 +138,11 @@ func (ln *lane) take() []*call {
 // request makes one request, and takes in its outcomes.
 func (c *Client) request(ln *lane, calls []*call) {
 	n, left := ln.node, time.Now()
-	outcomes := c.post(n, calls)
+	patience := c.patience(n)
+	if ln.kind == backlog && len(calls) >= leastStride {
+		patience = c.mostPatience() // a busy node lets such batches wait behind all else
+	}
+	outcomes := c.post(n, calls, patience)
 
 	out := make(results, 0, len(calls))
 	c.mu.Lock()
@@ -176,7 +180,7 @@ func (c *Client) request(ln *lane, calls []*call) {
 // cost it least for each message. But at a heal every client comes with all that it
 // has, and work that is answered after its deadline is sent and done again.
 func (ln *lane) pace(sent int, took, goodTime time.Duration) {
-	fits := int(time.Duration(sent) * goodTime / max(took, goodTime/4))
+	fits := int(time.Duration(sent) * goodTime / max(took, goodTime/2))
 	if took < goodTime {
 		fits = max(fits, ln.stride) // it may just have had little to send
 	}

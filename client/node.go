@@ -74,8 +74,10 @@ func (c *Client) pick(r route, failures int) *node {
 // node has been taking. Under a fixed limit, an overloaded node comes to finish
 // everything just too late, is sent it all again, and never recovers.
 func (c *Client) patience(n *node) time.Duration {
-	return min(max(4*time.Duration(n.latency.Load()), c.attemptTimeout), 3*c.attemptTimeout)
+	return min(max(4*time.Duration(n.latency.Load()), c.attemptTimeout), c.mostPatience())
 }
+
+func (c *Client) mostPatience() time.Duration { return 3 * c.attemptTimeout }
 
 // noteLatency follows a rise at once, since the next request may be too late to report it.
 func (n *node) noteLatency(took time.Duration) {

@@ -191,6 +191,38 @@ func TestBacklogLeavesRoomForFreshMessages(t *testing.T) {
 	})
 }
 
+// One actor has most of the backlog, and was the first to wait.
+func TestBacklogOfABusyActorKeepsItsPaceAndLetsOthersIn(t *testing.T) {
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		w.strand(new(tally))
+		var busy []*sent
+		for i := range 4000 {
+			busy = append(busy, w.send(w.Context(), keyOn(0, 0), strconv.Itoa(i), client.InOrderNew))
+		}
+		time.Sleep(5 * time.Second)
+		var quiet []*sent
+		for i := range 20 {
+			quiet = append(quiet, w.send(w.Context(), keyOn(0, 1+i), "a", client.InOrder))
+		}
+		time.Sleep(5 * time.Second)
+		slow.mu.Lock()
+		slow.perSend = 2 * time.Millisecond // so the backlog is 8 s of work
+		slow.mu.Unlock()
+
+		w.Play(standin.Script{})
+		for i := range 20 {
+			w.send(w.Context(), keyOn(standin.Nodes, i), "a", client.InOrder).want(nil).within(time.Second)
+			time.Sleep(100 * time.Millisecond)
+		}
+		for _, s := range quiet {
+			s.want(nil).within(7 * time.Second)
+		}
+		for _, s := range busy {
+			s.want(nil).within(20 * time.Second)
+		}
+	})
+}
+
 // When nodes are overloaded every shard times out, and more requests would keep it so.
 func TestFailingShardsShareTheirRequests(t *testing.T) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {

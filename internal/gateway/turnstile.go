@@ -1,7 +1,8 @@
 package gateway
 
 import (
-	"container/list"
+	"container/heap"
+	"math/bits"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -18,8 +19,8 @@ const (
 	freePerCore = 512
 	// bytesPerWork is the size of body that is as much work as a small send.
 	bytesPerWork = 256
-	// maxWait is the longest that a request waits to be let in.
-	maxWait = 250 * time.Millisecond
+	// smallWait is the longest that a small send waits to be let in. See [patienceFor].
+	smallWait = 250 * time.Millisecond
 	// A round rests for this times the square of the store's debt, and at most for
 	// maxRest, which still lets in over a thousand sends a second for each core.
 	restPerDebt = time.Millisecond / 2
@@ -40,6 +41,11 @@ var errBusy = api.Errorf(api.CodeOverloaded, "this node has more work than proce
 // that only wait, for a failover or a slow disk, keep nobody out. With all busy,
 // the excess stays out here, unparsed, where it is cheap to turn away.
 //
+// Outside, whoever would give up soonest goes first, and a large request is more patient
+// than a small one. So when clients come with backlogs, as after a cut, their batches
+// take up the slack, and single sends pass them. And a client with smaller batches than
+// the others is answered sooner and enlarges them, until all have a like share.
+//
 // Compaction is work too, but it is one goroutine among thousands, and nobody waits for
 // it. So while the store is in debt the rounds rest, ever longer, until it keeps up.
 type turnstile struct {
@@ -50,12 +56,7 @@ type turnstile struct {
 	turning        atomic.Bool  // a goroutine is on its way round
 
 	mu    sync.Mutex
-	queue list.List // of *entrant
-}
-
-type entrant struct {
-	work     int64
-	admitted chan struct{}
+	queue entrants
 }
 
 func newTurnstile(debt func() int) *turnstile {
@@ -66,17 +67,22 @@ func newTurnstile(debt func() int) *turnstile {
 }
 
 // enter returns when it is the request's turn, or fails if that is not soon enough
-// to leave it most of its time.
+// to leave it half of its time.
 func (t *turnstile) enter(x *exchange, bodyBytes int) *api.Error {
 	work := int64(1 + bodyBytes/bytesPerWork)
 	if t.inside.Load() >= t.free || t.rest() > 0 {
-		if err := t.await(work, min(maxWait, time.Until(x.work)/3)); err != nil {
+		if err := t.await(work, min(patienceFor(work), time.Until(x.work)/2)); err != nil {
 			return err
 		}
 	}
 	t.inside.Add(work)
 	x.entered = work
 	return nil
+}
+
+// patienceFor grows by half of smallWait each time that the work doubles.
+func patienceFor(work int64) time.Duration {
+	return smallWait * time.Duration(1+bits.Len64(uint64(work))) / 2
 }
 
 func (t *turnstile) leave(x *exchange) { t.inside.Add(-x.entered) }
@@ -88,9 +94,9 @@ func (t *turnstile) await(work int64, patience time.Duration) *api.Error {
 		}
 		return nil
 	}
-	e := &entrant{work, make(chan struct{})}
+	e := &entrant{work: work, until: time.Now().Add(patience), admitted: make(chan struct{})}
 	t.mu.Lock()
-	place := t.queue.PushBack(e)
+	heap.Push(&t.queue, e)
 	t.mu.Unlock()
 	t.turn()
 
@@ -107,7 +113,7 @@ func (t *turnstile) await(work int64, patience time.Duration) *api.Error {
 	case <-e.admitted:
 		return nil
 	default:
-		t.queue.Remove(place)
+		heap.Remove(&t.queue, e.index)
 		return errBusy
 	}
 }
@@ -138,12 +144,45 @@ func (t *turnstile) round() (again bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	credit := min(t.credit.Swap(0), 0) + t.perRound
-	for credit > 0 && t.queue.Len() > 0 {
-		e := t.queue.Remove(t.queue.Front()).(*entrant)
-		credit -= e.work
+	// While a large request is being paid off, a few small ones may still come in.
+	spare := t.perRound / 4
+	for t.queue.Len() > 0 && (credit > 0 || t.queue[0].work <= spare) {
+		e := heap.Pop(&t.queue).(*entrant)
+		credit, spare = credit-e.work, spare-e.work
 		close(e.admitted)
 	}
 	again = t.credit.Add(credit) <= 0 || t.queue.Len() > 0
 	t.turning.Store(again)
 	return again
+}
+
+// entrant is a request that waits outside.
+type entrant struct {
+	work     int64
+	until    time.Time // when it gives up
+	admitted chan struct{}
+	index    int
+}
+
+// entrants is a [heap.Interface] that yields the one who would give up first.
+type entrants []*entrant
+
+func (q entrants) Len() int           { return len(q) }
+func (q entrants) Less(i, j int) bool { return q[i].until.Before(q[j].until) }
+
+func (q entrants) Swap(i, j int) {
+	q[i], q[j] = q[j], q[i]
+	q[i].index, q[j].index = i, j
+}
+
+func (q *entrants) Push(x any) {
+	e := x.(*entrant)
+	e.index, *q = len(*q), append(*q, e)
+}
+
+func (q *entrants) Pop() any {
+	last := len(*q) - 1
+	e := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return e
 }

@@ -42,9 +42,9 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 			after   time.Duration
 		}{
 			{15, 5 * time.Second, true, 10 * time.Millisecond},
-			{1, 4 * time.Millisecond, false, time.Millisecond}, // a third of its time for work
-			{5, 5 * time.Second, true, 20 * time.Millisecond},  // what the first one's debt leaves
-			{1, 5 * time.Second, false, maxWait},
+			{1, 8 * time.Millisecond, false, 3 * time.Millisecond}, // half of its time for work
+			{20, 5 * time.Second, true, 20 * time.Millisecond},     // on the credit that the first one leaves
+			{20, 5 * time.Second, false, 3 * smallWait},
 		} {
 			requests.Go(func() {
 				err := turnstile.enter(arrival(r.timeout), (r.work-1)*bytesPerWork)
@@ -62,6 +62,36 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 		if turnstile.queue.Len() != 0 {
 			t.Error("a request that was turned away is still in the queue")
 		}
+	})
+}
+
+// A backlog keeps the node busy for seconds. Single sends that come later go first,
+// also while a batch is being paid off, and no batch is turned away for their sake.
+func TestTurnstileLetsSmallRequestsPassLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const round = 20 * time.Millisecond
+		turnstile := &turnstile{perRound: 32}
+		turnstile.turning.Store(true) // the test makes the rounds
+
+		var requests sync.WaitGroup
+		enter := func(work int, within time.Duration) {
+			requests.Go(func() {
+				start := time.Now()
+				if err := turnstile.enter(arrival(5*time.Second), (work-1)*bytesPerWork); err != nil || time.Since(start) > within {
+					t.Errorf("a request of %d got %v after %v", work, err, time.Since(start))
+				}
+			})
+			synctest.Wait()
+		}
+		for range 3 {
+			enter(500, time.Second)
+		}
+		for range 40 {
+			enter(1, round)
+			time.Sleep(round)
+			turnstile.round()
+		}
+		requests.Wait()
 	})
 }
 
