@@ -12,15 +12,16 @@ const (
 	longAbsence = tick(300)
 	muchMissed  = 1000
 	// Others wait for up to one part in waitShare of the rest, and longestWait at most.
-	waitShare   = 9
-	longestWait = tick(300)
+	// They wait a third of that at least, which leaves the messages their 15 s.
+	waitShare   = 6
+	longestWait = tick(450)
 )
 
 // welcome runs at every word from a peer, before that is noted.
 func (g *group) welcome(p *peer, now tick) {
 	// A leader knows nothing of the time before it led, since followers do not talk.
 	if most := min((now-max(p.heard, g.roleSince)-longAbsence)/waitShare, longestWait); most > 0 && p.heard != 0 {
-		p.replayAt = now + most - tick(g.store.Env.Rand.IntN(int(most)*3/4+1))
+		p.replayAt = now + most - tick(g.store.Env.Rand.IntN(int(most)*2/3+1))
 	}
 }
 
