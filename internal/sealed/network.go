@@ -82,7 +82,7 @@ func (c *conn) Close() error { return c.NetConn().Close() }
 
 // SetLinger is that of [net.TCPConn].
 func (c *conn) SetLinger(seconds int) error {
-	if tcp, ok := c.NetConn().(*net.TCPConn); ok {
+	if tcp, ok := c.NetConn().(interface{ SetLinger(int) error }); ok {
 		return tcp.SetLinger(seconds)
 	}
 	return nil
