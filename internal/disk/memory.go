@@ -34,7 +34,7 @@ func (d *Disk) replayApart(options *pebble.Options) error {
 	}
 	options = options.Clone()
 	options.DisableAutomaticCompactions = true // Close would wait for them
-	db, err := pebble.Open(d.folder.store, options)
+	db, err := openPebble(d.folder.store, options)
 	if err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ func (d *Disk) openStore(memory int64) {
 		if d.failStore(d.replayApart(options)); d.Err() != nil {
 			return
 		}
-		db, err := pebble.Open(d.folder.store, options)
+		db, err := openPebble(d.folder.store, options)
 		if err == nil && raised {
 			err = db.Flush() // for a new log
 		}
