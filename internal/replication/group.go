@@ -54,6 +54,7 @@ type group struct {
 	gait gait
 	election
 	audit
+	lull
 }
 
 // peer is what a replica knows of another.
@@ -281,7 +282,7 @@ func (g *group) release(messages []*raftpb.Message) {
 
 func (g *group) send(m *raftpb.Message) {
 	p := g.peers[m.GetTo()]
-	if p == nil {
+	if p == nil || g.keepsBack(m) {
 		return
 	}
 	if m.GetType() == raftpb.MsgApp {
@@ -300,7 +301,7 @@ func (g *group) send(m *raftpb.Message) {
 		w.Floor = g.floor
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
-		w.FarBehind = g.farBehind(m, p)
+		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 	case raftpb.MsgTimeoutNow:
@@ -335,6 +336,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		}
 		p.beat, p.reply = tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 		g.reassure(w)
+		g.mayKeepBack = w.Unhurried
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 	case raftpb.MsgTimeoutNow:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -52,6 +53,7 @@ type lane struct {
 	hangUp  context.CancelCauseFunc // ends the connection; nil without one
 	owed    bool                    // we have sent something since we last heard the peer
 	silence int                     // ticks for which we have waited to hear it
+	posting atomic.Bool             // the last that we heard was a post
 }
 
 func newLane(t *Transport, p *peer, purpose purpose) *lane {
@@ -206,6 +208,7 @@ func (l *lane) use(c *conn) error {
 	stop := context.AfterFunc(ctx, c.abort) // frees a write that is stuck
 	l.mu.Lock()
 	l.down, l.hangUp, l.silence = nil, hangUp, 0
+	l.posting.Store(false)
 	l.mu.Unlock()
 
 	var reader sync.WaitGroup
@@ -271,6 +274,7 @@ func (l *lane) read(c *conn) error {
 		if err != nil {
 			return err
 		}
+		l.posting.Store(f.typ == framePost)
 		switch f.typ {
 		case framePong:
 		case framePost:

@@ -52,3 +52,35 @@ func TestCrashIsKnownAtOnceToTheEndThatDidNotDial(t *testing.T) {
 		}
 	})
 }
+
+func TestPeerThatPostsAtEveryBeatIsNotPingedUntilItStops(t *testing.T) {
+	withPair(t, func(t *testing.T, _ *memnet.Net, a, b *testNode) {
+		converse(t, a, b)
+		synctest.Wait()
+		before := a.framesSent()
+		const beats = 10
+		for range beats {
+			a.Post(2, KindRaft, []byte("beat"))
+			time.Sleep(490 * time.Millisecond)
+			b.Post(1, KindRaft, []byte("beat"))
+			time.Sleep(10 * time.Millisecond)
+		}
+		if pings := a.framesSent() - before - beats; pings != 0 {
+			t.Fatalf("it sent %v pings", pings)
+		}
+		a.Post(2, KindRaft, []byte("beat"))
+		time.Sleep(2 * silenceLimit * tick)
+		if pings := a.framesSent() - before - beats - 1; pings != 1 || !a.Post(2, KindRaft, nil) {
+			t.Fatalf("it sent %v pings to a peer that had fallen quiet, or gave it up", pings)
+		}
+	})
+}
+
+func (n *testNode) framesSent() float64 {
+	for _, family := range must(n.cfg.Env.Metrics.Gather()) {
+		if family.GetName() == "keelhaul_transport_sent_frames_total" {
+			return family.Metric[0].Counter.GetValue()
+		}
+	}
+	return 0
+}

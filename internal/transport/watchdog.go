@@ -17,6 +17,8 @@ const (
 	tick         = 100 * time.Millisecond
 	pingAfter    = 4
 	silenceLimit = 12
+	// A peer that posts on the connection will do so again with its next beat, unasked.
+	pingPosterAfter = 7
 )
 
 var errSilent = fmt.Errorf("it was silent for %v although pinged", silenceLimit*tick)
@@ -69,8 +71,12 @@ func (l *lane) check(now time.Time) bool {
 	waiting := l.owed || len(l.calls.waiting) > 0
 	if waiting && l.hangUp != nil {
 		l.silence++
+		ping := pingAfter
+		if l.posting.Load() {
+			ping = pingPosterAfter
+		}
 		switch l.silence {
-		case pingAfter:
+		case ping:
 			l.enqueue(frame{typ: framePing})
 			l.owed = true
 		case silenceLimit:

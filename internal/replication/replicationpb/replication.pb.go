@@ -646,7 +646,9 @@ type Message struct {
 	// The same the other way round: on an answer the follower's tick, which the next heartbeat repeats.
 	FollowerBeat int64 `protobuf:"varint,20,opt,name=follower_beat,json=followerBeat,proto3" json:"follower_beat,omitempty"`
 	// On a heartbeat: the receiver lacks much of what is committed.
-	FarBehind     bool `protobuf:"varint,21,opt,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"`
+	FarBehind bool `protobuf:"varint,21,opt,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"`
+	// On a heartbeat: the answer may wait for the receiver's own next beat.
+	Unhurried     bool `protobuf:"varint,22,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -824,6 +826,13 @@ func (x *Message) GetFollowerBeat() int64 {
 func (x *Message) GetFarBehind() bool {
 	if x != nil {
 		return x.FarBehind
+	}
+	return false
+}
+
+func (x *Message) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
 	}
 	return false
 }
@@ -1109,7 +1118,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xa6\x04\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xc4\x04\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1134,7 +1143,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04beat\x18\x13 \x01(\x03R\x04beat\x12#\n" +
 	"\rfollower_beat\x18\x14 \x01(\x03R\ffollowerBeat\x12\x1d\n" +
 	"\n" +
-	"far_behind\x18\x15 \x01(\bR\tfarBehind\"s\n" +
+	"far_behind\x18\x15 \x01(\bR\tfarBehind\x12\x1c\n" +
+	"\tunhurried\x18\x16 \x01(\bR\tunhurried\"s\n" +
 	"\x05Offer\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\"?\n" +
