@@ -32,7 +32,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 				}
 			}
 			limitMemory(n.Memory)
-			n.resting = returnMemory
+			n.resting, n.processors = returnMemory, ownProcessors()
 			return n.Run(ctx)
 		},
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	// do, and has let go of memory. It is to hand that back to the system, and say
 	// how many bytes the process still has.
 	Resting func() (resident int64)
+	// Processors, if set, lets a node at rest run the whole process on one.
+	Processors Processors
 	// RepairAfter is how long a node stays dead before its replicas are rebuilt
 	// elsewhere, and TurnTimeout how long a handler may run. Zero means the default.
 	RepairAfter, TurnTimeout time.Duration

@@ -29,6 +29,7 @@ func (l *life) rest(ctx context.Context) {
 			continue
 		}
 		restore := l.disk.ShrinkCache()
+		rouse := l.doze(ctx)
 		l.store.SetResting(true)
 		for spells, quiet := 1, true; quiet; spells++ {
 			if spells == spellsToForget {
@@ -43,6 +44,7 @@ func (l *life) rest(ctx context.Context) {
 			}
 			quiet = l.quietSpell(ctx)
 		}
+		rouse()
 		l.store.SetResting(false)
 		restore()
 	}
