@@ -66,4 +66,7 @@ Of the 297 single joins, one caused one copy that the newcomer did not keep. **T
 The price of waiting: three founders that are joined by 297 at once hold all 2,048 shards for a while. Three real nodes with that many took 8% of a core
 each when idle, and served 1,000 events a second at a p99 of 34 ms.
 
+On three cores, `drill grow --nodes 24` had a longest wait of 284 ms, and 440 ms before these changes. With 48 nodes the cores were over 90% busy, and both
+missed the 500 ms: 808 and 725 ms, and 1,060 before. No send failed. On 12 nodes `join`, `drain`, `rolling` and `hot` waited 169, 177, 40 and 113 ms at most.
+
 Balance here counts shards. [Busy shards](53-hot-shards.md) came later.

@@ -184,7 +184,8 @@ func TestStampsReachNodesWithoutASeat(t *testing.T) {
 	}
 	settled(t, 3, func(c *cluster) {
 		c.start(3, 100, stamped)
-		c.within(5*time.Second, "every node hears every other", func() bool {
+		// It asks one peer at random each beat, so any one may wait many beats.
+		c.within(20*time.Second, "every node hears every other", func() bool {
 			return c.all.every(func(to *node) bool {
 				return c.all.every(func(from *node) bool {
 					s, _ := heard.Load([2]ident.Node{to.id, from.id})

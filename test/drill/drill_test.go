@@ -41,6 +41,20 @@ func TestSmallDrills(t *testing.T) {
 	}
 }
 
+// Hot shards are left out: they take minutes of real time, and package node has them in virtual time.
+func TestSmallOperations(t *testing.T) {
+	t.Parallel()
+	site := Site{Program: clustertest.Build(t, "examples/parcelwise"), Data: t.TempDir(), Nodes: 5, Seed: 1}
+	err := Local(t.Context(), site, Config{Dir: t.TempDir(), Rate: 50}, []string{"join", "drain", "rolling", "grow"}, func(o *Outcome) {
+		if err := errors.Join(o.Err(Promise), o.Verdicts.Err(checker.Disks, checker.Minority, checker.Resumption)); err != nil {
+			t.Error(err)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestSlowDisksAreSlow(t *testing.T) {
 	t.Parallel()
 	clustertest.Need(t, "to slow the disks", cluster.CanDelaySyncs())
