@@ -41,8 +41,14 @@ func limitMemory(budget int64) {
 // fills whatever limit Go is given, and that limit leaves out the program's own
 // code, and is overrun by what a burst allocates while a collection is under way.
 func headroom(budget int64) int64 {
-	const code = 32 << 20
-	return min(code+budget/8, budget/4) // a tiny heap would be collected without a pause
+	const (
+		code = 32 << 20
+		// The queues between the parts are as long under any budget. Up to this one, a
+		// flood can fill the heap with them, and the collector would run without a pause.
+		tight = 512 << 20
+	)
+	burst := max(0, min((budget-tight)/4, budget/8))
+	return min(code, budget/4) + burst
 }
 
 // returnMemory hands garbage back to the system. Left alone, Go collects it only
