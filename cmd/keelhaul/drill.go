@@ -49,6 +49,7 @@ Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 	shared := cmd.PersistentFlags()
 	shared.StringVar(&config.Dir, "out", filepath.Join("out", "drill"), "the folder for figures, charts and histories")
 	shared.IntVar(&config.Rate, "rate", 500, "timed sends a second")
+	shared.IntVar(&config.Load, "load", 0, "events a second of Parcelwise's own traffic, beside the timed sends")
 	shared.IntVar(&config.Crowd, "crowd", 7000, "active actors on each victim")
 	shared.IntVar(&config.Timers, "timers", 1_000_000, "timers due in one second, in storm-timers")
 	shared.DurationVar(&config.Hold, "hold", 0, "how long a fault lasts (default: the scenario's own)")

@@ -14,10 +14,12 @@ package bench
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -102,7 +104,9 @@ type Config struct {
 	Workload
 	URLs        []string
 	Credentials api.Credentials
-	Part        int // from 1
+	// Dial, unless nil, opens connections in place of TCP.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	Part int // from 1
 	// Start is when the warm-up begins; as soon as possible if zero.
 	Start time.Time
 	// Patience is how long the cluster may go without progress, once the load has

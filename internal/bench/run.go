@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
@@ -58,13 +59,18 @@ func open(ctx context.Context, config Config) (*run, error) {
 		http:   &http.Client{Transport: config.transport},
 	}
 	if config.transport == nil {
-		r.http = config.Credentials.Client(&http.Transport{MaxIdleConnsPerHost: config.Window, DisableCompression: true})
+		transport := &http.Transport{MaxIdleConnsPerHost: config.Window, DisableCompression: true}
+		if config.Dial != nil {
+			transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) }
+		}
+		r.http = config.Credentials.Client(transport)
 	}
 	var err error
 	r.cluster, err = client.New(client.Config{
 		URLs:            config.URLs,
 		TLS:             config.Credentials.TLS,
 		Token:           config.Credentials.Token,
+		Dial:            config.Dial,
 		Transport:       config.transport,
 		MaxPendingBytes: r.pendingBytes(),
 	})

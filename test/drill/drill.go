@@ -35,6 +35,7 @@ import (
 type Config struct {
 	Dir   string // gets each scenario's figures, chart and history
 	Rate  int    // timed sends a second, spread over all shards
+	Load  int    // events a second of Parcelwise's own traffic, beside those
 	Crowd int    // active actors on each victim of a storm
 	// Timers is how many fall due in one second, where a scenario has them.
 	Timers int

@@ -55,6 +55,24 @@ func TestSmallOperations(t *testing.T) {
 	}
 }
 
+func TestSplitUnderLoad(t *testing.T) {
+	t.Parallel()
+	clustertest.NeedIsolation(t)
+	site := Site{Program: clustertest.Build(t, "examples/parcelwise"), Data: t.TempDir(), Nodes: 7, Seed: 1}
+	config := Config{Dir: t.TempDir(), Rate: 50, Load: 200, Hold: 10 * time.Second}
+	err := Local(t.Context(), site, config, []string{"split"}, func(o *Outcome) {
+		if err := errors.Join(o.Err(Promise), o.Verdicts.Err(checker.Disks)); err != nil {
+			t.Error(err)
+		}
+		if !slices.ContainsFunc(o.Findings, func(f Finding) bool { return f.Name == "events of the load" && f.Value > 1000 }) {
+			t.Errorf("there was no load: %v", o.Findings)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestSlowDisksAreSlow(t *testing.T) {
 	t.Parallel()
 	clustertest.Need(t, "to slow the disks", cluster.CanDelaySyncs())

@@ -50,6 +50,7 @@ type stage struct {
 	fates   []fate
 	struck  []string // the victims' URLs
 	spared  []string // the other nodes'
+	seeds   []string // those that clients begin with
 	stream  *sender  // steady traffic to every shard
 	volleys *sender  // a client apart, so that a volley holds up no steady send in ours
 	history *checker.History
@@ -67,6 +68,9 @@ func (s *stage) perform(ctx context.Context) (_ *Outcome, err error) {
 	if s.Rate < 1 || s.Crowd < 0 || s.Timers < 0 || s.Hold < 0 {
 		return nil, errors.New("a drill needs a --rate of at least 1, and no negative count or time")
 	}
+	if s.Load != 0 && s.Load < leastLoad {
+		return nil, fmt.Errorf("--load must be 0, or at least %d", leastLoad)
+	}
 	s.ctx, s.prefix = ctx, "drill-"+rand.Text()[:8]+"-"
 	s.hold, s.fates = cmp.Or(s.Hold, s.hold), s.chart.fates(s.victims)
 	for _, n := range s.chart.nodes {
@@ -80,12 +84,11 @@ func (s *stage) perform(ctx context.Context) (_ *Outcome, err error) {
 		s.url = s.spared[0]
 	}
 	// Like a real client's, the seeds may be on either side of a fault.
-	var seeds []string
 	for _, i := range mathrand.Perm(len(s.chart.nodes))[:min(5, len(s.chart.nodes))] {
-		seeds = append(seeds, s.chart.nodes[i].URL)
+		s.seeds = append(s.seeds, s.chart.nodes[i].URL)
 	}
 	for _, into := range []**sender{&s.stream, &s.volleys} {
-		if *into, err = s.newSender(seeds, s.fates); err != nil {
+		if *into, err = s.newSender(s.seeds, s.fates); err != nil {
 			return nil, err
 		}
 		defer (*into).Close()
@@ -158,6 +161,7 @@ func (s *stage) begin() {
 	loading, stop := context.WithCancel(s.ctx)
 	var loaders sync.WaitGroup
 	s.began = time.Now()
+	finishLoad := s.carryLoad()
 	loaders.Go(func() { recorded.Run(loading) })
 	loaders.Go(func() {
 		for i := 0; loading.Err() == nil; i++ {
@@ -176,6 +180,7 @@ func (s *stage) begin() {
 		s.ended = time.Now()
 		s.try(errors.Join(s.stream.drain(s.ctx), s.volleys.drain(s.ctx), recorded.Settle(s.ctx)))
 		recorded.Close()
+		finishLoad()
 		if !s.faulted.IsZero() {
 			recorder.Fault(s.recordedFault(recorder.History().Began))
 		}
