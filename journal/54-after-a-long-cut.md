@@ -41,7 +41,7 @@ We did not take the earlier changes out again to see which of them are still nee
 The second run missed the promise, and one recorded message was 9 ms over its 15 s. It did not collapse, but drained at 8,000 turns a second where the
 first did 13,000, on a tenth of a core for each node. Nothing here makes up for processor time that is not there.
 
-The price of the last row: after a long cut a shard stays at two current replicas for up to 30 s more, which [`keelhaul status` shows](22-repair.md#a-replica-that-is-back-but-behind).
+The price of the last row: after a long cut a shard stays at two current replicas for up to 30 s more (since made 45), which [`keelhaul status` shows](22-repair.md#a-replica-that-is-back-but-behind).
 The price of the longer time-out: a node that pauses while it is slow is left after up to 4.2 s, not 1.4.
 
 **The needless repairs** showed in a log. The grace period is stretched while a fifth of the nodes are away. For a moment in the middle of a heal
@@ -74,4 +74,4 @@ Fresh messages also still wait at the heal: their p99 was 1 to 4 s for 6 s, wher
 
 One run on 300 nodes at 80,000 events a second, on larger machines than the first ([scale](../docs/scale.md#splits)): **17.4 s, down from 30, and still over the 15 promised.**
 Nothing collapsed. No lease lapsed on the larger side, and its p99 during the cut was 192 ms, not 3.3 s. This time the size of the backlog does seem to be the cause:
-some 3.4M events, answered at up to 568,000 a second, with the rate back to normal after 18 s.
+some 3.4M events, answered at up to 568,000 a second, with the rate back to normal after 18 s. That reading was only half right: see [49](49-sharing-a-host-at-a-heal.md).
