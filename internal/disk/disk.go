@@ -197,15 +197,31 @@ func (d *Disk) Enrol(b *pebble.Batch, c ident.Cluster) error {
 
 // Sync commits b and returns once it is on the disk, along with everything
 // written before it. Concurrent calls share a sync. The caller still closes b.
-func (d *Disk) Sync(b *pebble.Batch) error { return d.commit(b, d.Trusted()) }
+func (d *Disk) Sync(b *pebble.Batch) error { return d.Begin(b).Wait() }
 
-// commit syncs b and any unsaved marks, under the next sync number if numbered.
-func (d *Disk) commit(b *pebble.Batch, numbered bool) error {
-	start := time.Now()
+// Begin is the first half of [Disk.Sync]. It commits b, and returns while the sync is
+// under way. The caller must wait for that before it closes b.
+func (d *Disk) Begin(b *pebble.Batch) Pending { return d.begin(b, d.Trusted()) }
+
+// Pending is a write that readers see, and that a crash may still take back. If
+// one does, it takes back every later write too.
+type Pending struct {
+	disk   *Disk
+	batch  *pebble.Batch
+	number uint64
+	began  time.Time
+	Err    error // if set, the write was not even made
+}
+
+// begin commits b and any unsaved marks, under the next sync number if numbered.
+func (d *Disk) begin(b *pebble.Batch, numbered bool) Pending {
+	p := Pending{disk: d, batch: b, began: time.Now()}
 	select {
 	case d.order <- struct{}{}:
+		defer func() { <-d.order }()
 	case <-d.failed:
-		return d.err
+		p.Err = d.err
+		return p
 	}
 	err := errors.Join(d.Err(), d.marks.drain(b))
 	if err == nil && numbered {
@@ -215,23 +231,28 @@ func (d *Disk) commit(b *pebble.Batch, numbered bool) error {
 	if err == nil && b.Empty() {
 		err = b.LogData(nil, nil) // Pebble would not sync an empty batch
 	}
-	number := d.numbered
 	if err == nil {
 		err = d.DB.ApplyNoSyncWait(b, pebble.Sync)
 	}
-	<-d.order
+	p.number, p.Err = d.numbered, err
+	return p
+}
+
+// Wait returns once the write is on the disk, along with everything before it.
+func (p Pending) Wait() error {
+	d, err := p.disk, p.Err
 	if err == nil {
-		err = b.SyncWait()
+		err = p.batch.SyncWait()
 	}
 	d.Fail(err)
 	// The guard hides a failed sync from Pebble, but only after it called Fail.
 	if err := d.Err(); err != nil {
 		return err
 	}
-	for old := d.durable.Load(); old < number && !d.durable.CompareAndSwap(old, number); {
+	for old := d.durable.Load(); old < p.number && !d.durable.CompareAndSwap(old, p.number); {
 		old = d.durable.Load()
 	}
-	d.metrics.syncs.Observe(time.Since(start).Seconds())
+	d.metrics.syncs.Observe(time.Since(p.began).Seconds())
 	return nil
 }
 

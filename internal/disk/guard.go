@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"github.com/keelhaul/keelhaul/internal/knob"
 	"io/fs"
 	"strings"
 	"sync"
@@ -156,11 +157,13 @@ func (f *guardedFile) Write(p []byte) (int, error) {
 }
 
 func (f *guardedFile) Sync() error {
+	knob.SlowSync()
 	f.guard.change("sync", f.path, f.File.Sync)
 	return nil
 }
 
 func (f *guardedFile) SyncData() error {
+	knob.SlowSync()
 	f.guard.change("sync", f.path, f.File.SyncData)
 	return nil
 }

@@ -3,6 +3,8 @@ package journal
 import (
 	"context"
 	"errors"
+	"github.com/keelhaul/keelhaul/internal/knob"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,10 +19,6 @@ import (
 )
 
 const (
-	// gatherAt is how many turns must be on their way to the disks before later
-	// ones wait, and share an entry. So a quiet shard sends each turn at once, and
-	// a busy one has one entry under way, which grows with the load.
-	gatherAt   = 3
 	entryBytes = 512 << 10 // at which an entry takes no more turns
 	// maxBacklog is the bytes of unsaved turns at which a shard is congested.
 	maxBacklog = 8 << 20
@@ -68,6 +66,7 @@ type Session struct {
 	backupEpoch uint64
 	waiting     []*batch // not yet proposed
 	inFlight    int
+	tempo       tempo
 	unsaved     map[string]*pb.Write // rows that appended turns will write, by key
 }
 
@@ -76,6 +75,7 @@ type batch struct {
 	entry   pb.Entry
 	appends []appended // beside entry.Turns
 	bytes   int
+	came    []time.Time
 	awaited []chan<- *pb.Meta
 }
 
@@ -154,7 +154,12 @@ func (s *Session) enqueue(add func(*batch)) {
 	if n := len(s.waiting); n == 0 || s.waiting[n-1].bytes >= entryBytes {
 		s.waiting = append(s.waiting, new(batch))
 	}
-	add(s.waiting[len(s.waiting)-1])
+	b := s.waiting[len(s.waiting)-1]
+	add(b)
+	s.tempo.note(time.Now())
+	if tracing {
+		b.came = append(b.came, time.Now())
+	}
 	s.propose()
 }
 
@@ -177,14 +182,22 @@ func (s *Session) commit(ctx context.Context, change func(*pb.Entry)) *pb.Meta {
 
 // propose runs under the lock, which is what keeps entries in order.
 func (s *Session) propose() {
-	for len(s.waiting) > 0 && s.inFlight < gatherAt {
+	for len(s.waiting) > 0 && s.inFlight < s.window() {
 		b := s.waiting[0]
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		s.inFlight += b.weight()
 		age := s.age()
 		e := &b.entry
 		e.Token, e.AgeMs, e.Era, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.eraAt(age), s.backupEpoch
-		s.Log.Propose(codec.Encode(e), func(result any, err error) { s.settle(b, result, err) })
+		proposed := time.Now()
+		s.Log.Propose(codec.Encode(e), func(result any, err error) {
+			if l, ok := s.Log.(*replication.Lead); ok && err == nil {
+				for _, came := range b.came {
+					knob.Observe(proposed.Sub(came), l.Committed.Sub(proposed), l.Stable.Sub(l.Committed), time.Since(l.Stable))
+				}
+			}
+			s.settle(b, result, err)
+		})
 	}
 }
 
@@ -225,4 +238,13 @@ func (s *Session) settle(b *batch, result any, err error) {
 	for _, done := range b.awaited {
 		done <- v.Meta
 	}
+}
+
+var tracing = os.Getenv("KNOB_DIR") != ""
+
+func (s *Session) window() int {
+	if g := knob.Gather.Load(); g > 0 {
+		return int(g)
+	}
+	return s.tempo.window(time.Now())
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -232,6 +233,15 @@ func (g *group) advance() {
 		}
 		if g.lead != nil {
 			g.lead.confirm(rd.ReadStates)
+			for i := range g.lead.proposals {
+				p := &g.lead.proposals[i]
+				if p.committed.IsZero() && p.index <= g.hard.commit {
+					p.committed = time.Now()
+				}
+				if n := len(rd.CommittedEntries); n > 0 && p.stable.IsZero() && p.index <= rd.CommittedEntries[n-1].GetIndex() {
+					p.stable = time.Now()
+				}
+			}
 		}
 		for _, m := range rd.Messages {
 			switch m.GetType() {

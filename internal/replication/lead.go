@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -26,6 +27,7 @@ type Lead struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
+	Committed, Stable time.Time
 	// Guarded by g.mu.
 	proposals []proposal // in log order
 	next      *barrier   // for readers who came after asked was sent
@@ -35,8 +37,9 @@ type Lead struct {
 }
 
 type proposal struct {
-	index uint64
-	done  func(any, error)
+	index             uint64
+	done              func(any, error)
+	committed, stable time.Time
 }
 
 // barrier is one ReadIndex, shared by all who asked for it before it was sent.
@@ -118,7 +121,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 	data := codec.Encode(c)
 	ran := l.do(func() {
 		g := l.g
-		l.proposals = append(l.proposals, proposal{g.entries.last + 1, done})
+		l.proposals = append(l.proposals, proposal{index: g.entries.last + 1, done: done})
 		if g.raft.Propose(data) != nil {
 			g.endLead()
 		}
@@ -153,6 +156,7 @@ func (l *Lead) commit(ctx context.Context, c *pb.Command) (any, error) {
 func (l *Lead) claim(index uint64) (done func(any, error)) {
 	if len(l.proposals) > 0 && l.proposals[0].index == index {
 		done = l.proposals[0].done
+		l.Committed, l.Stable = l.proposals[0].committed, l.proposals[0].stable
 		l.proposals[0].done = nil
 		l.proposals = l.proposals[1:]
 	}

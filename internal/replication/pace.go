@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/knob"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -70,6 +72,7 @@ func (s *Store) countPeers() int {
 type gate struct {
 	transport *transport.Transport
 
+	want atomic.Bool
 	mu   sync.Mutex
 	shut bool
 	held []heldAppend
@@ -108,9 +111,9 @@ func (g *gate) release(shut bool) {
 // rounds follow each other, and their syncs are short: a lone append, or one on a
 // slow disk, should not wait for the leader's sync before it reaches the followers'.
 func (w *writer) pace(began time.Time, wrote int) {
-	rest := roundTime - time.Since(began)
-	resting := rest > 0 && wrote < fullRound && w.gauge.isCrowded()
-	w.gate.release(resting)
+	rest := roundLength() - time.Since(began)
+	resting := rest > 0 && wrote < fullRound && w.rounds()
+	w.gate.release(resting && knob.Gate.Load() == 1)
 	if !resting {
 		return
 	}
@@ -119,4 +122,16 @@ func (w *writer) pace(began time.Time, wrote int) {
 	if len(w.wake) == 0 {
 		w.gate.release(false)
 	}
+}
+
+func roundLength() time.Duration {
+	if r := knob.Round.Load(); r > 0 {
+		return time.Duration(r) * time.Microsecond
+	}
+	return roundTime
+}
+
+func (w *writer) rounds() bool {
+	crowded := w.gauge.isCrowded()
+	return knob.Round.Load() > 0 || knob.Round.Load() < 0 && crowded
 }

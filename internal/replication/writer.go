@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"github.com/keelhaul/keelhaul/internal/knob"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,14 +32,16 @@ func (wr write) mustSync() bool { return wr.hard != nil || len(wr.entries) > 0 }
 // writer makes the log writes of all groups durable, one shared sync at a time.
 // Its queue is bounded by what Raft lets each group have in flight.
 type writer struct {
-	disk *disk.Disk
-	wake chan struct{}
-	quit chan struct{}
-	done chan struct{}
+	disk    *disk.Disk
+	wake    chan struct{}
+	quit    chan struct{}
+	done    chan struct{}
+	syncing chan round
 
-	gauge gauge
-	gate  gate
-	paced prometheus.Counter
+	unsynced atomic.Int64
+	gauge    gauge
+	gate     gate
+	paced    prometheus.Counter
 
 	mu    sync.Mutex
 	queue []write
@@ -46,7 +50,8 @@ type writer struct {
 func startWriter(s *Store) *writer {
 	w := &writer{
 		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
-		gauge: gauge{store: s}, gate: gate{transport: s.Transport}, paced: s.metrics.paced,
+		syncing: make(chan round, 64),
+		gauge:   gauge{store: s}, gate: gate{transport: s.Transport}, paced: s.metrics.paced,
 	}
 	go w.run()
 	return w
@@ -74,56 +79,117 @@ func (w *writer) close() {
 	<-w.done
 }
 
+type round struct {
+	writes  []write
+	batch   *pebble.Batch
+	pending *disk.Pending
+	idle    chan struct{}
+	began   time.Time
+}
+
 func (w *writer) run() {
+	var acker sync.WaitGroup
+	acker.Go(func() {
+		for r := range w.syncing {
+			if r.idle != nil {
+				close(r.idle)
+				continue
+			}
+			w.finish(r)
+			if r.pending != nil {
+				w.gate.release(w.gate.want.Load() && time.Since(r.began) < roundLength())
+			}
+		}
+	})
 	defer close(w.done)
-	var writes []write
+	defer acker.Wait()
+	defer close(w.syncing)
+	piped := false
 	for {
 		select {
 		case <-w.wake:
 		case <-w.quit:
 			return
 		}
-		began := time.Now()
+		r := round{began: time.Now(), batch: w.disk.DB.NewBatch()}
 		w.mu.Lock()
-		writes, w.queue = w.queue, writes[:0]
+		r.writes, w.queue = w.queue, nil
 		w.mu.Unlock()
-
-		if err := w.commit(writes); err != nil {
-			// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
-			w.disk.Fail(err)
-			return
-		}
-		wrote := 0
-		for _, wr := range writes {
+		mustSync, wrote := false, 0
+		for _, wr := range r.writes {
+			wr.stage(r.batch)
+			mustSync = mustSync || wr.mustSync()
 			for _, e := range wr.entries {
 				wrote += len(e.Data)
 			}
-			if wr.flushed != nil {
-				close(wr.flushed)
-				continue
-			}
-			wr.g.do(func() {
-				wr.g.writing--
-				wr.g.release(wr.then)
-			})
 		}
-		clear(writes)
-		w.pace(began, wrote)
+		var err error
+		if mustSync {
+			r.pending = new(w.disk.Begin(r.batch))
+			err = r.pending.Err
+		} else {
+			err = r.batch.Commit(pebble.NoSync)
+		}
+		if err != nil {
+			w.disk.Fail(err)
+			return
+		}
+		if knob.Pipe.Load() == 0 {
+			if piped {
+				idle := make(chan struct{})
+				w.syncing <- round{idle: idle}
+				<-idle
+			}
+			piped = false
+			w.finish(r)
+			w.pace(r.began, wrote)
+			continue
+		}
+		piped = true
+		for i, wr := range r.writes {
+			if n := len(wr.then) - 1; n >= 0 && wr.then[n].GetType() == raftpb.MsgStorageAppendResp {
+				wr.g.do(func() { wr.g.release(wr.then[n:]) })
+				r.writes[i].then = wr.then[:n]
+			}
+		}
+		resting := wrote < fullRound && w.rounds()
+		w.gate.want.Store(resting && knob.Gate.Load() == 1)
+		if !w.gate.want.Load() || r.pending == nil || len(w.syncing) > 0 {
+			w.gate.release(false)
+		}
+		w.syncing <- r
+		if resting && r.pending != nil {
+			w.paced.Inc()
+			time.Sleep(roundLength() - time.Since(r.began))
+			if len(w.wake) == 0 || w.unsynced.Load() != r.began.UnixNano() {
+				w.gate.want.Store(false)
+				w.gate.release(false)
+			}
+		}
 	}
 }
 
-func (w *writer) commit(writes []write) error {
-	b := w.disk.DB.NewBatch()
-	defer b.Close()
-	mustSync := false
-	for _, wr := range writes {
-		wr.stage(b)
-		mustSync = mustSync || wr.mustSync()
+func (w *writer) finish(r round) {
+	defer r.batch.Close()
+	if r.pending != nil && r.pending.Wait() != nil || w.disk.Err() != nil {
+		for _, wr := range r.writes {
+			if wr.flushed != nil {
+				close(wr.flushed)
+			}
+		}
+		return
 	}
-	if mustSync {
-		return w.disk.Sync(b)
+	for _, wr := range r.writes {
+		if wr.flushed != nil {
+			close(wr.flushed)
+			continue
+		}
+		wr.g.do(func() {
+			wr.g.writing--
+			wr.g.release(wr.then)
+		})
 	}
-	return b.Commit(pebble.NoSync)
+	w.unsynced.Store(r.began.UnixNano())
 }
 
 func (wr write) stage(b *pebble.Batch) {
