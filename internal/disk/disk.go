@@ -16,7 +16,6 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -37,8 +36,8 @@ var (
 
 // Disk is an open data folder.
 type Disk struct {
-	// DB is the store. Only [Disk.Sync] and [Disk.Enrol] say that a write is
-	// durable: Pebble's own methods go on reporting success on a failed disk.
+	// DB is the store. Only [Disk.Sync], [Pending.Wait] and [Disk.Enrol] say that a
+	// write is durable: Pebble's own methods go on reporting success on a failed disk.
 	DB *pebble.DB
 
 	env     env.Env
@@ -107,7 +106,8 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		reshaped: make(chan struct{}, 1),
 	}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
-	d.guard = newGuard(e.FS, d.Fail, d.failed)
+	syncs := newSyncHistogram()
+	d.guard = newGuard(e.FS, d.Fail, d.failed, syncs)
 	if d.failStore(checkLogTail(e.FS, folder.store)); d.Err() == nil {
 		d.openStore(s.memory)
 	}
@@ -118,7 +118,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		d.Close()
 		return nil, err
 	}
-	d.metrics = newMetrics(d)
+	d.metrics = newMetrics(d, syncs)
 	d.stopped.Go(d.saveMarks)
 	d.watching.Go(d.watchDebt)
 	return d, nil
@@ -192,67 +192,6 @@ func (d *Disk) Enrol(b *pebble.Batch, c ident.Cluster) error {
 		return err
 	}
 	d.cluster.Store(uint64(c))
-	return nil
-}
-
-// Sync commits b and returns once it is on the disk, along with everything
-// written before it. Concurrent calls share a sync. The caller still closes b.
-func (d *Disk) Sync(b *pebble.Batch) error { return d.Begin(b).Wait() }
-
-// Begin is the first half of [Disk.Sync]. It commits b, and returns while the sync is
-// under way. The caller must wait for that before it closes b.
-func (d *Disk) Begin(b *pebble.Batch) Pending { return d.begin(b, d.Trusted()) }
-
-// Pending is a write that readers see, and that a crash may still take back. If
-// one does, it takes back every later write too.
-type Pending struct {
-	disk   *Disk
-	batch  *pebble.Batch
-	number uint64
-	began  time.Time
-	Err    error // if set, the write was not even made
-}
-
-// begin commits b and any unsaved marks, under the next sync number if numbered.
-func (d *Disk) begin(b *pebble.Batch, numbered bool) Pending {
-	p := Pending{disk: d, batch: b, began: time.Now()}
-	select {
-	case d.order <- struct{}{}:
-		defer func() { <-d.order }()
-	case <-d.failed:
-		p.Err = d.err
-		return p
-	}
-	err := errors.Join(d.Err(), d.marks.drain(b))
-	if err == nil && numbered {
-		d.numbered++
-		err = b.Merge(tallyKey, tally{count: 1, highest: d.numbered}.encode(), nil)
-	}
-	if err == nil && b.Empty() {
-		err = b.LogData(nil, nil) // Pebble would not sync an empty batch
-	}
-	if err == nil {
-		err = d.DB.ApplyNoSyncWait(b, pebble.Sync)
-	}
-	p.number, p.Err = d.numbered, err
-	return p
-}
-
-// Wait returns once the write is on the disk, along with everything before it.
-func (p Pending) Wait() error {
-	d, err := p.disk, p.Err
-	if err == nil {
-		err = p.batch.SyncWait()
-	}
-	d.Fail(err)
-	// The guard hides a failed sync from Pebble, but only after it called Fail.
-	if err := d.Err(); err != nil {
-		return err
-	}
-	for old := d.durable.Load(); old < p.number && !d.durable.CompareAndSwap(old, p.number); {
-		old = d.durable.Load()
-	}
-	d.metrics.syncs.Observe(time.Since(p.began).Seconds())
 	return nil
 }
 

@@ -3,13 +3,13 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"github.com/keelhaul/keelhaul/internal/knob"
 	"io/fs"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // stallAfter is how long a write may take before the node gives up its shards.
@@ -26,16 +26,17 @@ const stallAfter = 2 * time.Second
 // durability: [Disk.Sync] asks afterwards whether the disk has failed.
 type guard struct {
 	vfs.FS
-	fail   func(error)
-	failed <-chan struct{}
+	fail     func(error)
+	failed   <-chan struct{}
+	logSyncs prometheus.Observer
 
 	mu      sync.Mutex
 	writes  uint64
 	pending map[uint64]time.Time // when each write in progress began
 }
 
-func newGuard(files vfs.FS, fail func(error), failed <-chan struct{}) *guard {
-	return &guard{FS: files, fail: fail, failed: failed, pending: map[uint64]time.Time{}}
+func newGuard(files vfs.FS, fail func(error), failed <-chan struct{}, logSyncs prometheus.Observer) *guard {
+	return &guard{FS: files, fail: fail, failed: failed, logSyncs: logSyncs, pending: map[uint64]time.Time{}}
 }
 
 // change runs one change to the file system, unless the disk has failed.
@@ -157,13 +158,14 @@ func (f *guardedFile) Write(p []byte) (int, error) {
 }
 
 func (f *guardedFile) Sync() error {
-	knob.SlowSync()
 	f.guard.change("sync", f.path, f.File.Sync)
 	return nil
 }
 
 func (f *guardedFile) SyncData() error {
-	knob.SlowSync()
+	if strings.HasSuffix(f.path, ".log") {
+		defer prometheus.NewTimer(f.guard.logSyncs).ObserveDuration()
+	}
 	f.guard.change("sync", f.path, f.File.SyncData)
 	return nil
 }

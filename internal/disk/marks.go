@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"github.com/keelhaul/keelhaul/internal/knob"
 	"slices"
 	"sync"
 	"time"
@@ -28,7 +27,6 @@ type marks struct {
 	mu       sync.Mutex
 	highest  map[ident.Node]uint64
 	urgent   map[ident.Node]struct{} // unsaved, and due with the next sync
-	since    time.Time               // when the oldest of those came
 	glimpsed map[ident.Node]struct{} // unsaved, and made urgent now and then
 }
 
@@ -71,11 +69,8 @@ func (m *marks) note(peer ident.Node, syncs uint64, urgent bool) {
 		return
 	}
 	delete(m.glimpsed, peer)
-	if len(m.urgent) == 0 {
-		m.since = time.Now()
-		wake.Up(m.wake)
-	}
 	m.urgent[peer] = struct{}{}
+	wake.Up(m.wake)
 }
 
 // due reports whether any marks are urgent, after making them all so if all is set.
@@ -88,14 +83,7 @@ func (m *marks) due(all bool) bool {
 		}
 		clear(m.glimpsed)
 	}
-	return len(m.urgent) > 0 && (all || knob.Marks.Load() == 0 || time.Since(m.since) >= witnessDelay)
-}
-
-// patience is for how much longer the urgent marks may wait for a sync to pick them up.
-func (m *marks) patience() time.Duration {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return witnessDelay - time.Since(m.since)
+	return len(m.urgent) > 0
 }
 
 // drain adds the urgent marks to b.
@@ -137,7 +125,7 @@ func (d *Disk) saveMarks() {
 		if d.marks.due(all) {
 			b := d.DB.NewBatch()
 			defer b.Close()
-			_ = d.begin(b, false).Wait() // an error has failed the disk
+			_ = d.sync(b, false) // an error has failed the disk
 		}
 	}
 	lazy := time.NewTicker(glimpseDelay)
@@ -150,13 +138,9 @@ func (d *Disk) saveMarks() {
 		case <-lazy.C:
 			save(true)
 		case <-d.marks.wake:
-			wait := d.marks.patience()
-			if knob.Marks.Load() == 0 {
-				wait = d.env.Pulse.Until(witnessDelay)
-			}
 			select {
 			case <-d.stop:
-			case <-time.After(wait):
+			case <-time.After(d.env.Pulse.Until(witnessDelay)):
 				save(false)
 			}
 		}

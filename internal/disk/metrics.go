@@ -25,12 +25,16 @@ type metrics struct {
 	db *pebble.DB // nil once closed; a scrape may outlive the disk
 }
 
-func newMetrics(d *Disk) *metrics {
-	m := &metrics{disk: d, db: d.DB, syncs: prometheus.NewHistogram(prometheus.HistogramOpts{
+func newSyncHistogram() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{
 		Name:    "keelhaul_disk_sync_duration_seconds",
-		Help:    "Time taken by synced writes.",
+		Help:    "Time taken by syncs of the write-ahead log.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
-	})}
+	})
+}
+
+func newMetrics(d *Disk, syncs prometheus.Histogram) *metrics {
+	m := &metrics{disk: d, db: d.DB, syncs: syncs}
 	d.env.Metrics.MustRegister(m)
 	return m
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -29,7 +30,7 @@ type Env struct {
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 	// Waited is for how long the process's threads, together, have been ready to run
-	// without a processor. It may be nil.
+	// while other programs had the processors. It is an estimate, which can fall, and may be nil.
 	Waited func() time.Duration
 	Pulse  *Pulse // may be nil
 }
@@ -43,6 +44,7 @@ type Network interface {
 
 // System is the real world.
 func System(log *slog.Logger) Env {
+	threads := runtime.GOMAXPROCS(0)
 	return Env{
 		Now:     time.Now,
 		Rand:    rand.New(systemSource{}),
@@ -50,7 +52,7 @@ func System(log *slog.Logger) Env {
 		FS:      vfs.Default,
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
-		Waited:  threadsWaited,
+		Waited:  func() time.Duration { return threadsWaited(threads) },
 	}
 }
 

@@ -1,23 +1,31 @@
 package env
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
-	"strconv"
-	"strings"
+	"runtime"
 	"time"
 )
 
-// threadsWaited adds up what Linux says of each thread: how long it has been
-// ready to run without a processor. Where there is no such file it is zero.
-func threadsWaited() (total time.Duration) {
+// threadsWaited is [Env.Waited], by what Linux says of each thread. Where there are
+// no such files it is zero.
+func threadsWaited(threads int) time.Duration {
+	var ran, waited time.Duration
 	paths, _ := filepath.Glob("/proc/self/task/*/schedstat") // the pattern is well formed
 	for _, path := range paths {
 		text, _ := os.ReadFile(path) // the thread may have ended
-		if fields := strings.Fields(string(text)); len(fields) == 3 {
-			ns, _ := strconv.ParseInt(fields[1], 10, 64)
-			total += time.Duration(ns)
+		var r, w time.Duration
+		if _, err := fmt.Sscan(string(text), &r, &w); err == nil {
+			ran, waited = ran+r, waited+w
 		}
 	}
-	return total
+	return waitedForOthers(ran, waited, threads, runtime.NumCPU())
+}
+
+// waitedForOthers leaves out what the threads may have waited for each other. If Go
+// runs more of them than there are cores, the extra ones queue behind each that runs,
+// even on a machine with nothing else to do.
+func waitedForOthers(ran, waited time.Duration, threads, cores int) time.Duration {
+	return waited - ran/time.Duration(cores)*time.Duration(max(threads-cores, 0))
 }

@@ -17,21 +17,27 @@ const (
 	// A shard is busy once it is a burst ahead of one turn every quietGap.
 	quietGap = 2 * time.Millisecond
 	burst    = 32 * quietGap
+	// Turns this close came together, as in a client's batch, and more may well follow.
+	together = 100 * time.Microsecond
 )
 
 // tempo tells a busy shard from a quiet one.
 type tempo struct {
-	due time.Time // when the turns so far would have ended, at one every quietGap
+	last  time.Time     // of the latest turn
+	gap   time.Duration // before it
+	ahead time.Duration // of one turn every quietGap, by then
 }
 
 // note counts a turn.
-func (t *tempo) note(now time.Time) {
-	t.due = now.Add(min(max(t.due.Sub(now), 0)+quietGap, 2*burst))
+func (t *tempo) note() {
+	now := time.Now()
+	t.last, t.gap = now, now.Sub(t.last)
+	t.ahead = min(max(t.ahead-t.gap, 0)+quietGap, 2*burst)
 }
 
 // window is how many turns may be under way before the rest gather.
-func (t *tempo) window(now time.Time) int {
-	if t.due.Sub(now) > burst {
+func (t *tempo) window() int {
+	if t.ahead > burst || t.gap < together {
 		return gatherAt
 	}
 	return quietGatherAt

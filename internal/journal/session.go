@@ -3,8 +3,6 @@ package journal
 import (
 	"context"
 	"errors"
-	"github.com/keelhaul/keelhaul/internal/knob"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +73,6 @@ type batch struct {
 	entry   pb.Entry
 	appends []appended // beside entry.Turns
 	bytes   int
-	came    []time.Time
 	awaited []chan<- *pb.Meta
 }
 
@@ -154,12 +151,8 @@ func (s *Session) enqueue(add func(*batch)) {
 	if n := len(s.waiting); n == 0 || s.waiting[n-1].bytes >= entryBytes {
 		s.waiting = append(s.waiting, new(batch))
 	}
-	b := s.waiting[len(s.waiting)-1]
-	add(b)
-	s.tempo.note(time.Now())
-	if tracing {
-		b.came = append(b.came, time.Now())
-	}
+	add(s.waiting[len(s.waiting)-1])
+	s.tempo.note()
 	s.propose()
 }
 
@@ -182,22 +175,14 @@ func (s *Session) commit(ctx context.Context, change func(*pb.Entry)) *pb.Meta {
 
 // propose runs under the lock, which is what keeps entries in order.
 func (s *Session) propose() {
-	for len(s.waiting) > 0 && s.inFlight < s.window() {
+	for len(s.waiting) > 0 && s.inFlight < s.tempo.window() {
 		b := s.waiting[0]
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		s.inFlight += b.weight()
 		age := s.age()
 		e := &b.entry
 		e.Token, e.AgeMs, e.Era, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.eraAt(age), s.backupEpoch
-		proposed := time.Now()
-		s.Log.Propose(codec.Encode(e), func(result any, err error) {
-			if l, ok := s.Log.(*replication.Lead); ok && err == nil {
-				for _, came := range b.came {
-					knob.Observe(proposed.Sub(came), l.Committed.Sub(proposed), l.Stable.Sub(l.Committed), time.Since(l.Stable))
-				}
-			}
-			s.settle(b, result, err)
-		})
+		s.Log.Propose(codec.Encode(e), func(result any, err error) { s.settle(b, result, err) })
 	}
 }
 
@@ -238,13 +223,4 @@ func (s *Session) settle(b *batch, result any, err error) {
 	for _, done := range b.awaited {
 		done <- v.Meta
 	}
-}
-
-var tracing = os.Getenv("KNOB_DIR") != ""
-
-func (s *Session) window() int {
-	if g := knob.Gather.Load(); g > 0 {
-		return int(g)
-	}
-	return s.tempo.window(time.Now())
 }

@@ -46,7 +46,7 @@ func (g *group) applyLoop() {
 					return
 				}
 			}
-			if !g.do(func() { g.release(m.Responses) }) {
+			if !g.do(func() { g.release(m.Responses...) }) {
 				return
 			}
 		}
@@ -71,7 +71,7 @@ type effect struct {
 }
 
 // apply writes an entry's rows together with the applied mark. The write is
-// not synced: the entry is in the synced log, and a crash only repeats it.
+// not synced: a majority has synced the entry, and a crash only repeats it.
 func (g *group) apply(e *raftpb.Entry) error {
 	db := g.store.Disk.DB
 	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &g.desc, Meta: g.applied.Meta, Cache: g.cache, CacheBytes: g.store.share(g.store.CacheBytes)}

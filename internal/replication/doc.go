@@ -7,12 +7,13 @@
 // hands the resulting work to three kinds of queue, none of which blocks:
 //
 //	             ┌─▶ transport: one connection a peer, for all groups
-//	news ▶ group ┼─▶ writer:    one synced write at a time, for all groups
+//	news ▶ group ┼─▶ writer:    one sync at a time, for all groups
 //	             └─▶ applier:   one goroutine a group
 //
 // Each queue takes all that has gathered when it comes round, so batches grow
 // with the load and nothing waits for a timer. A leader's own sync runs beside
-// its followers'. Only a node that is short of processor time waits; see pace.go.
+// its followers', and any majority of them will do. Only a node that is short of
+// processor time waits; see pace.go.
 //
 // A replica has a simple life: it is opened from rows on disk, runs, and stops.
 // Whatever changes it from outside (a snapshot, removal, a forced recovery)

@@ -222,12 +222,12 @@ func (g *group) responsive(id uint64, now tick) bool {
 	return heard != 0 && now-heard <= 2*beat
 }
 
-// keepsUp reports whether a replica has applied all but the last moments of
+// keepsUp reports whether a replica has synced and applied all but the last moments of
 // the log, so that it could serve at once.
 func (g *group) keepsUp(r Replica, now tick) bool {
 	replicating := false
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		replicating = replicating || id == r.ID && pr.State == tracker.StateReplicate
+		replicating = replicating || id == r.ID && pr.State == tracker.StateReplicate && pr.Match >= g.commits[1]
 	})
 	return replicating && g.responsive(r.ID, now) && g.peers[r.ID].applied >= g.commits[1]
 }

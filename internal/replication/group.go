@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -233,15 +232,6 @@ func (g *group) advance() {
 		}
 		if g.lead != nil {
 			g.lead.confirm(rd.ReadStates)
-			for i := range g.lead.proposals {
-				p := &g.lead.proposals[i]
-				if p.committed.IsZero() && p.index <= g.hard.commit {
-					p.committed = time.Now()
-				}
-				if n := len(rd.CommittedEntries); n > 0 && p.stable.IsZero() && p.index <= rd.CommittedEntries[n-1].GetIndex() {
-					p.stable = time.Now()
-				}
-			}
 		}
 		for _, m := range rd.Messages {
 			switch m.GetType() {
@@ -273,14 +263,19 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 		w.hard = &pb.HardState{Term: g.hard.term, Vote: g.hard.vote, Commit: g.hard.commit}
 	}
 	if !w.mustSync() && (g.writing == 0 || len(m.Responses) == 0) {
-		g.release(m.Responses)
+		g.release(m.Responses...)
 		return
+	}
+	// The last may be Raft's note to itself that the log has the entries. That lets
+	// it read and apply them, and counts toward no majority.
+	if last := len(w.then) - 1; last >= 0 && w.then[last].GetType() == raftpb.MsgStorageAppendResp {
+		w.readable, w.then = w.then[last], w.then[:last]
 	}
 	g.writing++
 	g.store.writer.add(w)
 }
 
-func (g *group) release(messages []*raftpb.Message) {
+func (g *group) release(messages ...*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == g.id {
 			_ = g.raft.Step(m) // fails only if this replica has left the group

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -27,7 +26,6 @@ type Lead struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	Committed, Stable time.Time
 	// Guarded by g.mu.
 	proposals []proposal // in log order
 	next      *barrier   // for readers who came after asked was sent
@@ -37,9 +35,8 @@ type Lead struct {
 }
 
 type proposal struct {
-	index             uint64
-	done              func(any, error)
-	committed, stable time.Time
+	index uint64
+	done  func(any, error)
 }
 
 // barrier is one ReadIndex, shared by all who asked for it before it was sent.
@@ -121,7 +118,7 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 	data := codec.Encode(c)
 	ran := l.do(func() {
 		g := l.g
-		l.proposals = append(l.proposals, proposal{index: g.entries.last + 1, done: done})
+		l.proposals = append(l.proposals, proposal{g.entries.last + 1, done})
 		if g.raft.Propose(data) != nil {
 			g.endLead()
 		}
@@ -156,7 +153,6 @@ func (l *Lead) commit(ctx context.Context, c *pb.Command) (any, error) {
 func (l *Lead) claim(index uint64) (done func(any, error)) {
 	if len(l.proposals) > 0 && l.proposals[0].index == index {
 		done = l.proposals[0].done
-		l.Committed, l.Stable = l.proposals[0].committed, l.proposals[0].stable
 		l.proposals[0].done = nil
 		l.proposals = l.proposals[1:]
 	}

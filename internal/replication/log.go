@@ -29,7 +29,7 @@ type entryID struct{ index, term uint64 }
 // raftLog is a replica's view of its log on disk, guarded by its group's lock.
 //
 // The view changes when a write is handed to the writer, not when it is synced.
-// That is safe because Raft keeps an entry itself until told that it is stable,
+// That is safe because Raft keeps an entry itself until told that the store has it,
 // and only then asks for it here.
 type raftLog struct {
 	db    pebble.Reader

@@ -1,9 +1,7 @@
 package replication
 
 import (
-	"github.com/keelhaul/keelhaul/internal/knob"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -51,7 +49,7 @@ func (g *gauge) isCrowded() bool {
 		g.crowded = (share >= crowdedAt || g.crowded && share >= roomyAt) && s.countPeers() > fewPeers
 		g.readAt, g.waited = time.Now(), waited
 	}
-	return g.crowded
+	return g.crowded || s.Crowded
 }
 
 // countPeers counts the other nodes that share a shard of actors with this one.
@@ -67,12 +65,11 @@ func (s *Store) countPeers() int {
 	return len(peers)
 }
 
-// gate keeps a leader's appends until the end of the round. To Raft that is a
+// gate keeps a leader's appends until the round's sync is done. To Raft that is a
 // slow network, and what it lets a group have in flight bounds the queue.
 type gate struct {
 	transport *transport.Transport
 
-	want atomic.Bool
 	mu   sync.Mutex
 	shut bool
 	held []heldAppend
@@ -95,43 +92,49 @@ func (g *gate) post(to ident.Node, payload []byte) bool {
 	return shut || g.transport.Post(to, transport.KindRaft, payload)
 }
 
-// release sends what is held, under the lock so that nothing overtakes it, and
-// leaves the gate shut or open.
-func (g *gate) release(shut bool) {
+// flush sends what is held.
+func (g *gate) flush() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.send()
+}
+
+// set shuts the gate or opens it.
+func (g *gate) set(shut bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.shut = shut; !shut {
+		g.send()
+	}
+}
+
+// send runs under the lock, so that nothing overtakes what was held.
+func (g *gate) send() {
 	for _, a := range g.held {
 		g.transport.Post(a.to, transport.KindRaft, a.payload)
 	}
 	clear(g.held)
-	g.shut, g.held = shut, g.held[:0]
+	g.held = g.held[:0]
 }
 
-// pace ends the writer's round that began then. The gate is shut only while
-// rounds follow each other, and their syncs are short: a lone append, or one on a
-// slow disk, should not wait for the leader's sync before it reaches the followers'.
-func (w *writer) pace(began time.Time, wrote int) {
-	rest := roundLength() - time.Since(began)
-	resting := rest > 0 && wrote < fullRound && w.rounds()
-	w.gate.release(resting && knob.Gate.Load() == 1)
-	if !resting {
+// restAfter is how long the writer should rest after the round that began then.
+func (w *writer) restAfter(began time.Time, r round) time.Duration {
+	if r.sync == nil || r.bytes >= fullRound || !w.gauge.isCrowded() {
+		return 0
+	}
+	return roundTime - time.Since(began)
+}
+
+// rest ends a round. The gate stays shut only while rounds follow each other, and
+// their syncs are short: a lone append, or one on a slow disk, should not wait for
+// the leader's sync before it reaches the followers'.
+func (w *writer) rest(d time.Duration) {
+	if d <= 0 {
 		return
 	}
 	w.paced.Inc()
-	time.Sleep(rest)
-	if len(w.wake) == 0 {
-		w.gate.release(false)
+	time.Sleep(d)
+	if w.behind = w.unsynced.Load() > 0; w.behind || len(w.wake) == 0 {
+		w.gate.set(false)
 	}
-}
-
-func roundLength() time.Duration {
-	if r := knob.Round.Load(); r > 0 {
-		return time.Duration(r) * time.Microsecond
-	}
-	return roundTime
-}
-
-func (w *writer) rounds() bool {
-	crowded := w.gauge.isCrowded()
-	return knob.Round.Load() > 0 || knob.Round.Load() < 0 && crowded
 }

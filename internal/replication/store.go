@@ -42,6 +42,9 @@ type Config struct {
 	// CheckEvery is how often the node has some rows of a shard that it leads
 	// compared among the replicas. The default is 10 s, and see [restingPace].
 	CheckEvery time.Duration
+	// Crowded has the node work in rounds whatever its gauge says. It is for
+	// simulations, whose clusters are too small to choose them.
+	Crowded bool
 }
 
 // Store is all of a node's replicas.

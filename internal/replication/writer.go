@@ -1,7 +1,7 @@
 package replication
 
 import (
-	"github.com/keelhaul/keelhaul/internal/knob"
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,38 +22,61 @@ type write struct {
 	entries  []*raftpb.Entry
 	oldLast  uint64 // where the log ended before entries
 	truncate *pb.Mark
-	then     []*raftpb.Message // released once this write and all before it are done
+	readable *raftpb.Message   // released once this write and all before it are in the store
+	then     []*raftpb.Message // released once they are synced
 
 	flushed chan struct{} // instead of all the above
 }
 
 func (wr write) mustSync() bool { return wr.hard != nil || len(wr.entries) > 0 }
 
-// writer makes the log writes of all groups durable, one shared sync at a time.
-// Its queue is bounded by what Raft lets each group have in flight.
-type writer struct {
-	disk    *disk.Disk
-	wake    chan struct{}
-	quit    chan struct{}
-	done    chan struct{}
-	syncing chan round
+// maxUnsynced is how many rounds may wait for the disk before the writer does too.
+const maxUnsynced = 64
 
-	unsynced atomic.Int64
-	gauge    gauge
-	gate     gate
-	paced    prometheus.Counter
+// writer makes the log writes of all groups durable. Its queue is bounded by what
+// Raft lets each group have in flight.
+//
+// It has two stages. The first puts all that is queued into the store, as one round,
+// and does not wait for the sync. The second waits, and releases the votes and
+// acknowledgements, this replica's own too. So only synced copies count toward a majority.
+//
+// Between the two, an entry that others have committed may already be applied. A
+// leader thus answers when any majority has synced, even one without its own disk.
+// No crash can keep the rows and lose the entry, which precedes them in Pebble's log.
+type writer struct {
+	disk *disk.Disk
+	wake chan struct{}
+	quit chan struct{}
+	done chan struct{}
+
+	rounds   chan round   // from the first stage to the second
+	unsynced atomic.Int32 // rounds that the second has not finished
+
+	gauge  gauge
+	gate   gate
+	behind bool // the last rest ended before its round's sync
+	paced  prometheus.Counter
 
 	mu    sync.Mutex
 	queue []write
 }
 
+// round is the writes that share a batch.
+type round struct {
+	writes []write
+	bytes  int // of entries
+	batch  *pebble.Batch
+	sync   *disk.Pending // nil if none of them needs one
+}
+
 func startWriter(s *Store) *writer {
 	w := &writer{
 		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
-		syncing: make(chan round, 64),
-		gauge:   gauge{store: s}, gate: gate{transport: s.Transport}, paced: s.metrics.paced,
+		rounds: make(chan round, maxUnsynced),
+		gauge:  gauge{store: s}, gate: gate{transport: s.Transport}, paced: s.metrics.paced,
 	}
-	go w.run()
+	go w.writeLoop()
+	go w.acknowledgeLoop()
 	return w
 }
 
@@ -79,117 +102,77 @@ func (w *writer) close() {
 	<-w.done
 }
 
-type round struct {
-	writes  []write
-	batch   *pebble.Batch
-	pending *disk.Pending
-	idle    chan struct{}
-	began   time.Time
-}
-
-func (w *writer) run() {
-	var acker sync.WaitGroup
-	acker.Go(func() {
-		for r := range w.syncing {
-			if r.idle != nil {
-				close(r.idle)
-				continue
-			}
-			w.finish(r)
-			if r.pending != nil {
-				w.gate.release(w.gate.want.Load() && time.Since(r.began) < roundLength())
-			}
-		}
-	})
-	defer close(w.done)
-	defer acker.Wait()
-	defer close(w.syncing)
-	piped := false
+func (w *writer) writeLoop() {
+	defer close(w.rounds)
 	for {
 		select {
 		case <-w.wake:
 		case <-w.quit:
 			return
 		}
-		r := round{began: time.Now(), batch: w.disk.DB.NewBatch()}
-		w.mu.Lock()
-		r.writes, w.queue = w.queue, nil
-		w.mu.Unlock()
-		mustSync, wrote := false, 0
-		for _, wr := range r.writes {
-			wr.stage(r.batch)
-			mustSync = mustSync || wr.mustSync()
-			for _, e := range wr.entries {
-				wrote += len(e.Data)
-			}
-		}
-		var err error
-		if mustSync {
-			r.pending = new(w.disk.Begin(r.batch))
-			err = r.pending.Err
-		} else {
-			err = r.batch.Commit(pebble.NoSync)
-		}
+		began := time.Now()
+		r, err := w.begin()
 		if err != nil {
 			w.disk.Fail(err)
 			return
 		}
-		if knob.Pipe.Load() == 0 {
-			if piped {
-				idle := make(chan struct{})
-				w.syncing <- round{idle: idle}
-				<-idle
-			}
-			piped = false
-			w.finish(r)
-			w.pace(r.began, wrote)
-			continue
-		}
-		piped = true
-		for i, wr := range r.writes {
-			if n := len(wr.then) - 1; n >= 0 && wr.then[n].GetType() == raftpb.MsgStorageAppendResp {
-				wr.g.do(func() { wr.g.release(wr.then[n:]) })
-				r.writes[i].then = wr.then[:n]
+		for _, wr := range r.writes {
+			if wr.readable != nil {
+				wr.g.do(func() { wr.g.release(wr.readable) })
 			}
 		}
-		resting := wrote < fullRound && w.rounds()
-		w.gate.want.Store(resting && knob.Gate.Load() == 1)
-		if !w.gate.want.Load() || r.pending == nil || len(w.syncing) > 0 {
-			w.gate.release(false)
-		}
-		w.syncing <- r
-		if resting && r.pending != nil {
-			w.paced.Inc()
-			time.Sleep(roundLength() - time.Since(r.began))
-			if len(w.wake) == 0 || w.unsynced.Load() != r.began.UnixNano() {
-				w.gate.want.Store(false)
-				w.gate.release(false)
-			}
-		}
+		rest := w.restAfter(began, r)
+		w.gate.set(rest > 0 && !w.behind)
+		w.unsynced.Add(1)
+		w.rounds <- r
+		w.rest(rest)
 	}
 }
 
-func (w *writer) finish(r round) {
-	defer r.batch.Close()
-	if r.pending != nil && r.pending.Wait() != nil || w.disk.Err() != nil {
+// begin puts all that is queued into the store.
+func (w *writer) begin() (r round, err error) {
+	w.mu.Lock()
+	r.writes, w.queue = w.queue, nil
+	w.mu.Unlock()
+
+	r.batch = w.disk.DB.NewBatch()
+	mustSync := false
+	for _, wr := range r.writes {
+		wr.stage(r.batch)
+		mustSync = mustSync || wr.mustSync()
+		for _, e := range wr.entries {
+			r.bytes += len(e.Data)
+		}
+	}
+	if mustSync {
+		r.sync, err = w.disk.Begin(r.batch)
+		return r, err
+	}
+	return r, r.batch.Commit(pebble.NoSync)
+}
+
+func (w *writer) acknowledgeLoop() {
+	defer close(w.done)
+	var failure error
+	for r := range w.rounds {
+		// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
+		if r.sync != nil {
+			failure = cmp.Or(failure, r.sync.Wait())
+		}
 		for _, wr := range r.writes {
 			if wr.flushed != nil {
 				close(wr.flushed)
+			} else if failure == nil {
+				wr.g.do(func() {
+					wr.g.writing--
+					wr.g.release(wr.then...)
+				})
 			}
 		}
-		return
+		w.gate.flush()
+		w.unsynced.Add(-1)
+		r.batch.Close()
 	}
-	for _, wr := range r.writes {
-		if wr.flushed != nil {
-			close(wr.flushed)
-			continue
-		}
-		wr.g.do(func() {
-			wr.g.writing--
-			wr.g.release(wr.then)
-		})
-	}
-	w.unsynced.Store(r.began.UnixNano())
 }
 
 func (wr write) stage(b *pebble.Batch) {

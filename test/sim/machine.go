@@ -87,7 +87,7 @@ func (m *machine) start() {
 		},
 		Name: m.name, Data: "/data", Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
 		Memory: node.MinMemory, RepairAfter: repairAfter,
-		NoLease: s.NoLease, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: time.Second,
+		NoLease: s.NoLease, Crowded: s.Crowded, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: time.Second,
 	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")

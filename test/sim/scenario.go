@@ -24,6 +24,7 @@ type Scenario struct {
 	// With the lease off, or gossip that lies, no answer may be wrong, but no
 	// progress is owed until the heal.
 	NoLease, Lies bool
+	Crowded       bool // the machines are short of processor time, so the nodes pace their writes
 	Rounds        []Round
 }
 
@@ -84,6 +85,7 @@ func Draw(seed uint64) Scenario {
 			s.Rounds = append(s.Rounds, s.drawStorm(r, kinds))
 		}
 	}
+	s.Crowded = r.IntN(2) == 0
 	return s
 }
 
@@ -132,8 +134,8 @@ func (s *Scenario) clash(f, g Fault) bool {
 
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: %d nodes (%d at first), %d shards of %d replicas, log limit %d, %d jobs/s, network %+v, syncs up to %v, skew up to %v, lease off: %v",
-		s.Seed, s.Nodes, s.Founders, s.Shards, s.Replicas, s.LogBytes, s.Rate, s.Network, s.SyncTime, s.Skew, s.NoLease)
+	fmt.Fprintf(&b, "seed %d: %d nodes (%d at first), %d shards of %d replicas, log limit %d, %d jobs/s, network %+v, syncs up to %v, skew up to %v, lease off: %v, crowded: %v",
+		s.Seed, s.Nodes, s.Founders, s.Shards, s.Replicas, s.LogBytes, s.Rate, s.Network, s.SyncTime, s.Skew, s.NoLease, s.Crowded)
 	for i, round := range s.Rounds {
 		for _, f := range round.Faults {
 			fmt.Fprintf(&b, "\n  round %d, at %.2fs for %.2fs: %s %v", i+1, f.At.Seconds(), f.For.Seconds(), f.Kind.name, each(f.Victims, nodeName))

@@ -1,0 +1,71 @@
+package disk
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Sync commits b and returns once it is on the disk, along with everything
+// written before it. Concurrent calls share a sync. The caller still closes b.
+func (d *Disk) Sync(b *pebble.Batch) error { return d.sync(b, d.Trusted()) }
+
+func (d *Disk) sync(b *pebble.Batch, numbered bool) error {
+	p, err := d.begin(b, numbered)
+	if err != nil {
+		return err
+	}
+	return p.Wait()
+}
+
+// Begin is the first half of [Disk.Sync]: it returns as soon as readers see b.
+// Unless it fails, the caller must wait for the rest before it closes b.
+func (d *Disk) Begin(b *pebble.Batch) (*Pending, error) { return d.begin(b, d.Trusted()) }
+
+// Pending is a write whose sync is under way. A crash may still take it back, but
+// then takes back every later write too, since all share one write-ahead log.
+type Pending struct {
+	disk   *Disk
+	batch  *pebble.Batch
+	number uint64
+}
+
+// begin commits b and any unsaved marks, under the next sync number if numbered.
+func (d *Disk) begin(b *pebble.Batch, numbered bool) (*Pending, error) {
+	select {
+	case d.order <- struct{}{}:
+		defer func() { <-d.order }()
+	case <-d.failed:
+		return nil, d.err
+	}
+	err := errors.Join(d.Err(), d.marks.drain(b))
+	if err == nil && numbered {
+		d.numbered++
+		err = b.Merge(tallyKey, tally{count: 1, highest: d.numbered}.encode(), nil)
+	}
+	if err == nil && b.Empty() {
+		err = b.LogData(nil, nil) // Pebble would not sync an empty batch
+	}
+	if err == nil {
+		err = d.DB.ApplyNoSyncWait(b, pebble.Sync)
+	}
+	if err != nil {
+		d.Fail(err)
+		return nil, d.Err()
+	}
+	return &Pending{d, b, d.numbered}, nil
+}
+
+// Wait returns once the write is on the disk, along with everything before it.
+func (p *Pending) Wait() error {
+	d := p.disk
+	d.Fail(p.batch.SyncWait())
+	// The guard hides a failed sync from Pebble, but only after it called Fail.
+	if err := d.Err(); err != nil {
+		return err
+	}
+	for old := d.durable.Load(); old < p.number && !d.durable.CompareAndSwap(old, p.number); {
+		old = d.durable.Load()
+	}
+	return nil
+}
