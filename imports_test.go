@@ -17,7 +17,8 @@ const module = "github.com/keelhaul/keelhaul"
 // rows, and its own subpackages. Tests may import anything.
 var layers = [][]string{
 	{"examples", "cmd"},
-	{"test", "bench", "internal/bench"},
+	{"test", "bench"},
+	{"internal/bench"},
 	{"."},
 	{"internal/node", "internal/program", "internal/dev", "internal/backup", "client", "actortest"},
 	{"actor"},
