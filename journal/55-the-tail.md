@@ -52,7 +52,7 @@ Run 2 has four of the load's six parts. In run 3 the data was on another file sy
 | `GOMAXPROCS=1` | 6.6 / 43 | 11.3 / 40 |
 | `GOMAXPROCS=4` | 6.1 / 28 | 10.9 / 32 |
 
-Rounds are no use there, and with four processors on one core the node still chooses them, since its threads wait for each other. That is a fault of the gauge.
+Rounds are no use there, and with four processors on one core the node still chooses them, since its threads wait for each other. That was a fault of the gauge, [since mended](58-what-a-send-waits-for.md).
 
 The finished code ran once more, for a minute, with `GOMAXPROCS=4`, the 16 peers that 48 nodes get by default, and 18 points of steal: **15 / 78 ms**, and 164 at p99.9.
 Fee to charge is timed by two nodes' clocks, and these machines' were up to 90 ms apart. Its p99 had been 73 to 120 ms in those three runs, and was 55 with the clocks set.

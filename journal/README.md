@@ -89,6 +89,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [55](55-the-tail.md) The tail at a low rate: zeros ahead of the log, and rounds on a crowded machine.
 - [56](56-starting-a-thousand-nodes.md) Starting a thousand nodes, with no weaker a check of their disks.
 - [57](57-what-an-idle-node-costs.md) What wakes an idle node, and why its memory grew.
+- [58](58-what-a-send-waits-for.md) Three waits that a send did not need, the leader's own disk above all.
 
 ## Testing, and what it found
 
