@@ -15,7 +15,7 @@ What woke it, counted from the code's periods:
 | Packets: Raft's beats and their answers, with six peers | 24 |
 | Packets: the lease, and probes | 12, 8 |
 
-The packets are how a failure is noticed, so fewer would mean a slower failover. The timers only had different phases. They now count from one origin,
+The packets are how a failure is noticed, so we took it that fewer would mean a slower failover. The timers only had different phases. They now count from one origin,
 the moment when memberlist starts its own (`env.Pulse`), and 46 instants a second became 12. No period changed.
 
 | Share of a core, one machine | Before | After |
@@ -26,8 +26,48 @@ the moment when memberlist starts its own (`env.Pulse`), and 46 instants a secon
 | Thread switches a second, in those without the drill | 539 to 588 | 296 to 318 |
 
 We aimed at under 1%, and **missed**. Sixty nodes with keys, which have 16 peers each, took 1.62%. On virtual machines we expected a quarter less, and
-did not get it: 300 nodes took 3.4% where they had taken 3.6%, and 1,000 took 3.3% for 3.7%. The machines were of another size, and we did not profile there.
+did not get it: 300 nodes took 3.4% where they had taken 3.6%, and 1,000 took 3.3% for 3.7%. The machines were of another size, and we had not profiled there.
 Failover is as it was: 3.2 s for a pause of 3 s, before and after; with keys, 2.3 s for a long pause, and 4.0 s for a minority to stop.
+
+### On the virtual machines
+
+Then we did profile there: nine nodes on three machines of three cores, with six peers each and `GOMAXPROCS=2`. They took 2.5%. Of that, 34% was Go's scheduler and
+29% its monitor thread, which woke 245 times a second. `strace`, on our own machine, showed the rest. Four things came of it, and no period or time-out of a failover changed.
+
+- **Any system call wakes the monitor**, which then looks every 20 µs. A socket's calls never block, so small ones are now made without telling Go (`env/quiet_linux.go`).
+- **Any goroutine that wakes rouses a second thread**, if there is a processor for it. So a node at rest has one (`node/doze.go`). The others are back within 100 ms of work.
+- **Half of Raft's packets were answers that nobody waited for.** In a quiet group they now ride on the follower's own beats (`replication/lull.go`).
+  We had also missed the transport's pings between beats: a node wrote 34 times a second, not 24. It is now 13.
+- **Pebble has a ticker of its own**, ten times a second and out of step with ours. Its compactions are now scheduled by events (`disk/scheduler.go`).
+
+| Share of a core on the virtual machines, one run each | Mean | By machine |
+| --- | --- | --- |
+| As it was | 2.52% | 2.8, 2.7, 2.1 |
+| Quiet sockets | 2.27% | 2.3, 2.4, 2.1 |
+| One processor | 2.06% | 1.8, 2.6, 1.8 |
+| Both | 1.57% | 1.6, 1.6, 1.5 |
+| Both, and half as many beats, only to price them | 1.31% | 1.1, 1.6, 1.2 |
+
+Scaled to the 3.4% of 300 nodes, the first two would leave 2.1%, which is why we built the others. **No virtual machines could be had to measure all four**, so the
+target is not shown to be met there. On one busy machine, with nine nodes, in alternating runs:
+
+| | Share of a core | Thread switches a second | Share, with the nodes started out of step |
+| --- | --- | --- | --- |
+| None of the four | 1.57, 1.39, 1.43% | 433 | |
+| **All** | 0.66, 0.62, 0.64% | 79 | 0.68, 0.71, 0.93% |
+| All but quiet sockets | 0.99, 0.89, 0.91% | 212 | |
+| All but one processor | 0.73, 0.78, 0.80% | 138 | |
+| All but late answers | 0.62, 0.75, 0.71% | 85 | 0.77, 0.98, 1.00% |
+| All but our scheduler | 0.70, 0.71, 0.67% | 94 | 0.76, 0.73, 0.99% |
+
+The scheduler earns least, about 7%, and is the first to go if virtual machines leave room. 150 nodes took 0.68%. `drill idle pause --nodes 60`, with keys, went
+from 1.4% to 0.9%, and its longest wait from 2.6 s to 2.9 s (one run each, on three cores, where both missed the bystanders' p99 at 100 ms).
+When one of three resting nodes was paused, the longest wait was 1.4 to 1.5 s, as before (one of the three earlier runs had no wait, and we did not find out why).
+At 3,000 events a second, p99 was 29 to 66 ms in eight runs, and 29 to 60 ms in eight without quiet sockets; the medians were 39 and 32 ms, which so few runs cannot tell apart.
+
+Late answers had a flaw that a test then showed. When two nodes beat at about the same time, one heartbeat comes just before the follower's beat and the next just after,
+and a whole second passed without an answer. A fresh answer is now given twice. They also have a price: an idle connection is dropped and dialled again if its round trip suddenly
+grows by about 0.7 s, where it took 0.8 s. We did not stop the beats altogether, for [the old reasons](03-replicas-and-elections.md), nor merge the lease's packets with the probes.
 
 ## Memory: not what we thought
 
