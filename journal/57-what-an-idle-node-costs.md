@@ -90,7 +90,8 @@ Three nodes with `--memory 1GiB`, each holding all of 400,000 actors. Mean resid
 
 Waiting timers cost little either. One node with a million, killed and started again, served after 0.3 s and had 36 MiB half a minute later. Empty, it took 0.05 s and 27 MiB.
 
-After load a node is **still over 100 MiB**. Pebble keeps its write buffers at the size that they reached, and has no call to shrink them. A node that is never
+After load that was still over 100 MiB, because Pebble keeps its write buffers at the size that they reached. Now that they are
+[exchanged for untouched ones](59-keeping-to-the-memory-budget.md#giving-back-the-write-buffers), a node has 51 to 56 MiB after 145 s. A node that is never
 quiet keeps its caches, up to its budget. Returning garbage only when there is much of it gave 1.08% against 1.12%, which is noise, so we left it out.
 
 ## Peers in unequal zones

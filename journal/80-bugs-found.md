@@ -86,6 +86,7 @@ The bugs that were found in code that we had thought finished. Where a number li
 | A cold start of 1,000 nodes took 31 s. | Each dialled all others, and waited for two rumours of each. | Single packets, and a view filled from the lease ([56](56-starting-a-thousand-nodes.md)). |
 | An idle node's memory grew after a restart. | Comparing replicas filled the store's cache. | An idle node keeps little cache ([57](57-what-an-idle-node-costs.md)). |
 | On slow disks a send took three syncs, not two. | The writer took nothing new while its sync waited behind one for marks. | It no longer waits ([58](58-what-a-send-waits-for.md)). |
+| A node passed its `--memory` by 11 MiB. | Go's limit was the whole budget, and does not count the program's code. | Headroom ([59](59-keeping-to-the-memory-budget.md)). |
 | Under packet loss, actors waited up to 25 s. | What a lossy leader had queued kept trickling through, and kept its followers loyal. | Followers give up a leader whose news is stale ([12](12-neither-dead-nor-well.md#a-leader-whose-words-come-late)). |
 | A shard was called whole up to 30 s before its returning replica had caught up. | The count knew only who was alive. | A node is *behind* from when it drops out ([22](22-repair.md#a-replica-that-is-back-but-behind)). |
 | A third of a growing cluster's copies were needless. | Balancing counted shards while only some had been halved. | It waits for the splits ([23](23-growth.md#fewer-peers-and-fewer-copies)). |
