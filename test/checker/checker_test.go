@@ -252,6 +252,21 @@ func TestPorcupineRejectsAStaleRead(t *testing.T) {
 	}
 }
 
+// Reads that waited through a fault return together. The search must not try every subset of them.
+func TestManyReadsAtOnce(t *testing.T) {
+	s := newStory()
+	s.send(0, "a", CarrierEvent, scan).Return = 2 * sec
+	for i := range 100 {
+		s.read(time.Duration(i+1)*ms, "n1", 1).Return = 2 * sec
+	}
+	s.read(200*ms, "n1", 0).Return = sec
+	for _, v := range Check(&s.History) {
+		if v.Violations > 0 {
+			t.Error(v)
+		}
+	}
+}
+
 func TestNothingToCheckIsNoPass(t *testing.T) {
 	verdicts := Check(&History{})
 	for _, v := range verdicts {

@@ -93,25 +93,37 @@ func (a *actor) overtaken(ops []operation) iter.Seq2[operation, *Exchange] {
 	}
 }
 
-// linearizable runs Porcupine on one window. The model's state is a position,
-// which stands for the Parcelwise state that the journal has there.
+// progress is the model's state.
+type progress struct {
+	at   ident.Position // stands for the Parcelwise state that the journal has there
+	done int            // operations
+}
+
+// linearizable runs Porcupine on one window.
+//
+// Positions never fall, so an order that leaves an operation behind is doomed. The
+// model says so at once. Porcupine would find out only at that operation's return, and
+// would first try every subset of the reads that were waiting beside it.
 func (a *actor) linearizable(from ident.Position, ops []operation) bool {
 	history := make([]porcupine.Operation, len(ops))
 	for i, op := range ops {
 		history[i] = porcupine.Operation{Input: &ops[i], Call: int64(op.Call), Return: int64(op.Return)}
 	}
 	return porcupine.CheckOperations(porcupine.Model{
-		Init: func() any { return from },
+		Init: func() any { return progress{at: from} },
 		Step: func(state, input, _ any) (bool, any) {
-			at, op := state.(ident.Position), input.(*operation)
+			at, done, op := state.(progress).at, state.(progress).done, input.(*operation)
+			if ops[done].Position < op.Position {
+				return false, state
+			}
 			// No client asks for a timer's or a charge's turn, so those may happen at any time.
 			for at < op.Position && a.turn(at+1) != nil && a.turn(at+1).ID == "" {
 				at++
 			}
 			if op.read == nil {
-				return op.Position == at+1, op.Position
+				return op.Position == at+1, progress{op.Position, done + 1}
 			}
-			return op.Position == at && a.bearsOutRead(op.read), at
+			return op.Position == at && a.bearsOutRead(op.read), progress{at, done + 1}
 		},
 	}, history)
 }
