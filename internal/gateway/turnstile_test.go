@@ -65,6 +65,19 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 	})
 }
 
+// These are the figures in docs/nodes.md.
+func TestTurnstileKeepsNobodyWaitingLongerThanDocumented(t *testing.T) {
+	for work, limit := range map[int]time.Duration{1: 250 * time.Millisecond, 500: 1250 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			turnstile, start := &turnstile{perRound: 10}, time.Now()
+			turnstile.turning.Store(true) // so no round ever comes
+			if err := turnstile.enter(arrival(5*time.Second), (work-1)*bytesPerWork); err != errBusy || time.Since(start) != limit {
+				t.Errorf("a request of %d got %v after %v", work, err, time.Since(start))
+			}
+		})
+	}
+}
+
 // A backlog keeps the node busy for seconds. Single sends that come later go first,
 // also while a batch is being paid off, and no batch is turned away for their sake.
 func TestTurnstileLetsSmallRequestsPassLargeOnes(t *testing.T) {

@@ -183,16 +183,20 @@ func TestStampsReachNodesWithoutASeat(t *testing.T) {
 		cfg.Heard = func(from ident.Node, s Stamp) { heard.Store([2]ident.Node{id, from}, s) }
 	}
 	settled(t, 3, func(c *cluster) {
-		c.start(3, 100, stamped)
-		// It asks one peer at random each beat, so any one may wait many beats.
-		c.within(20*time.Second, "every node hears every other", func() bool {
-			return c.all.every(func(to *node) bool {
-				return c.all.every(func(from *node) bool {
-					s, _ := heard.Load([2]ident.Node{to.id, from.id})
-					return to == from || s == Stamp{Table: uint64(from.id), Syncs: ^uint64(from.id)}
-				})
-			})
+		hears := func(to, from *node) bool {
+			s, _ := heard.Load([2]ident.Node{to.id, from.id})
+			return to == from || s == Stamp{Table: uint64(from.id), Syncs: ^uint64(from.id)}
+		}
+		allHear := func(g group) bool {
+			return g.every(func(to *node) bool { return g.every(func(from *node) bool { return hears(to, from) }) })
+		}
+		n := c.start(3, 100, stamped)
+		// One stamp is enough to tell it of a newer table.
+		c.within(time.Second, "the seated hear each other, and it and one of them do", func() bool {
+			return allHear(c.nodes) && slices.ContainsFunc(c.nodes, func(peer *node) bool { return allHear(group{n, peer}) })
 		})
+		// It asks one peer at random each beat, so any one may wait many beats.
+		c.within(19*time.Second, "every node hears every other", func() bool { return allHear(c.all) })
 	}, stamped)
 }
 
