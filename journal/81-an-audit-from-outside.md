@@ -151,3 +151,26 @@ By the code, the limit is one for each 512 KiB of `--memory`, and at least 1,024
 
 The limit is meant to follow the memory, since that is what it protects, so it was the page that was wrong. It now gives the rule, and the plan
 asks for exactly 8,192 with the same cases. `watchers-2gib`, added after the failure, tries the rule at a second size.
+
+## After the last changes
+
+The log writer, rest and the return from a cut all changed after that. A reader who had written none of it read those changes, and added four
+plans for what takes minutes to come about. Each ran once at `84129ed` with seed 2, on four cores.
+
+| Plan | Successful sends | Longest wait | Result |
+| --- | --- | --- | --- |
+| `rested` | 14,583 | 1.2 s | Held |
+| `dozing` | 16,061 | 1.4 s | Held |
+| `long-cut` | 59,880 | 4.2 s | Held |
+| `long-cut-five` | 39,780 | 4.2 s | Held |
+
+**A node came back to life once more.** *Behind* had been tested after cuts and restarts, but not pauses. So we paused one node of three under load, and
+asked the others every 3 ms. After one of ten pauses of 8 s or more, both counted 4, 0, 4 and 0 shards as under-replicated, with the false zero
+lasting 0.2 s. By the code, a node that wakes can answer gossip with its old profile before it has noticed that it was away. After each of three
+pauses of 3 s it never showed as behind, though after two it was listed as dead. No turn was affected.
+
+Two tests had become weaker.
+
+- `TestStampsReachNodesWithoutASeat` had gone from 5 s to 20 s. The old limit was wrong: peers are drawn at random, and in 11 of 600 runs the last was
+  reached later than 5 s. But the first, which is all that a newcomer needs, always was within 0.25 s. The test now allows 1 s for that.
+- The turnstile's test no longer had a small send turned away after 250 ms. `TestTurnstileKeepsNobodyWaitingLongerThanDocumented` does.

@@ -129,17 +129,21 @@ type Stuck struct {
 
 // View is one node's view of the cluster.
 type View struct {
-	InMajority bool `json:"in_majority"`
-	Version    int  `json:"version"`
-	Nodes      []struct {
-		Name  string `json:"name"`
-		State string `json:"state"`
-	} `json:"nodes"`
-	Shards struct {
+	InMajority bool     `json:"in_majority"`
+	Version    int      `json:"version"`
+	Nodes      []Member `json:"nodes"`
+	Shards     struct {
 		Total           int `json:"total"`
 		Unavailable     int `json:"unavailable"`
 		UnderReplicated int `json:"under_replicated"`
 	} `json:"shards"`
+}
+
+// Member is a node in a View.
+type Member struct {
+	Name   string `json:"name"`
+	State  string `json:"state"`
+	Behind bool   `json:"behind,omitempty"`
 }
 
 // JSON is a document in one spelling, so that == compares meanings. It leaves out

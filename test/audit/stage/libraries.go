@@ -39,10 +39,7 @@ type library interface {
 func libraries(s *stage) {
 	s.found()
 	s.startShipments()
-	var urls []string
-	for _, n := range s.nodes() {
-		urls = append(urls, n.url())
-	}
+	urls := s.urls()
 	settings := record.Text(object{"urls": urls, "token": s.admin, "ca": s.path("keys", "ca.crt")})
 	s.drive("go", s.goLibrary(urls))
 	s.drive("python", s.script("python", "python3", "-B", "-c", pythonDriver, settings, filepath.Join(s.Clients, "python", "src")))
@@ -52,6 +49,16 @@ func libraries(s *stage) {
 	s.finish()
 }
 
+func (s *stage) urls() (urls []string) {
+	for _, n := range s.nodes() {
+		urls = append(urls, n.url())
+	}
+	return urls
+}
+
+// patient is how many milliseconds are time enough for a send.
+const patient = 30_000
+
 // drive has a library send bursts to some shipments, read them and watch them. Many
 // of its sends have too little time, so that it must give up on them and keep the order.
 func (s *stage) drive(name string, lib library) {
@@ -60,7 +67,7 @@ func (s *stage) drive(name string, lib library) {
 			var burst sync.WaitGroup
 			for range 1 + rand.N(5) {
 				burst.Add(1)
-				s.sendThrough(name, lib, s.shipmentEvent(shipment, accounts), burst.Done)
+				s.sendThrough(name, lib, s.shipmentEvent(shipment, accounts), pick([]int64{2, 10, 300, patient, patient}), burst.Done)
 			}
 			burst.Add(1)
 			e := record.Event{Kind: record.Read, Start: record.Now(), Library: name, Actor: shipment}
@@ -79,13 +86,12 @@ func (s *stage) drive(name string, lib library) {
 	s.lastLook = append(s.lastLook, lib.close)
 }
 
-func (s *stage) sendThrough(name string, lib library, m message, done func()) {
-	const patient = 30_000
-	e := m.attempt(pick([]int64{2, 10, 300, patient, patient}))
+func (s *stage) sendThrough(name string, lib library, m message, timeoutMs int64, done func()) {
+	e := m.attempt(timeoutMs)
 	e.Library, e.Serial = name, s.serials.Add(1)
 	lib.take(call{Do: "send", Key: keyOf(m.actor), Message: m.name, ID: m.id, Body: record.JSON(m.body), TimeoutMs: e.TimeoutMs}, func(a record.Answer) {
 		defer done()
-		if s.sent(m, e, a); e.TimeoutMs == patient {
+		if s.sent(m, e, a); e.TimeoutMs >= patient {
 			s.expect("libraries", "a send with time enough is settled", true, a.Settled(), name, a)
 			s.record.Add(record.Event{Kind: record.Probe, Start: e.Start, Library: name, Actor: m.actor})
 		}

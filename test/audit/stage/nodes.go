@@ -123,6 +123,9 @@ func (n *node) launch(mayExit bool) {
 		"--listen", n.ip + ":7400", "--http", n.ip + ":7700", "--join", strings.Join(join, ","), "--payments-url", "http://" + recorderIP + ":9000",
 	}, own, n.flags)...)
 	process.Stdout, process.Stderr, process.Env = log, log, append(os.Environ(), "GOMAXPROCS=4")
+	if s.plan.anyProcessors {
+		process.Env = append(process.Env, "GOMAXPROCS=")
+	}
 	must(process.Start())
 	exited, allowed := make(chan struct{}), new(atomic.Bool)
 	allowed.Store(mayExit)

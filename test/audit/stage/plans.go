@@ -21,12 +21,15 @@ type Plan struct {
 	rest             float64 // seconds between faults, or 0 for the default
 	repairs          bool    // within one long fault
 	depot            bool    // in place of Parcelwise
+	anyProcessors    bool    // nodes have as many as Go chooses, in place of four
 	flags            func(node int) []string
 	play             func(*stage)
 }
 
 // Plans are all there are, the longest first.
 var Plans = []Plan{
+	{Name: "rested", nodes: 3, anyProcessors: true, play: rested},
+	{Name: "dozing", nodes: 5, shards: 20, anyProcessors: true, play: dozing},
 	{Name: "three", nodes: 3, play: under(
 		"kill stop3 stop20 term restart kill-all empty-each old old-cold cut deaf mute stop-all term-all")},
 	{Name: "three-zoned", nodes: 3, flags: zoned(1), play: under(
@@ -39,6 +42,8 @@ var Plans = []Plan{
 		"kill cut stop20 empty old kill-all kill-then-restart storm")},
 	{Name: "seven-repairing", nodes: 7, replicas: 5, repairs: true, flags: given("--repair-after 5s"), play: under(
 		"kill kill-two stop20 cut empty old storm kill-all")},
+	{Name: "long-cut", nodes: 3, shards: 12, play: longCut},
+	{Name: "long-cut-five", nodes: 5, shards: 20, flags: given("--repair-after 10m"), play: longCut},
 	{Name: "workflows", nodes: 5, shards: 12, depot: true, play: workflows},
 	{Name: "libraries", nodes: 3, play: libraries},
 	{Name: "upgrade", nodes: 3, shards: 12, depot: true, play: upgrade},
