@@ -96,10 +96,12 @@ func (c *Client) pump(ln *lane, lingered bool) {
 			c.pumpLater(ln, linger)
 			return
 		}
-		if calls := ln.take(); len(calls) > 0 {
+		calls, strays := c.take(ln)
+		if len(calls) > 0 {
 			ln.requests++
 			c.workers.Go(func() { c.request(ln, calls) })
 		}
+		c.wake(strays...)
 	}
 }
 
@@ -115,14 +117,19 @@ func (c *Client) pumpLater(ln *lane, wait time.Duration) {
 
 // take launches a batch's worth of calls from the front of the queue. A line that has
 // more goes to the back, so that one busy actor does not keep the others waiting.
-func (ln *lane) take() []*call {
-	calls := make([]*call, 0, min(len(ln.queue), ln.stride))
+// Lines that turn out to belong in another lane are returned, and are in none.
+func (c *Client) take(ln *lane) (calls []*call, strays []*line) {
+	calls = make([]*call, 0, min(len(ln.queue), ln.stride))
 	bytes := 0
 	room := func() bool { return len(calls) < ln.stride && bytes < batchBytes }
 	for len(ln.queue) > 0 && room() {
 		l := ln.queue[0]
 		ln.queue[0] = nil
 		ln.queue = ln.queue[1:]
+		if c.astray(l, ln) {
+			l.queued, strays = false, append(strays, l)
+			continue
+		}
 		for k := l.sendable(); k != nil && room(); k = l.sendable() {
 			l.launch(k)
 			calls = append(calls, k)
@@ -132,7 +139,17 @@ func (ln *lane) take() []*call {
 			ln.queue = append(ln.queue, l)
 		}
 	}
-	return calls
+	return calls, strays
+}
+
+// astray reports whether a line of a backlog could now go straight to its host. In the
+// first moments of a heal many cannot, and every client sends those to the same seed.
+func (c *Client) astray(l *line, ln *lane) bool {
+	if ln.kind != backlog {
+		return false
+	}
+	host := c.route(l.slice).host
+	return host != nil && host != ln.node && c.usable(host)
 }
 
 // request makes one request, and takes in its outcomes.
