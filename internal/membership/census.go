@@ -194,7 +194,7 @@ func (m *Membership) publish(edited bool) {
 		m.census.resolve(m.self.Member)
 	}
 	hearsay := m.hearsay(now, reprieve)
-	if !changed && slices.Equal(hearsay, m.census.hearsay) && m.cfg.Lie == nil {
+	if !changed && slices.Equal(hearsay, m.census.hearsay) && !m.returns.recent() && m.cfg.Lie == nil {
 		return
 	}
 	m.census.hearsay = hearsay
@@ -202,10 +202,12 @@ func (m *Membership) publish(edited bool) {
 	if m.cfg.Lie != nil {
 		members = m.cfg.Lie(members)
 	}
+	m.returns.mark(members, now)
 	v := newView(members)
 	if slices.Equal(v.members, old.members) {
 		return
 	}
+	m.returns.miss(old, v, m.contacts.index)
 	m.view.Store(v)
 	m.signal()
 

@@ -95,6 +95,7 @@ type Membership struct {
 	mu        sync.Mutex
 	self      profile
 	census    census
+	returns   returns
 	contacts  contacts
 	roundTrip time.Duration // of our questions, smoothed
 	held      bool          // the lease, as last signalled
@@ -135,6 +136,7 @@ func Start(cfg Config) (*Membership, error) {
 		log:       newLogger(ctx, cfg.Env.Log),
 		self:      self,
 		census:    newCensus(),
+		returns:   returns{},
 		contacts:  contacts{self: cfg.Self.ID},
 		stirred:   make(chan struct{}, 1),
 		reconcile: make(chan netip.AddrPort),

@@ -148,6 +148,20 @@ func TestBothSidesMergeAfterALongCut(t *testing.T) {
 	}
 }
 
+// The node here never says that it is behind, as one that has just woken has not yet.
+func TestANodeThatComesBackIsBehindAtFirst(t *testing.T) {
+	settled(t, 5, func(c *cluster) {
+		away, peer := c.nodes[0], c.nodes[1]
+		id := away.name.id
+		c.net.Cut(c.nodes[:1].ips(), c.nodes[1:].ips())
+		c.within(10*time.Second, "it is missed", func() bool { return !peer.View().Alive(id) })
+		c.net.Heal()
+		c.within(10*time.Second, "it is back", func() bool { return peer.View().Alive(id) })
+		c.throughout(returnTime*9/10, "it is behind", func() bool { return peer.View().Behind(id) })
+		c.within(time.Second, "it is taken at its word", func() bool { return peer.View().Alive(id) && !peer.View().Behind(id) })
+	})
+}
+
 func TestANodeOfAnotherClusterIsRefused(t *testing.T) {
 	settled(t, 3, func(c *cluster) {
 		others := group{c.start(10, 10, ofCluster(0xbad), joining()), c.start(11, 11, ofCluster(0), joining(addrOf(10)))}

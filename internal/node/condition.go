@@ -24,6 +24,8 @@ const (
 	// stallLimit is when a stalled disk counts as failed. While the node lives,
 	// nobody rebuilds the replicas that it is no longer keeping.
 	stallLimit = time.Minute
+	// longPause between two reviews means that the process was stopped for long enough to miss much.
+	longPause = 2 * time.Second
 	// handOverLimit bounds the wait for others to take this node's shards.
 	handOverLimit = 2 * time.Second
 	// catchUpLimit bounds the wait after that, for replicas that are behind.
@@ -89,6 +91,7 @@ type supervisor struct {
 	fit        bool
 	fitSince   time.Time
 	behind     bool
+	looked     time.Time // at whether it is behind
 	stallSince time.Time
 	story      story
 }
@@ -125,11 +128,14 @@ func (s *supervisor) review() {
 // watchCatchUp has the node say that it is behind from when it drops out, and not only once
 // it is back and knows. So nobody counts its shards as whole for a moment in between.
 func (s *supervisor) watchCatchUp(fit bool) {
-	switch {
-	case s.fit && !fit:
+	wasHere := s.fit && time.Since(s.looked) < longPause
+	s.looked = time.Now()
+	if s.fit && !(fit && wasHere) {
 		s.behind = true
 		s.members.SetBehind(true)
-	case s.behind && fit && !s.fit:
+	}
+	switch {
+	case s.behind && fit && !wasHere:
 		s.store.Doubt()
 	case s.behind && fit && s.store.CaughtUp():
 		s.behind = false
