@@ -223,6 +223,40 @@ func TestBacklogOfABusyActorKeepsItsPaceAndLetsOthersIn(t *testing.T) {
 	})
 }
 
+func TestBacklogMovesToItsHostInOrderOnceThatIsKnown(t *testing.T) {
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		const actors = 100
+		ids := numbered(40)
+		w.strand(new(tally))
+		var waiting []*sent
+		for i := range actors {
+			waiting = append(waiting, w.chain(keyOn(0, i), ids...)...)
+		}
+		time.Sleep(10 * time.Second)
+		slow.mu.Lock()
+		slow.perSend = 5 * time.Millisecond // so the backlog is 20 s of work
+		slow.mu.Unlock()
+
+		w.Play(standin.Script{Advertise: func(node int) string { return []string{"", w.URLs[1], w.URLs[2]}[node] }})
+		time.Sleep(3 * time.Second)
+		var seen tally
+		w.Play(standin.Script{Request: seen.count})
+		time.Sleep(8 * time.Second) // for new routes
+		if byNode, n := seen.take(); byNode[0] == n {
+			w.Fatal("the backlog never went by another node")
+		}
+		for _, s := range waiting {
+			s.want(nil)
+		}
+		if byNode, n := seen.take(); n == 0 || byNode[0] < n {
+			w.Errorf("the rest took these requests to its host and the others: %v", byNode)
+		}
+		for i := range actors {
+			w.wantTurns(keyOn(0, i), ids...)
+		}
+	})
+}
+
 // When nodes are overloaded every shard times out, and more requests would keep it so.
 func TestFailingShardsShareTheirRequests(t *testing.T) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {
