@@ -53,7 +53,11 @@ A graceful stop ends the putting off at once, and waits up to 10 s for the repli
 nothing, since it copies before it drops.
 
 The flag is the node's, so all its shards count until the last has caught up. A node known only from [the lease's packets](56-starting-a-thousand-nodes.md) counts as
-behind, so after a cold start of a large cluster the count reaches zero later than the shards serve. A replica that lags on a node that never lost its majority is still not counted.
+behind, so after a cold start of a large cluster the count reaches zero later than the shards serve. A replica that lags on a node that was never away is still not counted.
+
+**We had overlooked pauses.** A stopped process cannot say that it is dropping out, so the count [went to zero and back](81-an-audit-from-outside.md#after-the-last-changes) a third time.
+Now a node that finds it has been stopped for 2 s is behind too, and peers take any node that they had missed for behind in its first 2 s back.
+On three nodes the zero is gone. It could return wherever the node's own word takes longer than that to arrive; we have not looked on large clusters or bad links.
 
 ## What churn found
 

@@ -2,6 +2,7 @@ package stage
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -110,6 +111,62 @@ func longCut(s *stage) {
 	s.awaitWhole("kill")
 	backlog.Wait()
 	s.finish()
+}
+
+// pauses stops each node in turn. Its peers are asked often, since a false zero lasts only a moment.
+func pauses(s *stage) {
+	s.found()
+	s.startShipments()
+	sleep(2)
+	for i, seconds := range []float64{3, 3, 3, 8, 8, 8, 8, 8, 8, 20} {
+		f := s.newFault("stop", s.nodes()[i%len(s.nodes())])
+		var watching sync.WaitGroup
+		watching.Go(func() {
+			sleep(seconds)
+			each(s.others(f.victim), f.watchReturn)
+		})
+		f.pauseFor(seconds, f.victim)
+		watching.Wait()
+		s.awaitWhole("stop")
+		sleep(1)
+	}
+	s.finish()
+}
+
+// watchReturn follows one peer's view for 4 s from just before the victim wakes.
+func (f *fault) watchReturn(peer *node) {
+	var seen []string // each differs from the one before
+	for end := record.Now() + 4*record.Second; record.Now() < end; sleep(0.003) {
+		e := f.status(peer)
+		if e.View == nil {
+			continue
+		}
+		if now := standingOf(f.victim, e.View); len(seen) == 0 || now != seen[len(seen)-1] {
+			seen = append(seen, now)
+			f.record.Add(e)
+		}
+	}
+	f.expect("truth", "a paused node comes back by way of behind, and is then whole for good", true,
+		soundReturn.MatchString(strings.Join(seen, " ")), peer.name, " saw ", f.victim.name, " as ", seen)
+}
+
+// A short pause may be noticed late or never, and catching up may outlast the watch.
+var soundReturn = regexp.MustCompile(`^(whole|(whole )?((dead|behind|lacking) )*behind( lacking)?( whole)?)$`)
+
+// standingOf puts what a view says of a node, and of the shards, in one word.
+func standingOf(n *node, view *record.View) string {
+	i := slices.IndexFunc(view.Nodes, func(m record.Member) bool { return m.Name == n.name })
+	switch m, lacking := view.Nodes[i], view.Shards.UnderReplicated > 0; {
+	case (m.State != "alive" || m.Behind) && !lacking:
+		return "uncounted"
+	case m.State != "alive":
+		return m.State
+	case m.Behind:
+		return "behind"
+	case lacking:
+		return "lacking"
+	}
+	return "whole"
 }
 
 // sendRegardless has a Go client take some 250 sends a second, whether or not it has had answers.

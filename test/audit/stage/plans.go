@@ -44,6 +44,7 @@ var Plans = []Plan{
 		"kill kill-two stop20 cut empty old storm kill-all")},
 	{Name: "long-cut", nodes: 3, shards: 12, play: longCut},
 	{Name: "long-cut-five", nodes: 5, shards: 20, flags: given("--repair-after 10m"), play: longCut},
+	{Name: "pauses", nodes: 3, shards: 4, play: pauses},
 	{Name: "workflows", nodes: 5, shards: 12, depot: true, play: workflows},
 	{Name: "libraries", nodes: 3, play: libraries},
 	{Name: "upgrade", nodes: 3, shards: 12, depot: true, play: upgrade},
