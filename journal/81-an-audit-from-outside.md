@@ -167,10 +167,35 @@ plans for what takes minutes to come about. Each ran once at `84129ed` with seed
 **A node came back to life once more.** *Behind* had been tested after cuts and restarts, but not pauses. So we paused one node of three under load, and
 asked the others every 3 ms. After one of ten pauses of 8 s or more, both counted 4, 0, 4 and 0 shards as under-replicated, with the false zero
 lasting 0.2 s. By the code, a node that wakes can answer gossip with its old profile before it has noticed that it was away. After each of three
-pauses of 3 s it never showed as behind, though after two it was listed as dead. No turn was affected.
+pauses of 3 s it never showed as behind, though after two it was listed as dead. No turn was affected. It is [mended](#the-second-full-run).
 
 Two tests had become weaker.
 
 - `TestStampsReachNodesWithoutASeat` had gone from 5 s to 20 s. The old limit was wrong: peers are drawn at random, and in 11 of 600 runs the last was
   reached later than 5 s. But the first, which is all that a newcomer needs, always was within 0.25 s. The test now allows 1 s for that.
 - The turnstile's test no longer had a small send turned away after 250 ms. `TestTurnstileKeepsNobodyWaitingLongerThanDocumented` does.
+
+## The second full run
+
+With the code frozen again at `73c0c03`, yet another reader who had written none of it ran `make audit SEED=2` once, on 32 cores. It took 514 s.
+**All 30 plans held**, over 299 faults and 868,413 successful sends, and all 62 forgeries were caught.
+
+| Check | Facts judged | Worst | Limit |
+| --- | --- | --- | --- |
+| `deadline` | 1,423,717 | 0.25 s over | 1 s over |
+| `resume` | 281,443 | 4.8 s | 15 s |
+| `mail` | 125,053 | 2.9 s | 15 s |
+| `timers` | 151,958 | 2.1 s | 15 s |
+
+Before that, the same reader checked four late changes.
+
+- *Pauses* (`73c0c03`, [22](22-repair.md#a-replica-that-is-back-but-behind)). The 13 pauses above, played again, showed no false zero, and both peers called the node behind each time.
+  They became the plan `pauses`. On the old code it fails in 8 views of 20: six went from dead straight to whole, and two had the false zero. On the new it held, in a trial and
+  in the full run. The price is that the count stays up for at least 2 s after any return, where 0.5 to 1.2 s had been enough after a pause of 8 s.
+- *A backlog that moves to its host* (`c7c5714`). A line changes lanes only between launches, and its host's lane never passes it on while the routes stand. But no test reached that branch.
+  `TestBacklogMovesToItsHostInOrderOnceThatIsKnown` does, and fails without it. We also ran the client's random test of order with every line made a backlog and the routes
+  changing at random: in 150 seeds, lines moved 1,274 times, and nothing was lost or out of order.
+- *The checker's shorter search* (`77b0b1b`) is exactly as strict. It drops only orders in which a position would have to fall, and the old model accepted none of those.
+  The old search, the new one and a trial of every order agreed on 281,355 small random histories, of which 103,836 were illegal.
+- *The test of stamps* (`b4aed59`) is sound. In 9 of 600 more runs correct code missed the old 5 s, and the first stamp always came within 0.26 s. The test failed
+  10 times of 10 when a newcomer heard nothing, was not heard, or heard nothing for 2 s. Only the wait for the *last* peer is looser than it was.
