@@ -37,6 +37,25 @@ and have the same chance, as before. And since a smaller batch is answered soone
 **The replay** had begun in the middle of the drain, on the same nodes. Its price is that a shard may have only two current replicas for 15 s longer, after having had two for five minutes.
 `keelhaul status` now shows that.
 
+## We thought that was all
+
+Then we timed it on a quiet machine, with 100 nodes that filled 25 to 28 of its 32 cores: `drill split-long --nodes 100 --load 26700 --rate 170 --insecure`.
+The old code took 22.2, 22.0 and 16.3 s, and the new 19.2, 19.8 and 19.5. **Every run missed, and the gain was gone.**
+
+The requests' log showed one node that had taken 170,000 messages, where the next had 41,000. It was a seed. In the first moments of a heal a client knows that a shard is back
+before it can reach the host, so it queued the line for a seed, and all clients have the same ones. Lines now took turns in that lane, and so never left it. With 32 nodes this had not shown.
+**A line now moves to its host's lane as soon as that is known.** On 88 nodes, after a cut of 130 s and with the replay put off as for a long one, one run each:
+
+| | Timed | All |
+| --- | --- | --- |
+| Staying with the seed | 15.2 s | 20 s |
+| **Moving to the host** | **9.6 s** | 18 s |
+| And a least batch of 48, not 16; other work disturbed this run | 13.8 s | 18 s |
+
+We had expected larger batches to help, since half of them were no larger than about 30. They drew more refusals, and are out.
+
+RESULTS
+
 ## What it does not do
 
 A host still has to do all the work. In the model the backlog was 7,000 messages on the lightest host and 66,000 on the heaviest, and the heaviest sets the time for

@@ -40,3 +40,6 @@ roster about its disk while gossip was still finding the others: the node that w
 **The second sitting**, after the fixes in 54 to 57, ran each scenario once more at 300 and 1,000 nodes. The cold start of 1,000 took 6.5 s, the larger side's p99 in a split
 was 82 to 192 ms, and the checker found nothing. The long cut took 17.4 s, which is still too long, and one node peaked at 1,035 MiB, which is new and unexplained.
 We could not get as many machines as the first time, and took fewer and larger ones with the same cores in all. So the two sittings do not isolate what the fixes gained.
+
+**The third sitting**, after [49](49-sharing-a-host-at-a-heal.md), [58](58-what-a-send-waits-for.md) and [59](59-keeping-to-the-memory-budget.md), repeated the target load, the pause and the long cut.
+p99 was 31 ms, the heal took 7.2 s, and no node passed 884 MiB. A seed that took every client's backlog had shown only at 100 nodes, not at 32.

@@ -48,8 +48,8 @@ Then we did profile there: nine nodes on three machines of three cores, with six
 | Both | 1.57% | 1.6, 1.6, 1.5 |
 | Both, and half as many beats, only to price them | 1.31% | 1.1, 1.6, 1.2 |
 
-Scaled to the 3.4% of 300 nodes, the first two would leave 2.1%, which is why we built the others. **No virtual machines could be had to measure all four**, so the
-target is not shown to be met there. On one busy machine, with nine nodes, in alternating runs:
+Scaled to the 3.4% of 300 nodes, the first two would leave 2.1%, which is why we built the others. With all four, and a [timer slack](58-what-a-send-waits-for.md) of 1 ms on both sides,
+40 nodes on five virtual machines went from **2.49% to 1.21%** (one run each). After load they took 1.34%, and at most 58 MiB. 300 were not measured there again. On one busy machine, with nine nodes, in alternating runs:
 
 | | Share of a core | Thread switches a second | Share, with the nodes started out of step |
 | --- | --- | --- | --- |

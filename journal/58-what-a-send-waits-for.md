@@ -2,7 +2,7 @@
 
 **Problem.** On 300 nodes p99 was 87 ms, and [followed the steal](../docs/scale.md#the-target-load). On the machine that lost most, a sync took 5.6 ms and a request 38, seven
 times as long; on the one that lost least, 0.8 and 8.2. And with 30 ms added to every sync, p99 was 106 ms, where waiting for two syncs explains 60.
-Slow things were being waited for one after another. **Everything below was measured on one machine**: no virtual ones were to be had, so the gain under real steal is unknown.
+Slow things were being waited for one after another. The work was done on one machine, and [tried on virtual ones](#on-virtual-machines) only afterwards.
 
 **A model.** 16 nodes at 267 events a second each, two to a core, with `GOMAXPROCS=2`. A real-time process took 3 to 30% of each core, in bursts of 3 ms on average, and
 each sync was put off by a random time, on average 0.5 ms on the best cores and 4 on the worst. Commit `72cfd4f` times each turn's stages, and switches variants every 4 s.
@@ -63,6 +63,23 @@ cannot set it for that thread without privilege, so it is [the operator's](../do
 
 **The gauge** for rounds counted threads that waited for each other. It now leaves out as much as could be that. With one node to a core and `GOMAXPROCS=4`, rounds went from 159 a second
 to none (one run each). The simulator's clusters are too small to choose rounds, so half of its runs now force them.
+
+## On virtual machines
+
+40 nodes on five machines of eight cores, at 10,700 events a second, with timer slack. Old (`1fbce49`) and new (`73c0c03`) took turns, 40 s each.
+No reply was wrong, but our script ended each run before it had checked the totals, so only figures by the second are left.
+
+| | Old | New |
+| --- | --- | --- |
+| p99 of the median second, ms | 21, 22, 25 | 21, 19, 25 |
+| p99 of the worst second | 38, 29, 49 | 26, 26, 36 |
+| Stolen from the worst machine, % | 10, 12, 28 | 14, 13, 34 |
+
+The worst seconds are better, and the usual one is no different. On 300 nodes p99 went [from 87 ms to 31](../docs/scale.md#the-target-load), but with half as much stolen.
+
+**On an idle machine the tail got worse.** In `make bench` at 20,000 a second, three runs each in turn, p50 fell from 4.7-4.9 ms to 3.7-4.2. But p99 went from 14, 18 and 15 ms
+to 40, 13 and 29, and p99.9 from 39-45 to 99-116. Each new run had a longest wait of 116 to 133 ms, twice the old. Saturated, the rate was the same (128-137 and 127-145 thousand) and
+p99 was lower in each pair. Those commits differ by more than this entry's changes, and **we have not found which one stalls**.
 
 ## Wrong guesses, and what is not done
 

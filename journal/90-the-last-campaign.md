@@ -1,6 +1,25 @@
 # The last campaign
 
-What was run after the last change to a node's behaviour (`4e5af09`), and what it found.
+What was run after the last change to a node's or a client's behaviour (`73c0c03`), and what it found.
+
+| Run | Result |
+| --- | --- |
+| Simulator, seeds 1 to 10,000 | No violation. The longest wait was 10.5 s. |
+| `keelhaul chaos --program bin/testbed --faults 1000 --clusters 8 --seed 1500`, keys on | 1,016 faults on 24 clusters and 1.5 million messages: no violation. The longest wait was 6.4 s. |
+| `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 3.1, 0.2 and 4.5 s. The smaller side stopped after 4.0 s, and all shards served 5.3 s after the heal. |
+| `keelhaul drill join drain rolling`, and `grow`, likewise | Every limit met. |
+| The [outside audit](81-an-audit-from-outside.md), `make audit SEED=2` | All 30 plans held, over 299 faults. |
+| [300 nodes on separate machines](../docs/scale.md): the target load, a pause and the long cut | No wrong answer, and no promise broken. |
+| [Real loss of power](50-real-power-loss.md), one change earlier: five machines, three times one and five times all. For a minute one had a slow disk | None wrong of 42,313 recorded messages, or of 100,200 of the benchmark's. The longest wait was 6.0 s. |
+
+A first try, at `84129ed`, was ended after 5,000 seeds, since the audit and a drill had each found something to mend. One of those seeds had failed.
+
+**Seed 4637 ran the checker out of memory.** Many reads had waited through a fault, and Porcupine tried every subset of them before it saw that an order was doomed. A search that
+explodes is often the sign of a history that is really wrong, and a changed program may take another course, so to pass the seed again would have proved nothing. We took the failing
+program, disabled only that search, and saved its history. The model now rejects a doomed order at once; the history was the same to the byte, and holds. Someone else compared the old search,
+the new one and brute force on 281,355 small histories, a third of them wrong, and they always agreed.
+
+## The campaign at `4e5af09`
 
 | Run | Result |
 | --- | --- |
@@ -9,7 +28,7 @@ What was run after the last change to a node's behaviour (`4e5af09`), and what i
 | `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 2.2, 0.3 and 4.1 s. The smaller side stopped after 3.9 s, and all shards served 4.6 s after the heal. |
 | The [outside audit](81-an-audit-from-outside.md) | 18 plans held. Of seven more, one found a wrong figure in the documents. |
 
-## The campaign before it
+## The campaign at `09667a5`
 
 It ran one change earlier, at `09667a5`, and is the reason for that change.
 
@@ -18,7 +37,7 @@ It ran one change earlier, at `09667a5`, and is the reason for that change.
 | Simulator, 9,868 seeds | **One failure**, seed 6266: a wait of 15.3 s under packet loss. The system was at fault, and [far more often](12-neither-dead-nor-well.md#a-leader-whose-words-come-late) than one run in 10,000 suggests. |
 | `keelhaul chaos`, keys on | 1,148 faults on 48 clusters: no violation. |
 | [Real loss of power](50-real-power-loss.md): twelve machines, five times one and five times all | None wrong of 57,801 recorded messages, or of the benchmark's beside them. The longest wait was 5.4 s. |
-| [300 and 1,000 nodes on separate machines](../docs/scale.md) | No wrong answer. One wait of 17.4 s, after a cut of five minutes at full load. **That is not fixed.** |
+| [300 and 1,000 nodes on separate machines](../docs/scale.md) | No wrong answer. One wait of 17.4 s, after a cut of five minutes at full load. It has [since been fixed](49-sharing-a-host-at-a-heal.md). |
 
 The rest of this entry is from a still earlier campaign, at `fd42aeb`.
 
