@@ -8,6 +8,7 @@ What was run after the last change to a node's or a client's behaviour (`73c0c03
 | `keelhaul chaos --program bin/testbed --faults 1000 --clusters 8 --seed 1500`, keys on | 1,016 faults on 24 clusters and 1.5 million messages: no violation. The longest wait was 6.4 s. |
 | `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 3.1, 0.2 and 4.5 s. The smaller side stopped after 4.0 s, and all shards served 5.3 s after the heal. |
 | `keelhaul drill join drain rolling`, and `grow`, likewise | Every limit met. |
+| `keelhaul drill split-directory --hold 5m --load 6000`, likewise | No wrong answer. **Everything stalled at the heal, and the last shard served after 26 s. [That is not fixed](../docs/scale.md#a-heal-that-missed).** |
 | The [outside audit](81-an-audit-from-outside.md), `make audit SEED=2` | All 30 plans held, over 299 faults. |
 | [300 nodes on separate machines](../docs/scale.md): the target load, a pause and the long cut | No wrong answer, and no promise broken. |
 | [Real loss of power](50-real-power-loss.md), one change earlier: five machines, three times one and five times all. For a minute one had a slow disk | None wrong of 42,313 recorded messages, or of 100,200 of the benchmark's. The longest wait was 6.0 s. |
