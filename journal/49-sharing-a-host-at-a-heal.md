@@ -54,11 +54,25 @@ before it can reach the host, so it queued the line for a seed, and all clients 
 
 We had expected larger batches to help, since half of them were no larger than about 30. They drew more refusals, and are out.
 
-RESULTS
+## The result
+
+Every cut here lasted five minutes, and no answer was wrong. The new code is `73c0c03`.
+
+| | Timed, before | Now | All, before | Now |
+| --- | --- | --- | --- | --- |
+| [300 nodes](../docs/scale.md#splits) on 60 machines, 80,000 a second; one run each | 17.4 s | **7.2 s** | 18 s | 11 s |
+| 40 nodes on five machines, 10,700 a second; one run | | 3.7 s | | 5 s |
+| The 100 nodes on one full machine, three runs each in turn | 17.0, 15.0, 16.2 s | 14.1, 13.6, **15.6 s** | 30, 23, 27 s | 21, 22, 23 s |
+| 300 nodes on one machine, with keys, 6,000 a second; one run | | [**26 s**](../docs/scale.md#a-heal-that-missed) | | 26 s |
+
+With a core for each node the promise holds. With a third of one it is met barely or not at all, and the gain is small. With a tenth, and TLS, something else goes wrong.
+
+In four of the twelve runs on 100 nodes, one of them with the new code, the drill also counted some 80,000 turns on the smaller side after its 5 s. Those are just the runs in which the drill ran out of
+file descriptors. A reading that it fails to take counts as zero, and the recorded history showed no such answer, so we take the count to be false. We have not proved that.
 
 ## What it does not do
 
 A host still has to do all the work. In the model the backlog was 7,000 messages on the lightest host and 66,000 on the heaviest, and the heaviest sets the time for
-*all*. A client that queues without limit can make that as long as it likes. What it can no longer do is make the others wait for it.
+*all*. A client that queues without limit can make that as long as it likes. But the others no longer wait for the end of it.
 
 `keelhaul drill split-long --load RATE` now builds up such a backlog with one command. The drill's own 500 sends a second never did.
