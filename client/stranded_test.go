@@ -171,20 +171,25 @@ func behindSlowNodes(t *testing.T, test func(*world, *slowNodes)) {
 	})
 }
 
+// healAndSendFresh ends the stranding on slow nodes, and wants fresh messages answered meanwhile.
+func (w *world) healAndSendFresh(slow *slowNodes) {
+	slow.mu.Lock()
+	slow.perSend = 2 * time.Millisecond // so a backlog of 4,000 is 8 s of work
+	slow.mu.Unlock()
+
+	w.Play(standin.Script{})
+	for i := range 20 {
+		w.send(w.Context(), keyOn(standin.Nodes, i), "a", client.InOrder).want(nil).within(time.Second)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
 func TestBacklogLeavesRoomForFreshMessages(t *testing.T) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {
 		w.strand(new(tally))
 		waiting := w.sendToMany(0, 4000)
 		time.Sleep(10 * time.Second)
-		slow.mu.Lock()
-		slow.perSend = 2 * time.Millisecond // so the backlog is 8 s of work
-		slow.mu.Unlock()
-
-		w.Play(standin.Script{})
-		for i := range 20 {
-			w.send(w.Context(), keyOn(standin.Nodes, i), "a", client.InOrder).want(nil).within(time.Second)
-			time.Sleep(100 * time.Millisecond)
-		}
+		w.healAndSendFresh(slow)
 		for _, s := range waiting {
 			s.want(nil).within(20 * time.Second)
 		}
@@ -205,15 +210,7 @@ func TestBacklogOfABusyActorKeepsItsPaceAndLetsOthersIn(t *testing.T) {
 			quiet = append(quiet, w.send(w.Context(), keyOn(0, 1+i), "a", client.InOrder))
 		}
 		time.Sleep(5 * time.Second)
-		slow.mu.Lock()
-		slow.perSend = 2 * time.Millisecond // so the backlog is 8 s of work
-		slow.mu.Unlock()
-
-		w.Play(standin.Script{})
-		for i := range 20 {
-			w.send(w.Context(), keyOn(standin.Nodes, i), "a", client.InOrder).want(nil).within(time.Second)
-			time.Sleep(100 * time.Millisecond)
-		}
+		w.healAndSendFresh(slow)
 		for _, s := range quiet {
 			s.want(nil).within(7 * time.Second)
 		}
