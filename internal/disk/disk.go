@@ -77,7 +77,10 @@ type Disk struct {
 // An Option changes how a disk is opened.
 type Option func(*settings)
 
-type settings struct{ memory int64 }
+type settings struct {
+	memory  int64
+	collect func() (resident int64)
+}
 
 // WithMemory bounds the store's caches and write buffers, in bytes.
 func WithMemory(bytes int64) Option { return func(s *settings) { s.memory = bytes } }
@@ -109,7 +112,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	syncs := newSyncHistogram()
 	d.guard = newGuard(e.FS, d.Fail, d.failed, syncs)
 	if d.failStore(checkLogTail(e.FS, folder.store)); d.Err() == nil {
-		d.openStore(s.memory)
+		d.openStore(s)
 	}
 	if d.Err() == nil {
 		d.Fail(d.load())

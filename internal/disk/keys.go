@@ -12,4 +12,7 @@ const (
 	// Rows that are replicated.
 	KindDirectory = 0x10
 	KindJournal   = 0x20 // the first of the journal's kinds, which run up to 0x3f
+
+	// No row is of this kind. It comes last, so that no table of rows spans it.
+	kindNothing = 0xff
 )

@@ -18,9 +18,21 @@ func (d *Disk) ShrinkCache() (restore func()) {
 	return d.cache.Reserve(max(0, int(d.cache.MaxSize())-int(buffers.Size+buffers.ZombieSize)-restingCache))
 }
 
+// flush writes out the buffer in use, and reports whether that ended before the disk failed.
+func (d *Disk) flush(db *pebble.DB) bool {
+	flushed, err := db.AsyncFlush()
+	d.failStore(err)
+	select {
+	case <-flushed:
+		return true
+	case <-d.failed:
+		return false
+	}
+}
+
 // replayApart writes a long log out to tables, in a store that it then closes.
 // Pebble's write buffers grow during a replay, and never shrink. This way the
-// store that stays open starts with small ones, however busy its last life was.
+// store that stays open starts with unused ones, however busy its last life was.
 func (d *Disk) replayApart(options *pebble.Options) error {
 	// Whatever is wrong with the logs, Open will say.
 	logs, _ := wal.Scan(wal.Dir{FS: d.guard, Dirname: d.folder.store})

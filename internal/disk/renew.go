@@ -89,18 +89,8 @@ func (r renewal) dislodge(resident int64) bool {
 	return true
 }
 
-// flush writes out the buffer in use, unless work has arrived or the disk has failed.
+// flush is the disk's, unless work has arrived or the disk has failed.
 func (r renewal) flush() bool {
 	d := r.disk
-	if d.Err() != nil || d.DB.Metrics().WAL.BytesIn > r.written+busyAfter {
-		return false
-	}
-	flushed, err := d.DB.AsyncFlush()
-	d.failStore(err)
-	select {
-	case <-flushed:
-		return true
-	case <-d.failed:
-		return false
-	}
+	return d.Err() == nil && d.DB.Metrics().WAL.BytesIn <= r.written+busyAfter && d.flush(d.DB)
 }

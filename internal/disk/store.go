@@ -25,10 +25,10 @@ const (
 )
 
 // openStore sets d.DB, or fails the disk.
-func (d *Disk) openStore(memory int64) {
-	d.cache = pebble.NewCache(memory)
+func (d *Disk) openStore(s settings) {
+	d.cache = pebble.NewCache(s.memory)
 	defer d.cache.Unref() // an open store holds it too
-	options := d.storeOptions(memory)
+	options := d.storeOptions(s.memory)
 	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
 
 	// A new store begins in Pebble's oldest format, and so does its first log, which
@@ -52,7 +52,9 @@ func (d *Disk) openStore(memory int64) {
 		if err == nil && raised {
 			err = db.Flush() // for a new log
 		}
-		d.failStore(err)
+		if d.failStore(err); s.collect != nil && options.MemTableSize > smallBuffer {
+			d.growBuffers(db, options.MemTableSize, s.collect)
+		}
 		opened <- db
 	}()
 	select {

@@ -49,9 +49,9 @@ type Config struct {
 
 	// Memory is the node's budget in bytes; [DefaultMemory] if zero.
 	Memory int64
-	// Resting, if set, is called now and then while the node has next to nothing to
-	// do, and has let go of memory. It is to hand that back to the system, and say
-	// how many bytes the process still has.
+	// Resting, if set, is called while the node starts, and now and then while it has next
+	// to nothing to do, and has let go of memory. It is to hand that back to the system,
+	// and say how many bytes the process still has.
 	Resting func() (resident int64)
 	// Processors, if set, lets a node at rest run the whole process on one.
 	Processors Processors

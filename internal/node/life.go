@@ -59,7 +59,7 @@ func begin(cfg Config) (*life, error) {
 	cfg.Env.Log = slog.New(naming{cfg.Env.Log.Handler(), l.nameOf})
 	cfg.Env.Pulse = new(env.Pulse)
 	e, peers := cfg.Env, cfg.peerEnv()
-	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(cfg.storeMemory()))
+	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(cfg.storeMemory()), disk.WithCollector(cfg.Resting))
 	if err != nil {
 		return nil, err
 	}

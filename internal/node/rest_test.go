@@ -99,3 +99,20 @@ func TestIdleNodeRenewsItsWriteBuffers(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeNodeAllocatesItsWriteBuffersAsItStarts(t *testing.T) {
+	runLone(t, false, func(n *lone) {
+		n.stop()
+		<-n.exit
+		var collections atomic.Int64
+		n.config.Resting = func() int64 { collections.Add(1); return 0 }
+		n.config.Memory = 2 << 30
+		n.config.Env.Metrics = prometheus.NewRegistry()
+		n.start()
+		n.found()
+		n.pay(200, "")
+		if collections.Load() == 0 {
+			t.Error("it served without a collection, so its buffers will grow under load")
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package disk
+
+import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// Pebble's write buffers begin at 256 KiB, and each is twice the last until two have
+// the full size. From then on those two take turns. Each new one is allocated by the
+// write that found the last one full, and all other writes wait for it.
+//
+// That is quick if the memory comes untouched from the system. But if a single page
+// of it was freed lately, Go clears all of it, which takes 100 ms for 128 MiB. In a
+// busy process that befalls about one buffer in eight. So we have them allocated
+// before there is work, and right after a collection, when no such page is left.
+
+const (
+	// smallBuffer is cleared in about 30 ms, which is not worth a slower start.
+	smallBuffer = 32 << 20
+	// maxDoublings is more than the largest buffer needs.
+	maxDoublings = 12
+)
+
+// WithCollector has large write buffers allocated as the disk is opened. They take no
+// memory until they are written to. collect is as for [Disk.RenewBuffers], or nil.
+func WithCollector(collect func() (resident int64)) Option {
+	return func(s *settings) { s.collect = collect }
+}
+
+// growBuffers leaves db with two buffers of the full size. Pebble has no call for this.
+// But to excise a key that is in the buffer begins one of twice the size, and a flush
+// then begins another like it. Should Pebble change its ways, only time is lost.
+func (d *Disk) growBuffers(db *pebble.DB, full uint64, collect func() int64) {
+	nothing := pebble.KeyRange{Start: []byte{kindNothing}, End: []byte{kindNothing, 0}}
+	for range maxDoublings {
+		if d.Err() != nil || db.Metrics().MemTable.Size >= full {
+			return
+		}
+		collect()
+		d.failStore(db.Delete(nothing.Start, pebble.NoSync))
+		d.failStore(db.Excise(context.Background(), nothing))
+		collect()
+		d.flush(db)
+	}
+}
