@@ -77,9 +77,9 @@ No reply was wrong, but our script ended each run before it had checked the tota
 
 The worst seconds are better, and the usual one is no different. On 300 nodes p99 went [from 87 ms to 31](../docs/scale.md#the-target-load), but with half as much stolen.
 
-**On an idle machine the tail got worse.** In `make bench` at 20,000 a second, three runs each in turn, p50 fell from 4.7-4.9 ms to 3.7-4.2. But p99 went from 14, 18 and 15 ms
+**On an idle machine the tail seemed worse.** In `make bench` at 20,000 a second, three runs each in turn, p50 fell from 4.7-4.9 ms to 3.7-4.2. But p99 went from 14, 18 and 15 ms
 to 40, 13 and 29, and p99.9 from 39-45 to 99-116. Each new run had a longest wait of 116 to 133 ms, twice the old. Saturated, the rate was the same (128-137 and 127-145 thousand) and
-p99 was lower in each pair. Those commits differ by more than this entry's changes, and **we have not found which one stalls**.
+p99 was lower in each pair. More runs showed that [both commits had that stall](63-a-regression-that-was-a-lottery.md), by chance, and it is now gone.
 
 ## Wrong guesses, and what is not done
 

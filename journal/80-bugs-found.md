@@ -51,6 +51,7 @@ The bugs that were found in code that we had thought finished. Where a number li
 | Willingness took over 500 ms to spread in 74 of 4,000 runs. | `TestWillingnessSpreads` | Probably a missed rumour. | Small clusters swap lists at once. |
 | A small, busy collection scanned five times slower than a huge one. | `BenchmarkMillion` | The scan stepped through old versions. | Skip them ([66](66-collections-and-ending.md)). |
 | Generated clients would send no token. | An OpenAPI linter | A struct dropped the `security` field. | Keep it ([87](87-documents-that-run.md)). |
+| Soon after a start, a busy node might stop writing for 100 ms. | `make bench` | Go cleared a new write buffer while all writes waited. | They are allocated at the start ([63](63-a-regression-that-was-a-lottery.md)). |
 
 ## By reading
 

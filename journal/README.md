@@ -91,6 +91,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [57](57-what-an-idle-node-costs.md) What wakes an idle node, and why its memory grew.
 - [58](58-what-a-send-waits-for.md) Three waits that a send did not need, the leader's own disk above all.
 - [59](59-keeping-to-the-memory-budget.md) What fills `--memory`, keeping within it, and giving it back.
+- [63](63-a-regression-that-was-a-lottery.md) A stall of 100 ms that we took for a regression, and why write buffers are allocated at the start.
 
 ## Testing, and what it found
 
