@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/test/memnet"
@@ -268,5 +270,23 @@ func TestPeerThatGossipHoldsDeadIsSeldomDialled(t *testing.T) {
 		if took := untilFlowing(a, b, time.Minute); took > 1500*time.Millisecond {
 			t.Errorf("traffic flowed %v after gossip thought again", took)
 		}
+	})
+}
+
+func TestHealDialsNoPeerThatWasOnlyAskedOnce(t *testing.T) {
+	withPair(t, func(t *testing.T, network *memnet.Net, a, b *testNode) {
+		network.Cut([]string{a.ip}, []string{b.ip})
+		a.mourns.Store(true)
+		a.wantCall(t, 2, kindEcho, ErrNotSent)
+		time.Sleep(time.Second)
+
+		network.Heal()
+		a.mourns.Store(false)
+		time.Sleep(10 * time.Second)
+		var open dto.Metric
+		if a.metrics.connections.Write(&open); open.Gauge.GetValue() > 0 {
+			t.Errorf("%v connections are open, with nothing to send", open.Gauge.GetValue())
+		}
+		a.wantCall(t, 2, kindEcho)
 	})
 }

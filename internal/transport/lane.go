@@ -19,7 +19,9 @@ const (
 	// deadRedial is the pause for a peer that gossip holds dead, which after a cut
 	// may be hundreds. It ends as soon as gossip thinks again, or the peer dials us.
 	deadRedial = 4 * time.Second
-	// A peer that is down is dialled for this long after it was last wanted.
+	// A peer that is down is dialled for this long after it was last wanted. One that
+	// is held dead must be wanted anew for each dial. Otherwise a heal would begin with
+	// a handshake for every peer that was lately asked anything, and nothing to send.
 	redialFor = 5 * time.Second
 	// A connection is closed after one to two of these without use.
 	idlePeriod = time.Minute
@@ -138,6 +140,10 @@ func (l *lane) run() {
 		if err != errIdle {
 			l.fail(err, down)
 		}
+		if down && l.mourned() {
+			until = time.Time{}
+			l.unwant()
+		}
 		if !l.rest(pause, down) {
 			l.fail(errClosed, true)
 			return
@@ -151,7 +157,7 @@ func (l *lane) run() {
 
 // rest waits between two dials, and reports false if the transport has closed.
 func (l *lane) rest(pause time.Duration, down bool) bool {
-	for began, dead := time.Now(), l.t.cfg.Dead; ; pause = min(2*pause+minRedial, maxRedial) {
+	for began := time.Now(); ; pause = min(2*pause+minRedial, maxRedial) {
 		select {
 		case <-time.After(l.t.cfg.Env.Jitter(pause)):
 		case <-l.revived:
@@ -159,10 +165,18 @@ func (l *lane) rest(pause time.Duration, down bool) bool {
 		case <-l.t.ctx.Done():
 			return false
 		}
-		if !down || dead == nil || !dead(l.peer.id) || time.Since(began) >= deadRedial {
+		if !down || !l.mourned() || time.Since(began) >= deadRedial {
 			return true
 		}
 	}
+}
+
+func (l *lane) mourned() bool { return l.t.cfg.Dead != nil && l.t.cfg.Dead(l.peer.id) }
+
+func (l *lane) unwant() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.wanted = false
 }
 
 // retire stops the lane unless there is a reason to dial. A stopped lane bears
