@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"log/slog"
+	"net"
 	"os"
 	"strings"
 	"testing"
@@ -116,4 +117,35 @@ func FuzzUnseal(f *testing.F) {
 			t.Errorf("opened %v, when altered %v, when never sealed %v", ok, altered, forged)
 		}
 	})
+}
+
+// shake connects two rings as nodes do, and reports whether they resumed a session.
+func shake(from, to *Ring) (resumed bool, err error) {
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	near, far := must.Get(net.Dial("tcp", listener.Addr().String())), must.Get(listener.Accept())
+	defer near.Close()
+	go func() {
+		defer far.Close()
+		_, _ = tls.Server(far, to.PeerConfig()).Write([]byte{0})
+	}()
+	c := tls.Client(near, from.PeerConfig())
+	_, err = c.Read(make([]byte, 1))
+	return c.ConnectionState().DidResume, err
+}
+
+func TestASessionIsGoodWithAllNodesUntilTheSecretChanges(t *testing.T) {
+	f, a := create(t)
+	open := func() *Ring { return must.Get(Open(a.env, f, nil)) }
+	if first, second := must.Get(shake(a, open())), must.Get(shake(a, open())); first || !second {
+		t.Errorf("resumed with the first node: %v, and with the next: %v", first, second)
+	}
+
+	// Node a stands for a thief, who keeps the old key and the latest session that it got.
+	for step := 1; step <= 3; step++ {
+		must.Get(f.Rotate())
+		if resumed, err := shake(a, open()); resumed || (err != nil) != (step > 1) {
+			t.Errorf("after step %d of a rotation: resumed %v, error %v", step, resumed, err)
+		}
+	}
 }

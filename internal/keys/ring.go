@@ -2,6 +2,7 @@ package keys
 
 import (
 	"context"
+	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
@@ -125,9 +126,17 @@ func (s *state) load(hosts []string) error {
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{own},
 		RootCAs: trusted, ServerName: peerName,
 		ClientCAs: trusted, ClientAuth: tls.RequireAndVerifyClientCert,
-		SessionTicketsDisabled:      true, // so that every connection proves a key that is still in force
-		DynamicRecordSizingDisabled: true, // small records help browsers, and cost a system call each
+		ClientSessionCache:          tls.NewLRUClientSessionCache(1), // all peers have one name
+		DynamicRecordSizingDisabled: true,                            // small records help browsers, and cost a system call each
 	}
+	// A heal has each node meet hundreds of others. A session that one of them has granted
+	// is good with all, and spares both ends the certificates. Any change to the secret
+	// voids every session, so that none outlives the key that it proved.
+	tickets, err := hkdf.Key(sha256.New, []byte(s.cluster), nil, "sessions between nodes", 32)
+	if err != nil {
+		return err
+	}
+	s.peer.SetSessionTicketKeys([][32]byte{[32]byte(tickets)})
 
 	if s.apiCert == "" && s.apiKey == "" {
 		s.api, err = s.authorities[0].issueAPI(hosts, s.loaded)
