@@ -34,6 +34,15 @@ type Cluster struct {
 	Restoring bool   `json:"restoring,omitempty"`
 }
 
+// Standing is the answer to GET /v1/cluster?brief=true: the part of a [Cluster] that is
+// about the node itself. The rest takes milliseconds to work out in a large cluster.
+type Standing struct {
+	ID         string `json:"id,omitempty"`
+	Node       string `json:"node"`
+	InMajority bool   `json:"in_majority"`
+	Waiting    string `json:"waiting,omitempty"`
+}
+
 // The states of a [Node].
 const (
 	NodeAlive    = "alive"

@@ -91,6 +91,7 @@ func (f *fake) Placement(ident.Actor) (api.Placement, error) {
 	return api.Placement{Shard: 12, Host: "n3", Replicas: []string{"n3"}}, nil
 }
 
+func (f *fake) Standing() api.Standing      { return api.Standing{Node: "n1"} }
 func (f *fake) Status() api.Cluster         { return api.Cluster{Node: "n1"} }
 func (f *fake) Routes() (api.Routes, error) { return api.Routes{}, nil }
 func (f *fake) Vouch() error                { return failure("fail:conflict") }

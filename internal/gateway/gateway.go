@@ -36,6 +36,7 @@ type Actors interface {
 type Cluster interface {
 	Init(context.Context, api.Init) error
 	Status() api.Cluster
+	Standing() api.Standing
 	Placement(ident.Actor) (api.Placement, error)
 	Routes() (api.Routes, error)
 	// Ready returns nil if the node takes sends, and otherwise why not.

@@ -54,10 +54,19 @@ func (c cluster) Ready() *api.Error {
 
 func (c cluster) Status() api.Cluster {
 	status := c.Directory.Status()
-	if err := c.Ready(); err != nil {
-		status.Waiting = err.Detail
-	}
+	status.Waiting = c.Standing().Waiting
 	return status
+}
+
+func (c cluster) Standing() api.Standing {
+	standing := api.Standing{Node: c.life.cfg.Name, InMajority: c.life.members.InMajority(), Waiting: c.Waiting()}
+	if t := c.Table(); t != nil {
+		standing.ID = t.Cluster.String()
+	}
+	if err := c.Ready(); err != nil {
+		standing.Waiting = err.Detail
+	}
+	return standing
 }
 
 func (c cluster) Vouch() error {

@@ -44,6 +44,7 @@ func TestFounding(t *testing.T) {
 	c.await("/readyz", `{}`)
 	c.send("shipment/x", "payment", "1", `{"cents":1}`).expect(200, `{"position":1,"duplicate":false}`)
 	c.await("/v1/cluster", `{"in_majority":true,"nodes":[{"state":"alive"}],"shards":{"total":5,"unavailable":0,"under_replicated":0}}`)
+	c.get("/v1/cluster?brief=true").expect(200, `{"in_majority":true}`)
 }
 
 func TestLosingNodes(t *testing.T) {
@@ -85,6 +86,7 @@ func TestLosingNodes(t *testing.T) {
 
 	others[1].Kill()
 	c.await("/v1/cluster", `{"in_majority":false}`)
+	c.get("/v1/cluster?brief=true").expect(200, `{"in_majority":false}`)
 	c.get("/healthz").expect(200, `{}`)
 	c.get("/readyz").expectCode(503, "minority")
 	c.get(pathOf(box), "Keelhaul-Timeout-Ms", shortly).expectCode(503, "minority")

@@ -139,6 +139,10 @@ func (n *node) Init(context.Context, api.Init) error {
 
 func (n *node) Placement(a ident.Actor) (api.Placement, error) { return placement(ShardOf(a)), nil }
 
+func (n *node) Standing() api.Standing {
+	return api.Standing{ID: "standin", Node: name(n.index), InMajority: true}
+}
+
 func (n *node) Status() api.Cluster {
 	status := api.Cluster{ID: "standin", Node: name(n.index), Initialized: true, InMajority: true, Shards: api.ShardCounts{Total: Shards}}
 	for i, url := range n.URLs {
