@@ -2,9 +2,13 @@ package drill
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -121,5 +125,24 @@ func TestSidesKeepMachinesWholeAndPlaceTheDirectory(t *testing.T) {
 		if len(side) != 130 || keepers >= 3 != withDirectory {
 			t.Errorf("a side of %d has %d of the directory's 5 replicas", len(side), keepers)
 		}
+	}
+}
+
+func TestAFailedReadingIsNotOneOfZero(t *testing.T) {
+	var broken atomic.Bool
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if broken.Load() {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprintln(w, "keelhaul_host_turns_total 80000")
+	}))
+	defer node.Close()
+	s := &stage{remote: newRemote(node.URL, nil, api.Credentials{}), ctx: t.Context()}
+
+	broken.Store(true)
+	before := s.read([]string{node.URL})
+	broken.Store(false)
+	if turns := s.read([]string{node.URL}).since(before).sum("host_turns_total"); turns != 0 || s.err == nil {
+		t.Errorf("it counted %v turns, with the error %v", turns, s.err)
 	}
 }

@@ -75,7 +75,7 @@ type reading map[string]float64
 // readings are those of several nodes, at about the same time.
 type readings []reading
 
-// scrape reads the metrics of all these nodes, or fails.
+// scrape reads the metrics of all these nodes. If it fails, some of the readings are nil.
 func (r *remote) scrape(ctx context.Context, urls []string) (readings, error) {
 	all := make(readings, len(urls))
 	var failure atomic.Pointer[error]
@@ -92,6 +92,7 @@ func (r *remote) scrape(ctx context.Context, urls []string) (readings, error) {
 			return lines.Err()
 		})
 		if err != nil {
+			all[i] = nil
 			failure.Store(&err)
 		}
 	})
@@ -101,10 +102,14 @@ func (r *remote) scrape(ctx context.Context, urls []string) (readings, error) {
 	return all, nil
 }
 
-// since returns how much each metric has grown on each node.
+// since returns how much each metric has grown on each node that was read both times.
+// A failed reading fails the drill by itself, and must not also pass for a reading of zero.
 func (rs readings) since(before readings) readings {
 	growth := make(readings, len(rs))
 	for i, r := range rs {
+		if before[i] == nil {
+			continue
+		}
 		growth[i] = reading{}
 		for name, value := range r {
 			growth[i][name] = value - before[i][name]
