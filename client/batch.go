@@ -19,7 +19,7 @@ var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.A
 // post makes one attempt at each call, in one request. It needs no lock: what it
 // reads of a call does not change while that is in flight.
 func (c *Client) post(n *node, calls []*call, patience time.Duration) []outcome {
-	answer, retryAfter, err := c.exchange(c.ctx, http.MethodPost, n.url, "/v1/batch", encodeBatch(calls), patience)
+	answer, retryAfter, err := c.exchange(c.ctx, n, http.MethodPost, "/v1/batch", encodeBatch(calls), patience)
 	outcomes := make([]outcome, len(calls))
 	if err == nil {
 		if err = decodeResults(answer, outcomes); err != nil {

@@ -44,7 +44,8 @@ type Config struct {
 	// AttemptTimeout is how long a node may stay silent before the Client turns
 	// to another. The default, 1.4 s, suits a cluster up to 200 ms away. A node
 	// whose answers have been slow, or that is sent a backlog, gets up to three
-	// times as long.
+	// times as long. When requests to all nodes take over a quarter of it, the
+	// Client takes the cluster for congested, and makes fewer and larger ones.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP.
@@ -69,6 +70,7 @@ type Client struct {
 	attemptTimeout time.Duration
 	randN          func(int64) int64
 	lateReads      chan struct{} // a slot for each that is under way
+	congestion     congestion
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -76,7 +78,7 @@ type Client struct {
 
 	// mu guards the rest, and every line, call, lane and node. It is never held
 	// across I/O, encoding or a caller's function.
-	mu         sync.Mutex
+	mu         combiner
 	closed     bool
 	ordered    map[ident.Actor]*line
 	lines      map[*line]struct{} // every line that is not empty
@@ -84,7 +86,7 @@ type Client struct {
 	stalled    int                // of which, in stalled lines
 	delivering int                // goroutines that are calling done functions
 	room       chan struct{}      // if not nil, closed when one of those three changes
-	hoping     int                // reads that wait for a stranded shard
+	hopes      []hope             // of all that waits for a stranded shard
 	holds      map[ident.Shard]*hold
 	worked     map[ident.Shard]time.Time // when each last took a turn for us
 	nodes      map[string]*node          // by URL
@@ -112,6 +114,7 @@ func New(config Config) (*Client, error) {
 		worked:         map[ident.Shard]time.Time{},
 		nodes:          map[string]*node{},
 	}
+	c.congestion.threshold = c.attemptTimeout / 4
 	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
 	c.credentials.Store(&credentials)
 	if config.Rand != nil {
@@ -135,7 +138,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	if c.transport == nil {
-		c.ownTransport = c.newTransport(config.Dial)
+		c.ownTransport = c.newTransport(config)
 		c.transport = c.ownTransport
 	}
 	return c, nil
@@ -162,28 +165,20 @@ func (c *Client) SetToken(token string) {
 
 // Flush waits until no message is unanswered, and every done has returned.
 func (c *Client) Flush(ctx context.Context) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for c.pending > 0 || c.delivering > 0 {
-		if err := c.awaitRoom(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+	return c.when(ctx, func() bool { return c.pending == 0 && c.delivering == 0 })
 }
 
 // Close fails every unanswered message with [ErrClosed], and returns when the
 // Client has stopped. Call [Client.Flush] first to let them finish.
 func (c *Client) Close() {
-	var results results
-	c.mu.Lock()
-	c.closed = true
-	for l := range c.lines {
-		for l.head != nil {
-			c.settle(l.head, Ack{}, l.head.failure(ErrClosed), &results)
+	c.deliver(func(out *results) {
+		c.closed = true
+		for l := range c.lines {
+			for l.head != nil {
+				c.settle(l.head, Ack{}, l.head.failure(ErrClosed), out)
+			}
 		}
-	}
-	c.unlockAndDeliver(results)
+	})
 
 	c.stop()
 	c.workers.Wait()
@@ -193,19 +188,26 @@ func (c *Client) Close() {
 	}
 }
 
-// awaitRoom releases c.mu until c.room is next closed.
-func (c *Client) awaitRoom(ctx context.Context) error {
-	if c.room == nil {
-		c.room = make(chan struct{})
-	}
-	room := c.room
-	c.mu.Unlock()
-	defer c.mu.Lock()
-	select {
-	case <-room:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+// when runs try under c.mu, and again each time that c.room is closed, until it succeeds.
+func (c *Client) when(ctx context.Context, try func() bool) error {
+	for {
+		var room chan struct{}
+		c.mu.do(func() {
+			if !try() {
+				if c.room == nil {
+					c.room = make(chan struct{})
+				}
+				room = c.room
+			}
+		})
+		if room == nil {
+			return nil
+		}
+		select {
+		case <-room:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }
 
@@ -219,11 +221,11 @@ func (c *Client) signalRoom() {
 // after runs f under c.mu once d has passed, unless the Client is closed by then.
 func (c *Client) after(d time.Duration, f func()) {
 	time.AfterFunc(d, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if !c.closed {
-			f()
-		}
+		c.mu.do(func() {
+			if !c.closed {
+				f()
+			}
+		})
 	})
 }
 

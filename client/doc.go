@@ -49,5 +49,6 @@
 // (hold.go), in silence if it is cut off (stranded.go). When it is back they go by a
 // fourth lane, in batches of a size that the host answers in good time. Routes and
 // the nodes' health (routes.go, node.go) only choose between lanes. They may be
-// wrong at no cost but time, since every node answers for every actor.
+// wrong at no cost but time, since every node answers for every actor. When all of
+// them are slow, the Client spends time to save them work (congestion.go).
 package client

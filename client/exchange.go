@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -25,50 +24,34 @@ const (
 
 var errSilent = errors.New("it stayed silent for too long")
 
-// dialError is a failure to connect, so nothing was sent.
-type dialError struct{ error }
-
-func (e dialError) Unwrap() error { return e.error }
-
-func (c *Client) newTransport(dial func(context.Context, string) (net.Conn, error)) *http.Transport {
-	if dial == nil {
-		dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
-	}
-	return &http.Transport{
-		// net/http lets a dial outlive its request. It must not outlive us.
-		DialContext: func(_ context.Context, _, address string) (net.Conn, error) {
-			ctx, cancel := context.WithTimeout(c.ctx, c.attemptTimeout)
-			defer cancel()
-			conn, err := dial(ctx, address)
-			if err != nil {
-				return nil, dialError{err}
-			}
-			return conn, nil
-		},
-		TLSClientConfig:     c.credentials.Load().TLS.Clone(),
-		TLSHandshakeTimeout: c.attemptTimeout,
-		MaxIdleConnsPerHost: 4 * maxRequests,
-		IdleConnTimeout:     30 * time.Second,
-		DisableCompression:  true,
-	}
-}
-
 // exchange makes one request, and returns the body of a good answer and any
 // Retry-After. The error is an *api.Error, unwrapped, if and only if a Keelhaul
 // node gave it; any other means that the node is not to be counted on.
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, method, base, path string, body []byte, patience time.Duration) ([]byte, time.Duration, error) {
+func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, patience time.Duration) ([]byte, time.Duration, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	over := ctx.Done()
 	upload := time.Duration(len(body)) * time.Second / slowestUpload
-	watchdog := time.AfterFunc(patience+upload, func() { cancel(errSilent) })
+	watchdog := time.AfterFunc(patience+upload, func() {
+		// If things have slowed down meanwhile, the silence says less.
+		select {
+		case <-time.After(c.patience(n) - patience):
+			cancel(errSilent)
+		case <-over:
+		}
+	})
 	defer watchdog.Stop()
+	if delay := c.congestion.delay(); n.exchanges.Add(1) > 1 && delay > 0 {
+		var stop context.CancelFunc
+		ctx, stop = preferShared(ctx, delay)
+		defer stop()
+	}
+	defer n.exchanges.Add(-1)
 
-	req, err := http.NewRequestWithContext(ctx, method, base+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -79,18 +62,18 @@ func (c *Client) exchange(ctx context.Context, method, base, path string, body [
 	}
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
-		return nil, 0, fmt.Errorf("no answer from %s: %w", base, err)
+		return nil, 0, fmt.Errorf("no answer from %s: %w", n.url, err)
 	}
 	defer resp.Body.Close()
 
 	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), api.MaxBatchBytes)+bytes.MinRead))
 	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, maxAnswerBytes), watchdog, patience}); err != nil {
-		return nil, 0, fmt.Errorf("half an answer from %s: %w", base, err)
+		return nil, 0, fmt.Errorf("half an answer from %s: %w", n.url, err)
 	}
 	if resp.StatusCode == http.StatusOK {
 		return answer.Bytes(), 0, nil
 	}
-	retryAfter, err := failureOf(base, resp, answer.Bytes())
+	retryAfter, err := failureOf(n.url, resp, answer.Bytes())
 	return nil, retryAfter, err
 }
 
@@ -128,7 +111,7 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
-	answer, retryAfter, err := c.exchange(ctx, http.MethodGet, n.url, path, nil, c.patience(n))
+	answer, retryAfter, err := c.exchange(ctx, n, http.MethodGet, path, nil, c.patience(n))
 	if err != nil {
 		return retryAfter, err
 	}

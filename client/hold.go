@@ -21,8 +21,8 @@ type hold struct {
 	lines     []*line
 	trials    int
 	notBefore time.Time
-	timed     bool      // a timer will review it
-	doubtAt   time.Time // while the shard is stranded, when it is tried regardless
+	timed     bool // a timer or a hope will review it
+	stranded  bool // the routes have called the shard so
 }
 
 // review makes a trial if one is due, and sees to the next.
@@ -30,13 +30,15 @@ func (c *Client) review(h *hold) {
 	if h.timed || len(h.lines) == 0 {
 		return
 	}
-	wait := c.respite(h)
-	if wait <= 0 {
+	if h.stranded || c.stranded(h.lines[0].slice) {
+		c.strand(h)
+		return
+	}
+	if time.Until(h.notBefore) <= 0 {
 		c.try(h)
-		wait = time.Until(h.notBefore)
 	}
 	h.timed = true
-	c.after(wait, func() {
+	c.after(time.Until(h.notBefore), func() {
 		h.timed = false
 		c.review(h)
 	})

@@ -88,11 +88,15 @@ func (c *Client) queue(l *line) (ln *lane) {
 // pump starts as many of a lane's requests as are due. Every request pumps its
 // lane again when it returns.
 func (c *Client) pump(ln *lane, lingered bool) {
+	eager, linger := eagerRequests, linger
+	if delay := c.congestion.delay(); delay > 0 {
+		eager, linger = 1, delay
+	}
 	for len(ln.queue) > 0 {
 		if ln.requests >= maxRequests || (ln.kind != fresh && ln.requests >= retryRequests) {
 			return
 		}
-		if ln.requests >= eagerRequests && len(ln.queue) < batchSends && !lingered {
+		if ln.requests >= eager && len(ln.queue) < batchSends && !lingered {
 			c.pumpLater(ln, linger)
 			return
 		}
@@ -152,7 +156,7 @@ func (c *Client) astray(l *line, ln *lane) bool {
 	return host != nil && host != ln.node && c.usable(host)
 }
 
-// request makes one request, and takes in its outcomes.
+// request sends a batch, and sees to its outcomes.
 func (c *Client) request(ln *lane, calls []*call) {
 	n, left := ln.node, time.Now()
 	patience := c.patience(n)
@@ -160,27 +164,34 @@ func (c *Client) request(ln *lane, calls []*call) {
 		patience = c.mostPatience() // a busy node lets such batches wait behind all else
 	}
 	outcomes := c.post(n, calls, patience)
+	took := time.Since(left)
+	c.deliver(func(out *results) {
+		if !c.closed {
+			c.conclude(ln, calls, outcomes, left, took, out)
+		}
+	})
+}
 
-	out := make(results, 0, len(calls))
-	c.mu.Lock()
-	defer func() { c.unlockAndDeliver(out) }()
-	if c.closed {
-		return
-	}
+// conclude takes in the outcomes of a request, and sends what they set free.
+func (c *Client) conclude(ln *lane, calls []*call, outcomes []outcome, left time.Time, took time.Duration, out *results) {
+	n := ln.node
 	ln.requests--
-
+	*out = make(results, 0, len(calls))
 	lines := make([]*line, len(calls))
 	for i, k := range calls {
 		lines[i] = k.line
-		c.land(k, outcomes[i], &out)
+		c.land(k, outcomes[i], out)
 	}
 	lines = append(lines, c.judge(n, left, lines, outcomes)...)
 	failed := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err != nil && uncertain(o.err) })
-	took := time.Since(left)
 	if !failed && ln.kind != retry && slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err == nil }) {
 		n.noteLatency(took)
+		if ln.kind == fresh {
+			c.congestion.note(took)
+		}
 	}
 	if ln.kind == backlog {
+		took -= c.congestion.delay()
 		if slices.ContainsFunc(outcomes, outcome.shed) {
 			took = c.attemptTimeout
 		}

@@ -21,6 +21,7 @@ type node struct {
 	retry, backlog lane
 	worked         time.Time    // when a message last took its turn through it
 	latency        atomic.Int64 // of requests that wholly succeeded, smoothed; a time.Duration
+	exchanges      atomic.Int32 // under way
 
 	probing   bool
 	failures  int // probes in a row
@@ -74,7 +75,7 @@ func (c *Client) pick(r route, failures int) *node {
 // node has been taking. Under a fixed limit, an overloaded node comes to finish
 // everything just too late, is sent it all again, and never recovers.
 func (c *Client) patience(n *node) time.Duration {
-	return min(max(4*time.Duration(n.latency.Load()), c.attemptTimeout), c.mostPatience())
+	return min(max(4*time.Duration(n.latency.Load()), 4*c.congestion.delay(), c.attemptTimeout), c.mostPatience())
 }
 
 func (c *Client) mostPatience() time.Duration { return 3 * c.attemptTimeout }
@@ -116,30 +117,24 @@ func (c *Client) usable(n *node) bool {
 // probe finds out whether a node takes sends for the given cluster, or for any
 // if that is empty.
 func (c *Client) probe(n *node, cluster string) {
-	view, err := c.view(n)
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	n.probing = false
-	if err == nil && view.InMajority && view.Waiting == "" && (cluster == "" || view.ID == cluster) {
-		n.up, n.failures = true, 0
-		c.routing.doubt() // it may have taken its shards back
-		return
-	}
-	n.failures++
-	gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
-	n.nextProbe = time.Now().Add(gap + time.Duration(c.randN(int64(gap/2))))
+	standing, err := c.standing(n)
+	good := err == nil && standing.InMajority && standing.Waiting == "" && (cluster == "" || standing.ID == cluster)
+	c.mu.do(func() {
+		n.probing = false
+		if good {
+			n.up, n.failures = true, 0
+			c.routing.doubt() // it may have taken its shards back
+			return
+		}
+		n.failures++
+		gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
+		n.nextProbe = time.Now().Add(gap + time.Duration(c.randN(int64(gap/2))))
+	})
 }
 
-// clusterView is the part of an [api.Cluster] that is about the node itself.
-type clusterView struct {
-	ID         string `json:"id"`
-	InMajority bool   `json:"in_majority"`
-	Waiting    string `json:"waiting"`
-}
-
-func (c *Client) view(n *node) (view clusterView, err error) {
-	_, err = c.getJSON(c.ctx, n, "/v1/cluster", &view)
-	return view, err
+func (c *Client) standing(n *node) (standing api.Standing, err error) {
+	_, err = c.getJSON(c.ctx, n, "/v1/cluster?brief=true", &standing)
+	return standing, err
 }
 
 // blame takes in an error that came of asking n. It reports whether the error

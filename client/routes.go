@@ -69,20 +69,19 @@ func (c *Client) fetchRoutes(from *node, cluster string) {
 	var table api.Routes
 	_, err := c.getJSON(c.ctx, from, "/v1/cluster/routes", &table)
 	if err == nil && cluster == "" {
-		var view clusterView
-		view, err = c.view(from)
-		cluster = view.ID
+		var standing api.Standing
+		standing, err = c.standing(from)
+		cluster = standing.ID
 	}
-
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.routing.fetching, c.routing.fetched = false, time.Now()
-	if err != nil {
-		c.blame(from, err)
-		return
-	}
-	c.routing.cluster = cluster
-	c.adopt(table)
+	c.mu.do(func() {
+		c.routing.fetching, c.routing.fetched = false, time.Now()
+		if err != nil {
+			c.blame(from, err)
+			return
+		}
+		c.routing.cluster = cluster
+		c.adopt(table)
+	})
 }
 
 // adopt replaces the routes, and forgets the nodes that have left.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -12,8 +13,8 @@ import (
 // watches the routes, which one request keeps fresh for all. It is tried now and
 // then only because the routes may be wrong.
 const (
-	// lookEvery is how often it looks at this Client's copy of the routes.
-	lookEvery = 500 * time.Millisecond
+	// lookEvery is how often this Client's copy of the routes is looked at, for all of them.
+	lookEvery = 250 * time.Millisecond
 	// The time between trials is leastPatience, or more if so many wait that trials
 	// would come closer than trialGap.
 	leastPatience = 8 * time.Second
@@ -23,10 +24,48 @@ const (
 	maxLateReads = 32
 )
 
-// nextTrial draws the time at which something that begins to wait now is tried regardless.
-func (c *Client) nextTrial() time.Time {
-	most := max(leastPatience, time.Duration(len(c.holds)+c.hoping)*trialGap)
-	return time.Now().Add(most - time.Duration(c.randN(int64(most/2))))
+// hope is one wait for a stranded shard.
+type hope struct {
+	ctx   context.Context // ends if nobody is waiting any more
+	slice ident.Slice
+	trial time.Time // when the shard is to be tried regardless
+	// then is called under c.mu, when the shard is back or the trial due. It returns
+	// the lines that are free to go.
+	then func(back bool) []*line
+}
+
+func (c *Client) hope(ctx context.Context, slice ident.Slice, then func(back bool) []*line) {
+	most := max(leastPatience, time.Duration(len(c.hopes))*trialGap)
+	trial := time.Now().Add(most - time.Duration(c.randN(int64(most/2))))
+	if c.hopes = append(c.hopes, hope{ctx, slice, trial, then}); len(c.hopes) == 1 {
+		c.after(lookEvery, c.look)
+	}
+}
+
+// look ends the hopes that are due. What they set free leaves together, in full batches.
+func (c *Client) look() {
+	var back, due []hope
+	now := time.Now()
+	c.hopes = slices.DeleteFunc(c.hopes, func(h hope) bool {
+		switch {
+		case h.ctx.Err() != nil:
+		case !c.stillStranded(h.slice):
+			back = append(back, h)
+		case now.After(h.trial):
+			due = append(due, h)
+		default:
+			return false
+		}
+		return true
+	})
+	if len(c.hopes) > 0 {
+		c.after(lookEvery, c.look)
+	}
+	var freed []*line
+	for i, h := range slices.Concat(back, due) {
+		freed = append(freed, h.then(i < len(back))...)
+	}
+	c.wake(freed...)
 }
 
 // stranded reports whether the routes call a slice's shard so. If they do they are
@@ -46,46 +85,43 @@ func (c *Client) stillStranded(slice ident.Slice) bool {
 	return c.stranded(slice) || host != nil && !c.usable(host) && host.probing
 }
 
-// respite is how long a hold waits before its next review; nothing, if a trial is due.
-// It releases the hold if its shard was stranded and has come back.
-func (c *Client) respite(h *hold) time.Duration {
-	slice := h.lines[0].slice
-	switch {
-	case h.doubtAt.IsZero() && !c.stranded(slice):
-		return time.Until(h.notBefore)
-	case h.doubtAt.IsZero():
-		h.doubtAt = c.nextTrial()
-	case !c.stillStranded(slice):
-		c.wake(c.release(h.shard)...)
-	case time.Now().After(h.doubtAt):
-		h.doubtAt = c.nextTrial()
-		return 0
-	}
-	return lookEvery
+// strand has a hold wait for its shard's return, but for a trial now and then.
+func (c *Client) strand(h *hold) {
+	h.stranded, h.timed = true, true
+	c.hope(c.ctx, h.lines[0].slice, func(back bool) []*line {
+		h.timed = false
+		switch {
+		case len(h.lines) == 0: // a trial has ended it
+		case back:
+			return c.release(h.shard)
+		default:
+			c.try(h)
+			c.review(h)
+		}
+		return nil
+	})
 }
 
 // awaitHope holds a read back while its shard is stranded, and reports whether the
 // shard has come back meanwhile.
-func (c *Client) awaitHope(ctx context.Context, slice ident.Slice) (back bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.closed || !c.stranded(slice) {
+func (c *Client) awaitHope(ctx context.Context, slice ident.Slice) bool {
+	outcome := make(chan bool, 1)
+	c.mu.do(func() {
+		if !c.stranded(slice) {
+			outcome <- false
+			return
+		}
+		c.hope(ctx, slice, func(back bool) []*line {
+			outcome <- back
+			return nil
+		})
+	})
+	select {
+	case back := <-outcome:
+		return back
+	case <-ctx.Done():
 		return false
 	}
-	c.hoping++
-	defer func() { c.hoping-- }()
-	for trial := c.nextTrial(); time.Now().Before(trial); {
-		c.mu.Unlock()
-		select {
-		case <-time.After(lookEvery):
-		case <-ctx.Done():
-		}
-		c.mu.Lock()
-		if c.closed || ctx.Err() != nil || !c.stillStranded(slice) {
-			return true
-		}
-	}
-	return false
 }
 
 // attempt is one try at a read. It is late if the read has waited for a stranded shard.

@@ -1,0 +1,48 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// congestion notices when everything has become slow at once, as when a heal finds the
+// machines with no time to spare. The habits that make a Client quick then keep it slow.
+// Each message that finds a request out starts another, on a new connection, whose
+// handshake costs more than the message does. Each answer that comes a little late loses
+// its connection, and has its node probed and avoided. And a backlog's batches stay small,
+// where they cost the most, because even a small one takes long.
+//
+// So under congestion a Client trades a little time for much less work. Messages wait for
+// the request that is out ([Client.pump]), requests wait for a connection ([preferShared]),
+// nodes get longer ([Client.patience]), and a backlog is paced by what it adds to the delay.
+type congestion struct {
+	threshold time.Duration
+	// latency is a moving mean over the fresh requests to all nodes. It moves slowly, so
+	// that one slow node is not taken for all. Client.mu guards it.
+	latency time.Duration
+	spell   atomic.Pointer[spell] // nil while that is below the threshold
+}
+
+// spell is the latest word of congestion. It runs out, as a Client may stop sending.
+type spell struct {
+	delay time.Duration
+	until time.Time
+}
+
+const spellLife = 5 * time.Second
+
+func (c *congestion) note(took time.Duration) {
+	var s *spell
+	if c.latency += (took - c.latency) / 16; c.latency > c.threshold {
+		s = &spell{min(c.latency, 4*c.threshold), time.Now().Add(spellLife)}
+	}
+	c.spell.Store(s)
+}
+
+// delay is what any request takes just now, or zero if there is no congestion.
+func (c *congestion) delay() time.Duration {
+	if s := c.spell.Load(); s != nil && time.Now().Before(s.until) {
+		return s.delay
+	}
+	return 0
+}
