@@ -78,7 +78,7 @@ type Client struct {
 
 	// mu guards the rest, and every line, call, lane and node. It is never held
 	// across I/O, encoding or a caller's function.
-	mu         combiner
+	mu         sync.Mutex
 	closed     bool
 	ordered    map[ident.Actor]*line
 	lines      map[*line]struct{} // every line that is not empty
@@ -165,20 +165,28 @@ func (c *Client) SetToken(token string) {
 
 // Flush waits until no message is unanswered, and every done has returned.
 func (c *Client) Flush(ctx context.Context) error {
-	return c.when(ctx, func() bool { return c.pending == 0 && c.delivering == 0 })
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.pending > 0 || c.delivering > 0 {
+		if err := c.awaitRoom(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Close fails every unanswered message with [ErrClosed], and returns when the
 // Client has stopped. Call [Client.Flush] first to let them finish.
 func (c *Client) Close() {
-	c.deliver(func(out *results) {
-		c.closed = true
-		for l := range c.lines {
-			for l.head != nil {
-				c.settle(l.head, Ack{}, l.head.failure(ErrClosed), out)
-			}
+	var results results
+	c.mu.Lock()
+	c.closed = true
+	for l := range c.lines {
+		for l.head != nil {
+			c.settle(l.head, Ack{}, l.head.failure(ErrClosed), &results)
 		}
-	})
+	}
+	c.unlockAndDeliver(results)
 
 	c.stop()
 	c.workers.Wait()
@@ -188,26 +196,19 @@ func (c *Client) Close() {
 	}
 }
 
-// when runs try under c.mu, and again each time that c.room is closed, until it succeeds.
-func (c *Client) when(ctx context.Context, try func() bool) error {
-	for {
-		var room chan struct{}
-		c.mu.do(func() {
-			if !try() {
-				if c.room == nil {
-					c.room = make(chan struct{})
-				}
-				room = c.room
-			}
-		})
-		if room == nil {
-			return nil
-		}
-		select {
-		case <-room:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+// awaitRoom releases c.mu until c.room is next closed.
+func (c *Client) awaitRoom(ctx context.Context) error {
+	if c.room == nil {
+		c.room = make(chan struct{})
+	}
+	room := c.room
+	c.mu.Unlock()
+	defer c.mu.Lock()
+	select {
+	case <-room:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -221,11 +222,11 @@ func (c *Client) signalRoom() {
 // after runs f under c.mu once d has passed, unless the Client is closed by then.
 func (c *Client) after(d time.Duration, f func()) {
 	time.AfterFunc(d, func() {
-		c.mu.do(func() {
-			if !c.closed {
-				f()
-			}
-		})
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if !c.closed {
+			f()
+		}
 	})
 }
 

@@ -62,6 +62,7 @@ func preferShared(ctx context.Context, wait time.Duration) (context.Context, con
 // waitingKey is that of a context which lasts for that wait.
 type waitingKey struct{}
 
+// sparingly makes a dial function for net/http that keeps to [preferShared].
 func sparingly(open func(address string) (net.Conn, error)) func(context.Context, string, string) (net.Conn, error) {
 	return func(ctx context.Context, _, address string) (net.Conn, error) {
 		if waiting, ok := ctx.Value(waitingKey{}).(context.Context); ok {

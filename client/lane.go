@@ -156,7 +156,7 @@ func (c *Client) astray(l *line, ln *lane) bool {
 	return host != nil && host != ln.node && c.usable(host)
 }
 
-// request sends a batch, and sees to its outcomes.
+// request makes one request, and takes in its outcomes.
 func (c *Client) request(ln *lane, calls []*call) {
 	n, left := ln.node, time.Now()
 	patience := c.patience(n)
@@ -165,22 +165,19 @@ func (c *Client) request(ln *lane, calls []*call) {
 	}
 	outcomes := c.post(n, calls, patience)
 	took := time.Since(left)
-	c.deliver(func(out *results) {
-		if !c.closed {
-			c.conclude(ln, calls, outcomes, left, took, out)
-		}
-	})
-}
 
-// conclude takes in the outcomes of a request, and sends what they set free.
-func (c *Client) conclude(ln *lane, calls []*call, outcomes []outcome, left time.Time, took time.Duration, out *results) {
-	n := ln.node
+	out := make(results, 0, len(calls))
+	c.mu.Lock()
+	defer func() { c.unlockAndDeliver(out) }()
+	if c.closed {
+		return
+	}
 	ln.requests--
-	*out = make(results, 0, len(calls))
+
 	lines := make([]*line, len(calls))
 	for i, k := range calls {
 		lines[i] = k.line
-		c.land(k, outcomes[i], out)
+		c.land(k, outcomes[i], &out)
 	}
 	lines = append(lines, c.judge(n, left, lines, outcomes)...)
 	failed := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err != nil && uncertain(o.err) })
@@ -191,7 +188,7 @@ func (c *Client) conclude(ln *lane, calls []*call, outcomes []outcome, left time
 		}
 	}
 	if ln.kind == backlog {
-		took -= c.congestion.delay()
+		took -= c.congestion.delay() // which a smaller batch would not save
 		if slices.ContainsFunc(outcomes, outcome.shed) {
 			took = c.attemptTimeout
 		}

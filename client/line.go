@@ -196,13 +196,14 @@ func (c *Client) settle(k *call, ack Ack, err error, out *results) {
 // abandon answers a caller whose context has ended. The call itself stays in
 // line for as long as it could still land out of order.
 func (c *Client) abandon(k *call, cause error) {
-	c.deliver(func(out *results) {
-		k.answer(Ack{}, k.failure(cause), out)
-		if l := k.line; l != nil && k.droppable() {
-			c.settle(k, Ack{}, nil, out)
-			c.wake(l)
-		}
-	})
+	var out results
+	c.mu.Lock()
+	k.answer(Ack{}, k.failure(cause), &out)
+	if l := k.line; l != nil && k.droppable() {
+		c.settle(k, Ack{}, nil, &out)
+		c.wake(l)
+	}
+	c.unlockAndDeliver(out)
 }
 
 // droppable reports whether nobody, neither a caller nor a successor, needs to

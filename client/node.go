@@ -118,18 +118,17 @@ func (c *Client) usable(n *node) bool {
 // if that is empty.
 func (c *Client) probe(n *node, cluster string) {
 	standing, err := c.standing(n)
-	good := err == nil && standing.InMajority && standing.Waiting == "" && (cluster == "" || standing.ID == cluster)
-	c.mu.do(func() {
-		n.probing = false
-		if good {
-			n.up, n.failures = true, 0
-			c.routing.doubt() // it may have taken its shards back
-			return
-		}
-		n.failures++
-		gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
-		n.nextProbe = time.Now().Add(gap + time.Duration(c.randN(int64(gap/2))))
-	})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n.probing = false
+	if err == nil && standing.InMajority && standing.Waiting == "" && (cluster == "" || standing.ID == cluster) {
+		n.up, n.failures = true, 0
+		c.routing.doubt() // it may have taken its shards back
+		return
+	}
+	n.failures++
+	gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
+	n.nextProbe = time.Now().Add(gap + time.Duration(c.randN(int64(gap/2))))
 }
 
 func (c *Client) standing(n *node) (standing api.Standing, err error) {

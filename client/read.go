@@ -68,15 +68,13 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 	var lastErr error
 	late := false
 	for failures := 0; ctx.Err() == nil; failures++ {
-		var n *node
-		c.mu.do(func() {
-			if !c.closed {
-				n = c.pick(c.route(slice), failures)
-			}
-		})
-		if n == nil {
+		c.mu.Lock()
+		if c.closed {
+			c.mu.Unlock()
 			return ErrClosed
 		}
+		n := c.pick(c.route(slice), failures)
+		c.mu.Unlock()
 
 		retryAfter, err := try(ctx, n, late)
 		if problem, ok := err.(*api.Error); err == nil || (ok && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed)) {
@@ -86,7 +84,9 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 			break // not the node's fault
 		}
 		lastErr = err
-		c.mu.do(func() { c.blame(n, err) })
+		c.mu.Lock()
+		c.blame(n, err)
+		c.mu.Unlock()
 		select {
 		case <-time.After(c.backoff(failures+1, pauseAsked(err, retryAfter))):
 		case <-ctx.Done():

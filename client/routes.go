@@ -73,15 +73,16 @@ func (c *Client) fetchRoutes(from *node, cluster string) {
 		standing, err = c.standing(from)
 		cluster = standing.ID
 	}
-	c.mu.do(func() {
-		c.routing.fetching, c.routing.fetched = false, time.Now()
-		if err != nil {
-			c.blame(from, err)
-			return
-		}
-		c.routing.cluster = cluster
-		c.adopt(table)
-	})
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.routing.fetching, c.routing.fetched = false, time.Now()
+	if err != nil {
+		c.blame(from, err)
+		return
+	}
+	c.routing.cluster = cluster
+	c.adopt(table)
 }
 
 // adopt replaces the routes, and forgets the nodes that have left.

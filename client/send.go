@@ -98,42 +98,40 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	to := ident.Actor{Type: m.Type, Key: m.Key}
 	slice := to.Slice()
 
-	var refusal error
-	err := c.when(ctx, func() (decided bool) {
-		room, stalled := c.roomFor(to, slice)
-		switch {
-		case c.closed:
-			refusal = ErrClosed
-		case room:
-			k.taken = time.Now()
-			c.enqueue(k, to, slice)
-			if ctx.Done() != nil {
-				k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
-			}
-		case stalled && !patient:
-			refusal = ErrBacklog
-		default:
-			return false
-		}
-		return true
-	})
-	if err != nil {
-		return fmt.Errorf("waiting for earlier messages to be answered: %w", err)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.admit(ctx, to, slice, patient); err != nil {
+		return err
 	}
-	return refusal
+	k.taken = time.Now()
+	c.enqueue(k, to, slice)
+	if ctx.Done() != nil {
+		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
+	}
+	return nil
 }
 
-// roomFor reports whether there is room for one more message to an actor and, if
-// there is none, whether it is the budget of stalled lines that lacks it.
-func (c *Client) roomFor(to ident.Actor, slice ident.Slice) (room, stalled bool) {
-	if c.pending < c.maxPending {
-		return true, false
+// admit waits until there is room for one more message to an actor.
+func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, patient bool) error {
+	for !c.closed {
+		if c.pending < c.maxPending {
+			return nil
+		}
+		used, stalled := c.pending-c.stalled, false
+		if l := c.ordered[to]; (l != nil && l.stalled) || c.holds[c.routing.find(slice).shard] != nil {
+			used, stalled = c.stalled, true
+		}
+		if used < c.maxPending && c.pending < 3*c.maxPending {
+			return nil
+		}
+		if stalled && !patient {
+			return ErrBacklog
+		}
+		if err := c.awaitRoom(ctx); err != nil {
+			return fmt.Errorf("waiting for earlier messages to be answered: %w", err)
+		}
 	}
-	used := c.pending - c.stalled
-	if l := c.ordered[to]; (l != nil && l.stalled) || c.holds[c.routing.find(slice).shard] != nil {
-		used, stalled = c.stalled, true
-	}
-	return used < c.maxPending && c.pending < 3*c.maxPending, stalled
+	return ErrClosed
 }
 
 // maxNameBytes is far more than any type or message name has.
@@ -171,18 +169,15 @@ type result struct {
 	err  error
 }
 
-// deliver runs f under c.mu, and then gives the results that it has added to their callers.
-func (c *Client) deliver(f func(out *results)) {
-	var out results
-	c.mu.do(func() {
-		f(&out)
-		c.delivering++
-	})
-	for _, r := range out {
+// unlockAndDeliver releases c.mu, and gives the results to their callers.
+func (c *Client) unlockAndDeliver(rs results) {
+	c.delivering++
+	c.mu.Unlock()
+	for _, r := range rs {
 		r.done(r.ack, r.err)
 	}
-	c.mu.do(func() {
-		c.delivering--
-		c.signalRoom()
-	})
+	c.mu.Lock()
+	c.delivering--
+	c.signalRoom()
+	c.mu.Unlock()
 }

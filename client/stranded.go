@@ -62,8 +62,11 @@ func (c *Client) look() {
 		c.after(lookEvery, c.look)
 	}
 	var freed []*line
-	for i, h := range slices.Concat(back, due) {
-		freed = append(freed, h.then(i < len(back))...)
+	for _, h := range back {
+		freed = append(freed, h.then(true)...)
+	}
+	for _, h := range due {
+		freed = append(freed, h.then(false)...)
 	}
 	c.wake(freed...)
 }
@@ -106,16 +109,16 @@ func (c *Client) strand(h *hold) {
 // shard has come back meanwhile.
 func (c *Client) awaitHope(ctx context.Context, slice ident.Slice) bool {
 	outcome := make(chan bool, 1)
-	c.mu.do(func() {
-		if !c.stranded(slice) {
-			outcome <- false
-			return
-		}
+	c.mu.Lock()
+	if c.closed || !c.stranded(slice) {
+		outcome <- false
+	} else {
 		c.hope(ctx, slice, func(back bool) []*line {
 			outcome <- back
 			return nil
 		})
-	})
+	}
+	c.mu.Unlock()
 	select {
 	case back := <-outcome:
 		return back
