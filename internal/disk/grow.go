@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -20,6 +21,9 @@ const (
 	smallBuffer = 32 << 20
 	// maxDoublings is more than the largest buffer needs.
 	maxDoublings = 12
+	// growthTime ends the growth on a slow disk, as each doubling takes some ten syncs.
+	// Actors may be waiting for this node, and there a stall of 100 ms is nothing much.
+	growthTime = 500 * time.Millisecond
 )
 
 // WithCollector has large write buffers allocated as the disk is opened. They take no
@@ -33,8 +37,9 @@ func WithCollector(collect func() (resident int64)) Option {
 // then begins another like it. Should Pebble change its ways, only time is lost.
 func (d *Disk) growBuffers(db *pebble.DB, full uint64, collect func() int64) {
 	nothing := pebble.KeyRange{Start: []byte{kindNothing}, End: []byte{kindNothing, 0}}
+	began := time.Now()
 	for range maxDoublings {
-		if d.Err() != nil || db.Metrics().MemTable.Size >= full {
+		if d.Err() != nil || time.Since(began) > growthTime || db.Metrics().MemTable.Size >= full {
 			return
 		}
 		collect()

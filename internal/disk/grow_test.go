@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -33,6 +34,24 @@ func TestLargeBuffersAreThereBeforeTheFirstWrite(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestGrowthDoesNotHoldUpASlowDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const doubling = 2 * time.Second
+		e := env.System(slog.New(slog.DiscardHandler))
+		e.FS = vfs.NewMem()
+		began := time.Now()
+		d, err := Open(e, testDir, "n1", WithMemory(2*memTables*128<<20), WithCollector(func() int64 {
+			time.Sleep(doubling / 2) // in place of the syncs, which Pebble makes under its locks
+			return 0
+		}))
+		must(t, err)
+		defer d.Close()
+		if took := time.Since(began); took > doubling {
+			t.Errorf("the disk took %v to open", took)
+		}
+	})
 }
 
 // settle stands in for a collection, which gives the store's own goroutines time.
