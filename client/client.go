@@ -44,7 +44,7 @@ type Config struct {
 	// AttemptTimeout is how long a node may stay silent before the Client turns
 	// to another. The default, 1.4 s, suits a cluster up to 200 ms away. A node
 	// whose answers have been slow, or that is sent a backlog, gets up to three
-	// times as long. When requests to all nodes take over a quarter of it, the
+	// times as long. When requests to all nodes have slowed by a quarter of it, the
 	// Client takes the cluster for congested, and makes fewer and larger ones.
 	AttemptTimeout time.Duration
 
@@ -114,7 +114,7 @@ func New(config Config) (*Client, error) {
 		worked:         map[ident.Shard]time.Time{},
 		nodes:          map[string]*node{},
 	}
-	c.congestion.threshold = c.attemptTimeout / 4
+	c.congestion.threshold, c.congestion.quickest = c.attemptTimeout/4, c.mostPatience()
 	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
 	c.credentials.Store(&credentials)
 	if config.Rand != nil {

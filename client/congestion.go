@@ -17,10 +17,11 @@ import (
 // nodes get longer ([Client.patience]), and a backlog is paced by what it adds to the delay.
 type congestion struct {
 	threshold time.Duration
-	// latency is a moving mean over the fresh requests to all nodes. It moves slowly, so
-	// that one slow node is not taken for all. Client.mu guards it.
-	latency time.Duration
-	spell   atomic.Pointer[spell] // nil while that is below the threshold
+	// excess is how much longer than the quickest of them the fresh requests to all nodes
+	// take, so that distance does not count. It is a mean that moves slowly, so that one
+	// slow node is not taken for all. Client.mu guards both.
+	excess, quickest time.Duration
+	spell            atomic.Pointer[spell] // nil while the excess is below the threshold
 }
 
 // spell is the latest word of congestion. It runs out, as a Client may stop sending.
@@ -32,14 +33,15 @@ type spell struct {
 const spellLife = 5 * time.Second
 
 func (c *congestion) note(took time.Duration) {
+	c.quickest = min(c.quickest, took)
 	var s *spell
-	if c.latency += (took - c.latency) / 16; c.latency > c.threshold {
-		s = &spell{min(c.latency, 4*c.threshold), time.Now().Add(spellLife)}
+	if c.excess += (took - c.quickest - c.excess) / 16; c.excess > c.threshold {
+		s = &spell{min(c.excess, 4*c.threshold), time.Now().Add(spellLife)}
 	}
 	c.spell.Store(s)
 }
 
-// delay is what any request takes just now, or zero if there is no congestion.
+// delay is what congestion adds to any request just now, or zero if there is none.
 func (c *congestion) delay() time.Duration {
 	if s := c.spell.Load(); s != nil && time.Now().Before(s.until) {
 		return s.delay

@@ -54,6 +54,17 @@ func TestCongestionMakesFewerRequestsOnFewerConnections(t *testing.T) {
 	})
 }
 
+func TestDistanceIsNotCongestion(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		const roundTrip = 500 * time.Millisecond
+		w.slowTo(roundTrip)
+		w.trickle("a", 10*time.Second)
+		for _, s := range w.trickle("b", 5*time.Second)[100:] {
+			s.within(roundTrip + roundTrip/2)
+		}
+	})
+}
+
 func TestAnswerThatCongestionMakesLateIsStillAwaited(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
 		w.warm()
