@@ -199,3 +199,40 @@ Before that, the same reader checked four late changes.
   The old search, the new one and a trial of every order agreed on 281,355 small random histories, of which 103,836 were illegal.
 - *The test of stamps* (`b4aed59`) is sound. In 9 of 600 more runs correct code missed the old 5 s, and the first stamp always came within 0.26 s. The test failed
   10 times of 10 when a newcomer heard nothing, was not heard, or heard nothing for 2 s. Only the wait for the *last* peer is looser than it was.
+
+## The third full run
+
+Another reader who had written none of it read the changes from `5cdf092` on, and ran `make audit SEED=3` once at `bc4f989`, on 32 cores. It took 522 s.
+**All 30 plans held**, over 303 faults and 880,669 successful sends, and all 62 forgeries were caught. The worst `resume` was 5.4 s.
+
+**Allocating write buffers at start had made a restart take 107 syncs, in place of 17.** With each sync slowed by 200 ms, a killed cluster of one
+answered after 18.8 s, and after 3.3 s with `--memory 1GiB`, which allocates nothing early. `bc4f989` limits the time spent on it, and gave 5.3 s.
+
+The drills' handling of a failed reading (`74cc654`) is as strict as it was: such a reading still fails the drill.
+
+### Clients on slow links
+
+No plan slows a client's own links, so a program that is not kept here did. Five nodes with keys and the default memory took fees from two Go clients
+at a time, and many sends were given too little time on purpose. In no run was a message lost, applied twice, out of order, or applied after it was said not to be,
+and no read was stale. But some waits were too long. Each row below is one run, of which all but one were on two cores.
+
+At 300 sends a second, one node was paused for 22 s at each of three round trips. The longest waits:
+
+| Client | 600 ms | 800 ms | 1,100 ms |
+| --- | --- | --- | --- |
+| `5cdf092`, which knows nothing of congestion | 5.1 s | 6.5 s | 8.9 s |
+| `6ab9545` | 6.1 s | 9.5 s | **15.9 s** |
+| `3e165e6`, which does not count distance | 3.9 s | 7.7 s | 10.9 s |
+| `3e165e6`, on links that were fast at first | 5.0 s | 10.4 s | 11.2 s |
+
+At 2,000 a second and round trips of 450 to 800 ms, the keys were rotated while nodes were killed, also as they started, and paused.
+
+| Client | One node paused for 17 s | From the waking of two, paused for 12 s | Waits over 15 s |
+| --- | --- | --- | --- |
+| `5cdf092` | 8.0 s | **18.4 s** | 356 |
+| `bc4f989`, on 32 cores | **15.2 s** | **17.3 s** | 64 |
+| `3e165e6` | 11.2 s | **18.3 s** | 46 |
+
+So a congested client still takes longer than the old one to get past a paused node. The wait after the heal is older, and is not fixed.
+In the three late lines that we looked at, the actor answered within 10 s of the heal, and its backlog then went a few messages at a time, as `InOrder` has it.
+These links are slower than the 200 ms that the default `AttemptTimeout` is meant for.
