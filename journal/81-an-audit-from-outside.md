@@ -236,3 +236,12 @@ At 2,000 a second and round trips of 450 to 800 ms, the keys were rotated while 
 So a congested client still takes longer than the old one to get past a paused node. The wait after the heal is older, and is not fixed.
 In the three late lines that we looked at, the actor answered within 10 s of the heal, and its backlog then went a few messages at a time, as `InOrder` has it.
 These links are slower than the 200 ms that the default `AttemptTimeout` is meant for.
+
+## The fourth full run
+
+The client had changed since, so yet another reader ran `make audit SEED=4` once at `3e165e6`, on 32 cores. It took 520 s.
+**All 30 plans held**, over 305 faults and 876,841 successful sends, and all 62 forgeries were caught. The worst `resume` was 5.3 s.
+
+No plan slows a client's links, so this run says little about the change itself. By reading, it affects only when requests are made and how long they are given.
+But the quickest answer is one for all nodes, and is never forgotten. A client with one near node and many far ones, or whose links
+become slower for good, still takes distance for congestion. One that starts during congestion does not notice it until it has seen better.
