@@ -63,12 +63,12 @@ Every cut here lasted five minutes, and no answer was wrong. The new code is `73
 | [300 nodes](../docs/scale.md#splits) on 60 machines, 80,000 a second; one run each | 17.4 s | **7.2 s** | 18 s | 11 s |
 | 40 nodes on five machines, 10,700 a second; one run | | 3.7 s | | 5 s |
 | The 100 nodes on one full machine, three runs each in turn | 17.0, 15.0, 16.2 s | 14.1, 13.6, **15.6 s** | 30, 23, 27 s | 21, 22, 23 s |
-| 300 nodes on one machine, with keys, 6,000 a second; one run | | [**26 s**](../docs/scale.md#a-heal-that-missed) | | 26 s |
+| 300 nodes on one machine, with keys, 6,000 a second; one run | | **26 s** | | 26 s |
 
-With a core for each node the promise holds. With a third of one it is met barely or not at all, and the gain is small. With a tenth, and TLS, something else goes wrong.
+With a core for each node the promise holds. With a third of one it is met barely or not at all, and the gain is small. With a tenth, and TLS, [something else went wrong](64-a-heal-with-no-time-to-spare.md).
 
 In four of the twelve runs on 100 nodes, one of them with the new code, the drill also counted some 80,000 turns on the smaller side after its 5 s. Those are just the runs in which the drill ran out of
-file descriptors. A reading that it fails to take counts as zero, and the recorded history showed no such answer, so we take the count to be false. We have not proved that.
+file descriptors. A reading that it failed to take counted as zero, and the recorded history showed no such answer, so we take the count to be false. A test has since shown that a failed reading gave just such a count, and it no longer does.
 
 ## What it does not do
 

@@ -58,7 +58,8 @@ allocation (`disk/grow.go`). With `--memory` of 1 GiB or less it does not: there
 | Resident just afterwards, MiB | 27 to 28 | 28 to 29 |
 
 This mends a node's first seconds under load, which are what that benchmark measures. It does nothing for [a full store's tail](88-the-whole-load-on-one-machine.md).
-The start pays with about 13 syncs for each of nine doublings, which on a slow disk would be seconds. And Go counts the untouched buffers, so a lightly loaded node should reach its
+The start pays with about 13 syncs for each of nine doublings, which on a slow disk is seconds: a reviewer found that with syncs of 100 ms a lone node came back after 9.5 s, not 1.8.
+So no doubling now begins after the first half second. And Go counts the untouched buffers, so a lightly loaded node should reach its
 usual memory sooner. We measured neither.
 
 ## The CPU did rise

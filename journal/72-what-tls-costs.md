@@ -30,4 +30,4 @@ also ran the two clusters **at the same time,** where they meet the same neighbo
 
 We believe the second table more. Batches and shared writes spread a TLS record over many events, which would explain why
 the client pays less. As the rest gets cheaper the percentage will rise. We did not measure latency, which this machine
-could not show, or the handshakes of a large cluster starting up.
+could not show, or the handshakes of a large cluster starting up. Those [mattered later](64-a-heal-with-no-time-to-spare.md), at a heal.

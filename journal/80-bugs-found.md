@@ -35,6 +35,8 @@ The bugs that were found in code that we had thought finished. Where a number li
 | After a long cut, a busy cluster took 30 s to serve everything. | `drill split-long` | Late answers were retried in small requests, while every laggard replayed its log. | Time-outs that stretch, a paced backlog, a later replay ([54](54-after-a-long-cut.md)). |
 | It still took 17 s. | `drill split-long` on 300 nodes | Backlogs slipped their pacing, and the turnstile then refused small sends at random. | Small requests pass large ones ([49](49-sharing-a-host-at-a-heal.md)). |
 | With 100 nodes it took 19 s. | `drill split-long --load` | Every client's backlog stayed in the lane of the same seed. | Lines move to their hosts ([49](49-sharing-a-host-at-a-heal.md)). |
+| With 300 nodes and keys on one machine it took 26 s. | `drill split-directory --hold 5m --load` | Slow clients opened ever more connections, and kept their batches small. | They recognise congestion ([64](64-a-heal-with-no-time-to-spare.md)). |
+| A drill counted 80,000 turns on a cut-off side that had stopped. | Only runs that were out of file descriptors | A reading that failed was taken for zero. | It is left out, and fails the drill as before. |
 | A node that woke from a pause counted as caught up for 0.2 s. | The outside audit | It refuted its death with its old profile. | Its peers count it as behind for 2 s ([22](22-repair.md)). |
 | The heal of a long cut began to move dozens of replicas. | The directory's log, in that drill | The stretched grace ended before the last nodes were seen again. | A return leaves the others half the grace. |
 

@@ -1,6 +1,20 @@
 # The last campaign
 
-What was run after the last change to a node's or a client's behaviour (`73c0c03`), and what it found.
+What was run after the last change to a node's or a client's behaviour (`3e165e6`), and what it found. Runs marked *earlier* lack that change, which only concerns clients whose quickest answer is slow.
+
+| Run | Result |
+| --- | --- |
+| Simulator, seeds 5,001 to 10,000; *earlier*, 1 to 5,000 | No violation. The longest wait was 12.1 s. |
+| `keelhaul chaos --program bin/testbed --faults 1000 --clusters 8 --seed 1700`, keys on | 1,014 faults on 24 clusters and 1.6 million messages: no violation. The longest wait was 6.0 s. *Earlier*, with seed 1600: 1,023 faults, likewise, and 7.5 s. |
+| `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 2.2, 0.2 and 3.8 s. The smaller side stopped after 3.9 s, and all shards served 2.8 s after the heal. |
+| `keelhaul drill join drain rolling`, and `grow`, likewise; *earlier* | Every limit met. No wait was over 173 ms. |
+| `keelhaul drill split-directory --hold 5m --load 6000`, likewise | Every limit met. All shards served 14.2 s after the heal; *earlier*, 13.3 s. |
+| `keelhaul drill split-long --nodes 100 --load 26700 --rate 170 --insecure`, three times; *earlier* | No wrong answer. **One run took 17.5 s after the heal. [That is not fixed](../docs/scale.md#heals-on-a-full-machine).** |
+| The [outside audit](81-an-audit-from-outside.md), `make audit SEED=4` | All 30 plans held, over 305 faults. A separate check of clients on slow links found no wrong answer, but [waits of 18 s](81-an-audit-from-outside.md#clients-on-slow-links). |
+
+Nothing was repeated on separate machines.
+
+## The campaign at `73c0c03`
 
 | Run | Result |
 | --- | --- |
@@ -8,7 +22,7 @@ What was run after the last change to a node's or a client's behaviour (`73c0c03
 | `keelhaul chaos --program bin/testbed --faults 1000 --clusters 8 --seed 1500`, keys on | 1,016 faults on 24 clusters and 1.5 million messages: no violation. The longest wait was 6.4 s. |
 | `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 3.1, 0.2 and 4.5 s. The smaller side stopped after 4.0 s, and all shards served 5.3 s after the heal. |
 | `keelhaul drill join drain rolling`, and `grow`, likewise | Every limit met. |
-| `keelhaul drill split-directory --hold 5m --load 6000`, likewise | No wrong answer. **Everything stalled at the heal, and the last shard served after 26 s. [That is not fixed](../docs/scale.md#a-heal-that-missed).** |
+| `keelhaul drill split-directory --hold 5m --load 6000`, likewise | No wrong answer. **Everything stalled at the heal, and the last shard served after 26 s.** That has [since been fixed](64-a-heal-with-no-time-to-spare.md). |
 | The [outside audit](81-an-audit-from-outside.md), `make audit SEED=2` | All 30 plans held, over 299 faults. |
 | [300 nodes on separate machines](../docs/scale.md): the target load, a pause and the long cut | No wrong answer, and no promise broken. |
 | [Real loss of power](50-real-power-loss.md), one change earlier: five machines, three times one and five times all. For a minute one had a slow disk | None wrong of 42,313 recorded messages, or of 100,200 of the benchmark's. The longest wait was 6.0 s. |

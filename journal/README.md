@@ -86,6 +86,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [53](53-hot-shards.md) Shedding shards from a hot node.
 - [54](54-after-a-long-cut.md) Why a heal took 30 s, and what stranded work may cost.
 - [49](49-sharing-a-host-at-a-heal.md) Why it still took 17 s, and how clients now share a host.
+- [64](64-a-heal-with-no-time-to-spare.md) Why it took 26 s on one crowded machine, and what a client does under congestion.
 - [55](55-the-tail.md) The tail at a low rate: zeros ahead of the log, and rounds on a crowded machine.
 - [56](56-starting-a-thousand-nodes.md) Starting a thousand nodes, with no weaker a check of their disks.
 - [57](57-what-an-idle-node-costs.md) What wakes an idle node, and why its memory grew.
