@@ -177,15 +177,7 @@ func (c *Client) request(ln *lane, calls []*call) {
 	lines := make([]*line, len(calls))
 	for i, k := range calls {
 		lines[i] = k.line
-		if ln.kind == backlog && outcomes[i].crowdedOut() {
-			// The lane's pace is what spares the node. A long rest would only cost the
-			// clients with the least to send their share, and the line is not at fault.
-			outcomes[i].retryAfter = min(outcomes[i].retryAfter, maxBackoff/2)
-			c.land(k, outcomes[i], &out)
-			lines[i].failures = 0
-		} else {
-			c.land(k, outcomes[i], &out)
-		}
+		c.land(k, outcomes[i], &out)
 	}
 	lines = append(lines, c.judge(n, left, lines, outcomes)...)
 	failed := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err != nil && uncertain(o.err) })

@@ -226,12 +226,6 @@ func (o outcome) shed() bool {
 	return ok && problem.Code == api.CodeOverloaded
 }
 
-// crowdedOut reports whether a message was shed, or waited in vain for one that may have been.
-func (o outcome) crowdedOut() bool {
-	problem, ok := o.err.(*api.Error)
-	return o.shed() || ok && problem.Code == api.CodePredecessorMissing
-}
-
 // land takes in the outcome of a call's attempt. The caller wakes the line.
 func (c *Client) land(k *call, o outcome, out *results) {
 	l := k.line
