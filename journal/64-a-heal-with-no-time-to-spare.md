@@ -60,6 +60,16 @@ Every cut here lasted five minutes, and no answer was wrong.
 and 1.3M queued messages simply take the machine 20 s. In a traced run the fresh requests took 100 to 180 ms, which is no congestion, and the timed client's last messages were those that the busiest hosts had refused.
 Each refusal costs a line a rest of 1 to 2 s and then a trial of one message, which may be refused again.
 
+So we let a refused line stay in its backlog's lane, after a rest of at most half a second (`cf6c910`). With `--rate 340 --hold 140s`, three runs each in turn:
+
+| | Served after the heal | Whole backlog |
+| --- | --- | --- |
+| Resting as asked (`3e165e6`) | **18.1, 16.6, 17.2 s** | 25, 22, 23 s |
+| Staying in the lane | **16.0**, 14.4, 13.9 s | 25, 21, 23 s |
+
+That supports the reading, and gains some 2.5 s. **It is out for now**: it is not enough, and it overrides the node's `Retry-After`, whose worth under a lasting overload we have not measured without it.
+This variant is plainly the harder one, and today's code missed in all three of its runs.
+
 **Distance is not congestion.** At first any latency over 350 ms counted. A reviewer showed that a client 1.1 s away then took 15.9 s to get past a paused node, [where it had taken 8.9](81-an-audit-from-outside.md#clients-on-slow-links).
 Now only what exceeds the quickest answer counts, and it takes 10.9 s.
 
