@@ -37,21 +37,21 @@ a session from one node is good with all. That spares the certificates, which we
 ## Wrong guesses
 
 - **The client's lock.** Requests seemed to wait 1 to 3 s for it, and 0.2 s for their answer. So we built a lock whose first waiter does the work of all the others (`dd906ce`). It changed little, and a trace showed why:
-  *our own logging* took one mutex for all clients, under theirs. The first three rows, but for 19.7 and 17.7, carry that flaw. What waiting was left came mostly from thousands of timers, one for each stranded shard and read.
+  *our own logging* took one mutex for all clients, under theirs. The first three rows, but for 19.7 and 17.7, carry that flaw, and so do the counts given for the old code. What waiting was left came mostly from thousands of timers, one for each stranded shard and read.
   With those gone the two locks are equal, and the plain one stays.
 - **Waiting for a connection as long as opening one takes.** It is the textbook rule for renting or buying, and saved no connection. It weighs this request's time, and the cost is everyone else's.
 - **The drill's way of dialling** into its network namespace ties up a thread. We changed it, got 23.1 s for 23.3, and put it back. The run of 13.1 s still had the change.
 - **The drill starves its own clients.** It does: they get two or three cores between them. But with the nodes at a lower priority the old code still took 20.6 s, and nodes lost their leases.
 
-The drill's load, limits and timing are as they were. Of the losers, only the lock is in the history.
+The drill's load, limits and timing are as they were. Of these, only the lock is in the history.
 
 ## The result
 
-Every cut here lasted five minutes, and no answer was wrong.
+The cuts in this table lasted five minutes, and no answer was wrong.
 
 | | Before | Now |
 | --- | --- | --- |
-| The drill that failed | **26.4 s** | 13.3 s (`6ab9545`) and 14.2 s (`3e165e6`); 13.0 s a little earlier |
+| The drill that failed | **26.4 s** | 13.3 s (`6ab9545`) and 14.2 and 13.8 s (`3e165e6`); 13.0 s a little earlier |
 | `split-long --nodes 100 --load 26700 --rate 170 --insecure`, three runs each in turn on a quiet machine | **19.1**, 15.0, 14.6 s | 14.3, 14.7, **17.5 s** |
 | The larger side's p99 during those cuts | 398, 276, 264 ms | 235, 174, 175 ms |
 | `keelhaul bench local`, likewise: p99, and events a second when saturated | 6.7 ms, 143,000 (medians) | 6.6 ms, 142,000 |
@@ -75,6 +75,6 @@ Now only what exceeds the quickest answer counts, and it takes 10.9 s.
 
 ## What it does not do
 
-Mail still connects every host to every other, some 50,000 connections at this size, and a heal opens many of them at once. With a core for each node that is a fraction of a second.
+Mail still connects every host to every other, some 50,000 connections at this size, and a heal opens many of them at once. With a core for each node that should be a fraction of a second.
 The quickest answer is that of any node in the client's life. So a client with one node near and the rest far takes itself for congested, and one that
 begins amid congestion does not. The Python and TypeScript clients know nothing of all this.

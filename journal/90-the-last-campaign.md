@@ -8,7 +8,7 @@ What was run after the last change to a node's or a client's behaviour (`3e165e6
 | `keelhaul chaos --program bin/testbed --faults 1000 --clusters 8 --seed 1700`, keys on | 1,014 faults on 24 clusters and 1.6 million messages: no violation. The longest wait was 6.0 s. *Earlier*, with seed 1600: 1,023 faults, likewise, and 7.5 s. |
 | `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 2.2, 0.2 and 3.8 s. The smaller side stopped after 3.9 s, and all shards served 2.8 s after the heal. |
 | `keelhaul drill join drain rolling`, and `grow`, likewise; *earlier* | Every limit met. No wait was over 173 ms. |
-| `keelhaul drill split-directory --hold 5m --load 6000`, likewise | Every limit met. All shards served 14.2 s after the heal; *earlier*, 13.3 s. |
+| `keelhaul drill split-directory --hold 5m --load 6000`, likewise | Every limit met. All shards served 14.2 and 13.8 s after the heal, in two runs; *earlier*, 13.3 s. |
 | `keelhaul drill split-long --nodes 100 --load 26700 --rate 170 --insecure`, three times; *earlier* | No wrong answer. **One run took 17.5 s after the heal, and three of a harder variant up to 18.1. [That is not fixed](../docs/scale.md#heals-on-a-full-machine).** |
 | The [outside audit](81-an-audit-from-outside.md), `make audit SEED=4` | All 30 plans held, over 305 faults. A separate check of clients on slow links found no wrong answer, but [waits of 18 s](81-an-audit-from-outside.md#clients-on-slow-links). |
 
