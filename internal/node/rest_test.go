@@ -79,13 +79,19 @@ func TestRestOnAStalledDiskDoesNotHoldUpAStop(t *testing.T) {
 	})
 }
 
+// stopToCountCollections stops the node, and returns a count of the collections in its next life.
+func (n *lone) stopToCountCollections() *atomic.Int64 {
+	n.stop()
+	<-n.exit
+	collections := new(atomic.Int64)
+	n.config.Resting = func() int64 { collections.Add(1); return 0 }
+	n.config.Env.Metrics = prometheus.NewRegistry()
+	return collections
+}
+
 func TestIdleNodeRenewsItsWriteBuffers(t *testing.T) {
 	runLone(t, false, func(n *lone) {
-		n.stop()
-		<-n.exit
-		var collections atomic.Int64
-		n.config.Resting = func() int64 { collections.Add(1); return 0 }
-		n.config.Env.Metrics = prometheus.NewRegistry()
+		collections := n.stopToCountCollections()
 		n.config.Env.FS = vfs.NewMem()
 		n.start()
 		n.found()
@@ -102,12 +108,8 @@ func TestIdleNodeRenewsItsWriteBuffers(t *testing.T) {
 
 func TestLargeNodeAllocatesItsWriteBuffersAsItStarts(t *testing.T) {
 	runLone(t, false, func(n *lone) {
-		n.stop()
-		<-n.exit
-		var collections atomic.Int64
-		n.config.Resting = func() int64 { collections.Add(1); return 0 }
+		collections := n.stopToCountCollections()
 		n.config.Memory = 2 << 30
-		n.config.Env.Metrics = prometheus.NewRegistry()
 		n.start()
 		n.found()
 		n.pay(200, "")
