@@ -28,11 +28,7 @@ func TestNodeThatIsOnlyReadDoesNotRest(t *testing.T) {
 	runLone(t, false, func(n *lone) {
 		n.found()
 		n.pay(200, "")
-		n.stop()
-		<-n.exit
-		var rests atomic.Int64
-		n.config.Resting = func() int64 { rests.Add(1); return 0 }
-		n.config.Env.Metrics = prometheus.NewRegistry()
+		rests := n.stopToCountCollections()
 		n.start()
 		time.Sleep(time.Second)
 		for start := time.Now(); time.Since(start) < 3*spell; time.Sleep(spell / quietWork / 2) {
