@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"container/heap"
+	"container/list"
 	"math/bits"
 	"runtime"
 	"sync"
@@ -41,10 +41,12 @@ var errBusy = api.Errorf(api.CodeOverloaded, "this node has more work than proce
 // that only wait, for a failover or a slow disk, keep nobody out. With all busy,
 // the excess stays out here, unparsed, where it is cheap to turn away.
 //
-// Outside, whoever would give up soonest goes first, and a large request is more patient
-// than a small one. So when clients come with backlogs, as after a cut, their batches
-// take up the slack, and single sends pass them. And a client with smaller batches than
-// the others is answered sooner and enlarges them, until all have a like share.
+// Outside, half of each round goes to the smallest requests. So when clients come with
+// backlogs, as after a cut, single sends pass their batches. A client with smaller batches
+// than the others is answered sooner and enlarges them, until all have a like share, and
+// if they ask too much it is the largest that are turned away. The other half goes to
+// whoever would give up soonest, or a flood of single sends would keep out all else.
+// That one comes in at once, however large, and is paid off afterwards.
 //
 // Compaction is work too, but it is one goroutine among thousands, and nobody waits for
 // it. So while the store is in debt the rounds rest, ever longer, until it keeps up.
@@ -57,6 +59,7 @@ type turnstile struct {
 
 	mu    sync.Mutex
 	queue entrants
+	saved int64 // for the smallest, which comes in when it is paid for
 }
 
 func newTurnstile(debt func() int) *turnstile {
@@ -96,7 +99,7 @@ func (t *turnstile) await(work int64, patience time.Duration) *api.Error {
 	}
 	e := &entrant{work: work, until: time.Now().Add(patience), admitted: make(chan struct{})}
 	t.mu.Lock()
-	heap.Push(&t.queue, e)
+	t.queue.add(e)
 	t.mu.Unlock()
 	t.turn()
 
@@ -113,7 +116,7 @@ func (t *turnstile) await(work int64, patience time.Duration) *api.Error {
 	case <-e.admitted:
 		return nil
 	default:
-		heap.Remove(&t.queue, e.index)
+		t.queue.remove(e)
 		return errBusy
 	}
 }
@@ -143,15 +146,19 @@ func (t *turnstile) rest() time.Duration {
 func (t *turnstile) round() (again bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	credit := min(t.credit.Swap(0), 0) + t.perRound
-	// While a large request is being paid off, a few small ones may still come in.
-	spare := t.perRound / 4
-	for t.queue.Len() > 0 && (credit > 0 || t.queue[0].work <= spare) {
-		e := heap.Pop(&t.queue).(*entrant)
-		credit, spare = credit-e.work, spare-e.work
-		close(e.admitted)
+	half := t.perRound / 2
+	t.saved += half
+	for e := t.queue.smallest(); e != nil && e.work <= t.saved; e = t.queue.smallest() {
+		t.saved -= t.queue.admit(e)
 	}
-	again = t.credit.Add(credit) <= 0 || t.queue.Len() > 0
+	credit := min(t.credit.Swap(0), 0) + half
+	for e := t.queue.mostUrgent(); e != nil && credit > 0; e = t.queue.mostUrgent() {
+		credit -= t.queue.admit(e)
+	}
+	if t.queue.empty() {
+		credit, t.saved = min(credit+t.saved, t.perRound), 0
+	}
+	again = t.credit.Add(credit) <= 0 || !t.queue.empty()
 	t.turning.Store(again)
 	return again
 }
@@ -161,28 +168,46 @@ type entrant struct {
 	work     int64
 	until    time.Time // when it gives up
 	admitted chan struct{}
-	index    int
+	place    *list.Element
 }
 
-// entrants is a [heap.Interface] that yields the one who would give up first.
-type entrants []*entrant
+// entrants stand in one line for each doubling of the work, in the order of arrival.
+// That is also the order in which they give up, short time-outs aside.
+type entrants [32]list.List
 
-func (q entrants) Len() int           { return len(q) }
-func (q entrants) Less(i, j int) bool { return q[i].until.Before(q[j].until) }
+func (q *entrants) lineOf(e *entrant) *list.List { return &q[bits.Len64(uint64(e.work))] }
 
-func (q entrants) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].index, q[j].index = i, j
+func (q *entrants) add(e *entrant)    { e.place = q.lineOf(e).PushBack(e) }
+func (q *entrants) remove(e *entrant) { q.lineOf(e).Remove(e.place) }
+func (q *entrants) empty() bool       { return q.smallest() == nil }
+
+func (q *entrants) admit(e *entrant) (work int64) {
+	q.remove(e)
+	close(e.admitted)
+	return e.work
 }
 
-func (q *entrants) Push(x any) {
-	e := x.(*entrant)
-	e.index, *q = len(*q), append(*q, e)
+// heads yields the first of each line, from the smallest up.
+func (q *entrants) heads(yield func(*entrant) bool) {
+	for i := range q {
+		if first := q[i].Front(); first != nil && !yield(first.Value.(*entrant)) {
+			return
+		}
+	}
 }
 
-func (q *entrants) Pop() any {
-	last := len(*q) - 1
-	e := (*q)[last]
-	(*q)[last], *q = nil, (*q)[:last]
-	return e
+func (q *entrants) smallest() *entrant {
+	for e := range q.heads {
+		return e
+	}
+	return nil
+}
+
+func (q *entrants) mostUrgent() (most *entrant) {
+	for e := range q.heads {
+		if most == nil || e.until.Before(most.until) {
+			most = e
+		}
+	}
+	return most
 }
