@@ -114,7 +114,7 @@ func New(config Config) (*Client, error) {
 		worked:         map[ident.Shard]time.Time{},
 		nodes:          map[string]*node{},
 	}
-	c.congestion.threshold, c.congestion.quickest = c.attemptTimeout/4, c.mostPatience()
+	c.congestion.threshold = c.attemptTimeout / 4
 	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
 	c.credentials.Store(&credentials)
 	if config.Rand != nil {

@@ -17,11 +17,11 @@ import (
 // nodes get longer ([Client.patience]), and a backlog is paced by what it adds to the delay.
 type congestion struct {
 	threshold time.Duration
-	// excess is how much longer than the quickest of them the fresh requests to all nodes
-	// take, so that distance does not count. It is a mean that moves slowly, so that one
-	// slow node is not taken for all. Client.mu guards both.
-	excess, quickest time.Duration
-	spell            atomic.Pointer[spell] // nil while the excess is below the threshold
+	// excess is how much longer than their [distance] the fresh requests to all nodes take.
+	// It is a mean that moves slowly, so that one slow node is not taken for all.
+	// Client.mu guards it.
+	excess time.Duration
+	spell  atomic.Pointer[spell] // nil while the excess is below the threshold
 }
 
 // spell is the latest word of congestion. It runs out, as a Client may stop sending.
@@ -32,10 +32,9 @@ type spell struct {
 
 const spellLife = 5 * time.Second
 
-func (c *congestion) note(took time.Duration) {
-	c.quickest = min(c.quickest, took)
+func (c *congestion) note(excess time.Duration) {
 	var s *spell
-	if c.excess += (took - c.quickest - c.excess) / 16; c.excess > c.threshold {
+	if c.excess += (excess - c.excess) / 16; c.excess > c.threshold {
 		s = &spell{min(c.excess, 4*c.threshold), time.Now().Add(spellLife)}
 	}
 	c.spell.Store(s)
@@ -47,4 +46,22 @@ func (c *congestion) delay() time.Duration {
 		return s.delay
 	}
 	return 0
+}
+
+// distance is the quickest that a node has lately answered. Neither fewer requests nor
+// smaller ones would save any of that time.
+type distance struct {
+	quickest time.Duration
+	at       time.Time
+}
+
+// distanceLife is far longer than congestion lasts, yet lets a link become slower for good.
+const distanceLife = 10 * time.Minute
+
+// note takes in the time of an answer, and returns how much of it was not distance.
+func (d *distance) note(took time.Duration) (excess time.Duration) {
+	if took <= d.quickest || time.Since(d.at) > distanceLife {
+		*d = distance{took, time.Now()}
+	}
+	return took - d.quickest
 }

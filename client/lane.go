@@ -60,7 +60,7 @@ func (c *Client) wake(lines ...*line) {
 
 // queue puts a line in a lane or on hold, if it has something to send and is in neither.
 func (c *Client) queue(l *line) (ln *lane) {
-	if l.queued || l.sendable() == nil {
+	if l.queued || l.sendable() == nil || l.head.inFlight && c.behind(l) {
 		return nil
 	}
 	l.queued = true
@@ -74,7 +74,7 @@ func (c *Client) queue(l *line) (ln *lane) {
 	switch n := c.pick(r, 0); {
 	case l.failures > 0:
 		ln = &n.retry
-	case time.Since(l.head.taken) > c.attemptTimeout:
+	case c.behind(l):
 		ln = &n.backlog
 	case n == r.host || r.host == nil:
 		ln = &n.direct
@@ -84,6 +84,10 @@ func (c *Client) queue(l *line) (ln *lane) {
 	ln.queue = append(ln.queue, l)
 	return ln
 }
+
+// behind reports whether a line is backlog. Such a line is in one request at a time. A busy
+// node may let a second one in first, or alone, and then it only waits for the other.
+func (c *Client) behind(l *line) bool { return time.Since(l.head.taken) > c.attemptTimeout }
 
 // pump starts as many of a lane's requests as are due. Every request pumps its
 // lane again when it returns.
@@ -139,7 +143,7 @@ func (c *Client) take(ln *lane) (calls []*call, strays []*line) {
 			calls = append(calls, k)
 			bytes += len(k.Body)
 		}
-		if l.queued = l.sendable() != nil; l.queued {
+		if l.queued = ln.kind != backlog && l.sendable() != nil; l.queued {
 			ln.queue = append(ln.queue, l)
 		}
 	}
@@ -183,12 +187,12 @@ func (c *Client) request(ln *lane, calls []*call) {
 	failed := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err != nil && uncertain(o.err) })
 	if !failed && ln.kind != retry && slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err == nil }) {
 		n.noteLatency(took)
-		if ln.kind == fresh {
-			c.congestion.note(took)
+		if excess := n.distance.note(took); ln.kind == fresh {
+			c.congestion.note(excess)
 		}
 	}
 	if ln.kind == backlog {
-		took -= c.congestion.delay() // which a smaller batch would not save
+		took -= n.distance.quickest + c.congestion.delay() // which a smaller batch would not save
 		if slices.ContainsFunc(outcomes, outcome.shed) {
 			took = c.attemptTimeout
 		}

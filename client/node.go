@@ -22,6 +22,7 @@ type node struct {
 	worked         time.Time    // when a message last took its turn through it
 	latency        atomic.Int64 // of requests that wholly succeeded, smoothed; a time.Duration
 	exchanges      atomic.Int32 // under way
+	distance       distance
 
 	probing   bool
 	failures  int // probes in a row
@@ -117,10 +118,15 @@ func (c *Client) usable(n *node) bool {
 // probe finds out whether a node takes sends for the given cluster, or for any
 // if that is empty.
 func (c *Client) probe(n *node, cluster string) {
+	left := time.Now()
 	standing, err := c.standing(n)
+	took := time.Since(left)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n.probing = false
+	if err == nil {
+		n.distance.note(took)
+	}
 	if err == nil && standing.InMajority && standing.Waiting == "" && (cluster == "" || standing.ID == cluster) {
 		n.up, n.failures = true, 0
 		c.routing.doubt() // it may have taken its shards back
