@@ -83,7 +83,7 @@ func (l *hangUp) Accept() (net.Conn, error) {
 // request that founds the cluster is lost.
 func TestInitIsPatient(t *testing.T) {
 	var mu sync.Mutex
-	view := api.Cluster{ID: "c1"}
+	view := api.Cluster{Standing: api.Standing{ID: "c1"}}
 	node := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()
 		defer mu.Unlock()

@@ -15,14 +15,10 @@ type Init struct {
 
 // Cluster is one node's view of the cluster.
 type Cluster struct {
-	ID          string `json:"id,omitempty"`
-	Node        string `json:"node"` // whose view this is
-	Initialized bool   `json:"initialized"`
-	InMajority  bool   `json:"in_majority"`
+	Standing
+	Initialized bool `json:"initialized"`
 	// Version is the newest that every member is known to speak.
-	Version uint32 `json:"version,omitempty"`
-	// Waiting says why this node takes no sends, if it takes none.
-	Waiting string      `json:"waiting,omitempty"`
+	Version uint32      `json:"version,omitempty"`
 	Nodes   []Node      `json:"nodes"`
 	Shards  ShardCounts `json:"shards"`
 	// LostShards lists the first of the shards that Shards.Lost counts.
@@ -37,10 +33,11 @@ type Cluster struct {
 // Standing is the answer to GET /v1/cluster?brief=true: the part of a [Cluster] that is
 // about the node itself. The rest takes milliseconds to work out in a large cluster.
 type Standing struct {
-	ID         string `json:"id,omitempty"`
-	Node       string `json:"node"`
+	ID         string `json:"id,omitempty"` // the cluster's
+	Node       string `json:"node"`         // whose view this is
 	InMajority bool   `json:"in_majority"`
-	Waiting    string `json:"waiting,omitempty"`
+	// Waiting says why this node takes no sends, if it takes none.
+	Waiting string `json:"waiting,omitempty"`
 }
 
 // The states of a [Node].

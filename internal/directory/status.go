@@ -19,14 +19,14 @@ const maxListed = 100
 // Status is the cluster as this node sees it, from whichever side of a cut.
 func (d *Directory) Status() api.Cluster {
 	t, view := d.Table(), d.members.View()
-	status := api.Cluster{Node: d.Self.Name, InMajority: d.members.InMajority(), Waiting: d.Waiting()}
+	status := api.Cluster{Standing: d.standing(t)}
 	if t == nil {
 		for _, m := range view.Members() {
 			status.Nodes = append(status.Nodes, nodeStatus(describedBy(placement.Member{}, m), api.NodeAlive))
 		}
 		return status
 	}
-	status.ID, status.Initialized, status.Version = t.Cluster.String(), true, t.ClusterVersion
+	status.Initialized, status.Version = true, t.ClusterVersion
 	status.Backup, status.Restoring = t.Backup, t.Restoring
 	status.Nodes = nodeStatuses(t, view)
 	status.Shards = countShards(t, view, status.InMajority)
@@ -45,6 +45,17 @@ func (d *Directory) Status() api.Cluster {
 		}
 	}
 	return status
+}
+
+// Standing is the part of [Directory.Status] that is about this node.
+func (d *Directory) Standing() api.Standing { return d.standing(d.Table()) }
+
+func (d *Directory) standing(t *placement.Table) api.Standing {
+	standing := api.Standing{Node: d.Self.Name, InMajority: d.members.InMajority(), Waiting: d.Waiting()}
+	if t != nil {
+		standing.ID = t.Cluster.String()
+	}
+	return standing
 }
 
 // wipedMembers lists the dead members whose names now belong to nodes without a cluster.

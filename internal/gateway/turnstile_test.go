@@ -43,7 +43,7 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 		}{
 			{15, 5 * time.Second, true, 10 * time.Millisecond},
 			{1, 8 * time.Millisecond, false, 3 * time.Millisecond}, // half of its time for work
-			{20, 5 * time.Second, true, 20 * time.Millisecond},     // on the credit that the first one leaves
+			{12, 5 * time.Second, true, 30 * time.Millisecond},     // on what was saved for the smallest
 			{20, 5 * time.Second, false, 3 * smallWait},
 		} {
 			requests.Go(func() {
@@ -54,12 +54,12 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 			})
 			synctest.Wait()
 		}
-		for range 2 {
+		for range 3 {
 			time.Sleep(10 * time.Millisecond)
 			turnstile.round()
 		}
 		requests.Wait()
-		if turnstile.queue.Len() != 0 {
+		if !turnstile.queue.empty() {
 			t.Error("a request that was turned away is still in the queue")
 		}
 	})
@@ -106,6 +106,50 @@ func TestTurnstileLetsSmallRequestsPassLargeOnes(t *testing.T) {
 		}
 		requests.Wait()
 	})
+}
+
+// crowded is a turnstile that is asked for three times what it lets in, in requests of one size.
+// It returns how many of twenty requests of another size get in meanwhile.
+func crowded(t *testing.T, crowdWork, work int) (admitted int) {
+	synctest.Test(t, func(t *testing.T) {
+		const round, perRound = 20 * time.Millisecond, 32
+		turnstile := &turnstile{perRound: perRound}
+		turnstile.turning.Store(true) // the test makes the rounds
+
+		var requests sync.WaitGroup
+		var got atomic.Int64
+		for i, owed := 0, 0; i < 1200; i++ {
+			for owed += 3 * perRound; owed >= crowdWork; owed -= crowdWork {
+				requests.Go(func() { _ = turnstile.enter(arrival(5*time.Second), (crowdWork-1)*bytesPerWork) })
+			}
+			if i%50 == 0 && i > 100 && i <= 1100 {
+				requests.Go(func() {
+					if turnstile.enter(arrival(5*time.Second), (work-1)*bytesPerWork) == nil {
+						got.Add(1)
+					}
+				})
+			}
+			time.Sleep(round + time.Duration(i%7)*time.Millisecond)
+			turnstile.round()
+		}
+		requests.Wait()
+		admitted = int(got.Load())
+	})
+	return admitted
+}
+
+func TestTurnstileTurnsAwayTheLargestFirst(t *testing.T) {
+	for _, work := range []int{1, 10, 50} {
+		if admitted := crowded(t, 100, work); admitted != 20 {
+			t.Errorf("amid larger batches, %d of 20 requests of %d got in", admitted, work)
+		}
+	}
+}
+
+func TestTurnstileLetsSomeLargeRequestsIntoAFloodOfSmallOnes(t *testing.T) {
+	if crowded(t, 1, 500) == 0 {
+		t.Error("none of 20 got in")
+	}
 }
 
 func TestTurnstileSlowsDownWhileTheStoreIsInDebt(t *testing.T) {

@@ -54,15 +54,13 @@ func (c cluster) Ready() *api.Error {
 
 func (c cluster) Status() api.Cluster {
 	status := c.Directory.Status()
-	status.Waiting = c.Standing().Waiting
+	status.Standing = c.withReadiness(status.Standing)
 	return status
 }
 
-func (c cluster) Standing() api.Standing {
-	standing := api.Standing{Node: c.life.cfg.Name, InMajority: c.life.members.InMajority(), Waiting: c.Waiting()}
-	if t := c.Table(); t != nil {
-		standing.ID = t.Cluster.String()
-	}
+func (c cluster) Standing() api.Standing { return c.withReadiness(c.Directory.Standing()) }
+
+func (c cluster) withReadiness(standing api.Standing) api.Standing {
 	if err := c.Ready(); err != nil {
 		standing.Waiting = err.Detail
 	}

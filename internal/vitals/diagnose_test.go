@@ -10,7 +10,7 @@ import (
 
 func healthy() *api.Vitals {
 	v := &api.Vitals{
-		Cluster: api.Cluster{Node: "n1", Initialized: true, InMajority: true, Shards: api.ShardCounts{Total: 1}},
+		Cluster: api.Cluster{Standing: api.Standing{Node: "n1", InMajority: true}, Initialized: true, Shards: api.ShardCounts{Total: 1}},
 		Reports: map[string]*api.Report{},
 		Shards:  []api.ShardVitals{{Route: api.Route{Placement: api.Placement{Host: "n3", Replicas: []string{"n3", "n1", "n2"}}}}},
 	}

@@ -28,7 +28,7 @@ type largeCluster struct{ down, moving, split atomic.Int32 }
 func (c *largeCluster) Vitals(context.Context) (*api.Vitals, error) {
 	down, r := int(c.down.Load()), rand.New(rand.NewPCG(1, 1))
 	name := func(n int) string { return fmt.Sprintf("parcelwise-%d", n) }
-	v := &api.Vitals{TimeMs: time.Now().UnixMilli(), Reports: map[string]*api.Report{}, Cluster: api.Cluster{Node: name(299), Initialized: true, InMajority: true}}
+	v := &api.Vitals{TimeMs: time.Now().UnixMilli(), Reports: map[string]*api.Report{}, Cluster: api.Cluster{Standing: api.Standing{Node: name(299), InMajority: true}, Initialized: true}}
 	for n := range largeNodes {
 		node := api.Node{Name: name(n), State: api.NodeDead, Machine: name(n), Zone: "eu-west-1" + "abc"[n%3:][:1]}
 		if n >= down {

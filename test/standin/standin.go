@@ -144,7 +144,7 @@ func (n *node) Standing() api.Standing {
 }
 
 func (n *node) Status() api.Cluster {
-	status := api.Cluster{ID: "standin", Node: name(n.index), Initialized: true, InMajority: true, Shards: api.ShardCounts{Total: Shards}}
+	status := api.Cluster{Standing: api.Standing{ID: "standin", Node: name(n.index), InMajority: true}, Initialized: true, Shards: api.ShardCounts{Total: Shards}}
 	for i, url := range n.URLs {
 		status.Nodes = append(status.Nodes, api.Node{Name: name(i), State: "alive", URL: url})
 	}
