@@ -202,7 +202,9 @@ func (c *Client) request(ln *lane, calls []*call) {
 		lines = append(lines, ln.evacuate()...)
 	}
 	c.wake(lines...)
-	c.pump(ln, false)
+	if c.pump(ln, false); ln.kind == backlog && ln.requests == 0 {
+		ln.stride = leastStride // the next backlog may find the node otherwise
+	}
 }
 
 // pace sizes a backlog's batches to what the node answers in good time. Large ones
@@ -213,9 +215,7 @@ func (ln *lane) pace(sent int, took, goodTime time.Duration) {
 	if took < goodTime {
 		fits = max(fits, ln.stride) // it may just have had little to send
 	}
-	if ln.stride = min(max(fits, leastStride), batchSends); len(ln.queue)+ln.requests == 0 {
-		ln.stride = leastStride
-	}
+	ln.stride = min(max(fits, leastStride), batchSends)
 }
 
 // evacuate empties a lane whose lines may belong in others by now.
