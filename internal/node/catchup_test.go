@@ -85,6 +85,23 @@ func TestShardIsUnderReplicatedUntilItsReplicaHasCaughtUp(t *testing.T) {
 	}
 }
 
+// The absentee is the preferred host, and cannot be that until it has caught up.
+func TestNodeThatIsBehindIsReadyOnceItCanPassSendsOn(t *testing.T) {
+	runTrio(t, func(r trio) {
+		r.host, r.absentee = r.absentee, r.host
+		r.cut()
+		r.carryOn()
+		r.Net.Heal()
+		for !r.view(r.absentee).InMajority {
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(1500 * time.Millisecond)
+		if view := r.view(r.absentee); view.Waiting != "" || !view.Nodes[0].Behind {
+			r.t.Errorf("it says %q, and is %+v", view.Waiting, view.Nodes[0])
+		}
+	})
+}
+
 func TestStopWhileAReplicaIsBehindStallsNothing(t *testing.T) {
 	runTrio(t, func(r trio) {
 		r.cut()

@@ -157,12 +157,19 @@ func (s *supervisor) watchDisk() {
 }
 
 // hosted reports whether sends would be served without a wait, as far as this
-// node can tell: every shard has a willing host, and its own are fenced.
+// node can tell: every shard has a willing host, and its own are fenced. While
+// it is behind, which can last a minute, those may still be with whoever stood in for it.
 func (s *supervisor) hosted(t *placement.Table) bool {
+	lent := map[ident.Shard]bool{}
+	if s.behind {
+		for _, r := range s.store.Replicas() {
+			lent[r.Shard] = r.Leader != 0 && r.Leader != s.self.ID
+		}
+	}
 	for i := range t.Shards {
 		shard := &t.Shards[i]
 		host := placement.Host(shard, s.Willing)
-		if host == 0 || host == s.self.ID && !s.host.Hosts(shard.Range.Start) {
+		if host == 0 || host == s.self.ID && !lent[shard.ID] && !s.host.Hosts(shard.Range.Start) {
 			return false
 		}
 	}
