@@ -65,6 +65,20 @@ func TestDistanceIsNotCongestion(t *testing.T) {
 	})
 }
 
+func TestOneNearNodeDoesNotMakeTheOthersCongested(t *testing.T) {
+	const roundTrip = 800 * time.Millisecond
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		slow.mu.Lock()
+		slow.away = map[string]time.Duration{standin.IP(1): roundTrip, standin.IP(2): roundTrip}
+		slow.mu.Unlock()
+		time.Sleep(11 * time.Minute) // for the client to forget how near they were
+		w.trickle("a", 10*time.Second)
+		for _, s := range w.trickle("b", 5*time.Second)[100:] {
+			s.within(roundTrip + roundTrip/10)
+		}
+	})
+}
+
 func TestAnswerThatCongestionMakesLateIsStillAwaited(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
 		w.warm()

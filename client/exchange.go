@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"time"
 
@@ -44,6 +45,8 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 		}
 	})
 	defer watchdog.Stop()
+	// The time to connect is not silence, or a far node could never answer a first request.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { watchdog.Reset(patience + upload) }})
 	if delay := c.congestion.delay(); n.exchanges.Add(1) > 1 && delay > 0 {
 		var stop context.CancelFunc
 		ctx, stop = preferShared(ctx, delay)

@@ -106,7 +106,7 @@ func (c *Client) adopt(table api.Routes) {
 		if r.host != nil {
 			r.nodes = append(r.nodes, r.host)
 			if !r.stranded && c.routing.find(r.start).stranded {
-				r.host.nextProbe = time.Time{}
+				r.host.nextProbe, r.host.failures = time.Time{}, 0
 			}
 		}
 		for _, name := range shard.Replicas {

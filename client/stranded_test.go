@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,6 +134,7 @@ func TestReadsOfAStrandedShardShareTheirTrials(t *testing.T) {
 type slowNodes struct {
 	http.RoundTripper
 	perSend time.Duration
+	away    map[string]time.Duration // by IP: what the way there and back adds
 
 	mu             sync.Mutex
 	busyUntil      time.Time
@@ -148,6 +150,7 @@ func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.mu.Lock()
 	wait := max(time.Until(s.busyUntil), 0) + time.Duration(bytes.Count(body, []byte(`"key"`)))*s.perSend
 	s.busyUntil, s.open, s.mostOpen = time.Now().Add(wait), s.open+1, max(s.mostOpen, s.open+1)
+	wait += s.away[r.URL.Hostname()]
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
@@ -216,6 +219,76 @@ func TestBacklogOfABusyActorKeepsItsPaceAndLetsOthersIn(t *testing.T) {
 		}
 		for _, s := range busy {
 			s.want(nil).within(20 * time.Second)
+		}
+	})
+}
+
+// A second request could only wait at the host for the first.
+func TestBacklogOfOneActorGoesInOneGrowingBatchAtATime(t *testing.T) {
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		var seen tally
+		w.strand(&seen)
+		waiting := w.chain(keyOn(0, 0), numbered(3000)...)
+		time.Sleep(10 * time.Second)
+		seen.take()
+		slow.mu.Lock()
+		slow.perSend, slow.mostOpen = 100*time.Microsecond, 0
+		slow.mu.Unlock()
+
+		w.Play(standin.Script{Request: seen.count})
+		for _, s := range waiting {
+			s.want(nil)
+		}
+		if _, n := seen.take(); n > 15 || slow.mostOpen > 1 {
+			w.Errorf("it took %d requests, up to %d at once", n, slow.mostOpen)
+		}
+	})
+}
+
+func TestBacklogFromAfarGoesInLargeBatchesToo(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.slowTo(800 * time.Millisecond)
+		w.trickle("a", 10*time.Second)
+		w.strand(new(tally))
+		waiting := w.sendToMany(0, 3000)
+		time.Sleep(20 * time.Second)
+		w.Play(standin.Script{})
+		for _, s := range waiting {
+			s.want(nil).within(32 * time.Second)
+		}
+	})
+}
+
+// The routes may hear of a host's return before the host itself is sure of it.
+func TestHostOfAShardThatIsBackIsSoonProbedAgain(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		var seen tally
+		var unready atomic.Bool
+		request := func(node int, rw http.ResponseWriter, r *http.Request) bool {
+			if node == 1 && unready.Load() {
+				http.Error(rw, `{"status": 503, "code": "minority"}`, http.StatusServiceUnavailable)
+				return true
+			}
+			return seen.count(node, rw, r)
+		}
+		unready.Store(true)
+		w.Play(standin.Script{Request: request, Stranded: func(shard int) bool { return shard == 1 }, Before: func(int, *api.Send) *api.Error {
+			return scripted(api.CodeUnavailable)
+		}})
+		first := w.send(w.Context(), keyOn(1, 0), "a", client.InOrder)
+		time.Sleep(time.Minute)
+		w.Play(standin.Script{Request: request})
+		first.want(nil)
+
+		unready.Store(false)
+		for i := range 10 {
+			seen.take()
+			w.send(w.Context(), keyOn(1, i), "b", client.InOrder).want(nil)
+			time.Sleep(50 * time.Millisecond)
+		}
+		if byNode, n := seen.take(); byNode[1] != n {
+			w.Errorf("half a second after the host was ready, the requests still went to %v", byNode)
 		}
 	})
 }
