@@ -21,6 +21,8 @@ const (
 	bytesPerWork = 256
 	// smallWait is the longest that a small send waits to be let in. See [patienceFor].
 	smallWait = 250 * time.Millisecond
+	// ampleTime is enough for any request that has been let in.
+	ampleTime = time.Second
 	// A round rests for this times the square of the store's debt, and at most for
 	// maxRest, which still lets in over a thousand sends a second for each core.
 	restPerDebt = time.Millisecond / 2
@@ -70,11 +72,12 @@ func newTurnstile(debt func() int) *turnstile {
 }
 
 // enter returns when it is the request's turn, or fails if that is not soon enough
-// to leave it half of its time.
+// to leave it half of its time, or ampleTime.
 func (t *turnstile) enter(x *exchange, bodyBytes int) *api.Error {
 	work := int64(1 + bodyBytes/bytesPerWork)
 	if t.inside.Load() >= t.free || t.rest() > 0 {
-		if err := t.await(work, min(patienceFor(work), time.Until(x.work)/2)); err != nil {
+		left := time.Until(x.work)
+		if err := t.await(work, min(patienceFor(work), left-min(left/2, ampleTime))); err != nil {
 			return err
 		}
 	}
@@ -83,9 +86,11 @@ func (t *turnstile) enter(x *exchange, bodyBytes int) *api.Error {
 	return nil
 }
 
-// patienceFor grows by half of smallWait each time that the work doubles.
+// patienceFor grows by smallWait each time that the work doubles. A batch that waits
+// delays no smaller one, and its client takes the wait as a sign to send less. So it
+// may wait well beyond what a client aims for: to be refused costs that much more.
 func patienceFor(work int64) time.Duration {
-	return smallWait * time.Duration(1+bits.Len64(uint64(work))) / 2
+	return smallWait * time.Duration(bits.Len64(uint64(work)))
 }
 
 func (t *turnstile) leave(x *exchange) { t.inside.Add(-x.entered) }

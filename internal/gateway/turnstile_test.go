@@ -44,7 +44,8 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 			{15, 5 * time.Second, true, 10 * time.Millisecond},
 			{1, 8 * time.Millisecond, false, 3 * time.Millisecond}, // half of its time for work
 			{12, 5 * time.Second, true, 30 * time.Millisecond},     // on what was saved for the smallest
-			{20, 5 * time.Second, false, 3 * smallWait},
+			{20, 5 * time.Second, false, 5 * smallWait},
+			{500, 3 * time.Second, false, 1750 * time.Millisecond}, // its time for work, less ampleTime
 		} {
 			requests.Go(func() {
 				err := turnstile.enter(arrival(r.timeout), (r.work-1)*bytesPerWork)
@@ -67,7 +68,7 @@ func TestTurnstileTurnsAwayWhatItsRoundsDoNotReach(t *testing.T) {
 
 // These are the figures in docs/nodes.md.
 func TestTurnstileKeepsNobodyWaitingLongerThanDocumented(t *testing.T) {
-	for work, limit := range map[int]time.Duration{1: 250 * time.Millisecond, 500: 1250 * time.Millisecond} {
+	for work, limit := range map[int]time.Duration{1: 250 * time.Millisecond, 500: 2250 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			turnstile, start := &turnstile{perRound: 10}, time.Now()
 			turnstile.turning.Store(true) // so no round ever comes
