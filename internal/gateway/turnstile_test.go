@@ -123,7 +123,7 @@ func crowded(t *testing.T, crowdWork, work int) (admitted int) {
 			for owed += 3 * perRound; owed >= crowdWork; owed -= crowdWork {
 				requests.Go(func() { _ = turnstile.enter(arrival(5*time.Second), (crowdWork-1)*bytesPerWork) })
 			}
-			if i%50 == 0 && i > 100 && i <= 1100 {
+			if i%47 == 0 && i > 2*47 && i <= 22*47 {
 				requests.Go(func() {
 					if turnstile.enter(arrival(5*time.Second), (work-1)*bytesPerWork) == nil {
 						got.Add(1)
@@ -132,6 +132,7 @@ func crowded(t *testing.T, crowdWork, work int) (admitted int) {
 			}
 			time.Sleep(round + time.Duration(i%7)*time.Millisecond)
 			turnstile.round()
+			turnstile.turning.Store(true)
 		}
 		requests.Wait()
 		admitted = int(got.Load())
