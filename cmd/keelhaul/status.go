@@ -101,6 +101,9 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 		if n.Behind {
 			n.State += ", behind"
 		}
+		if n.Heat > 0 {
+			n.State += ", hot"
+		}
 		row(w, n.Name, n.State, n.Hosts, n.Replicas, n.Machine, n.Zone, n.Address, n.URL)
 	}
 }

@@ -59,6 +59,8 @@ type Node struct {
 	Zone     string `json:"zone,omitempty"`
 	Replicas int    `json:"replicas"`
 	Hosts    int    `json:"hosts"`
+	// Heat is how many more shards those that it hosts count for, because they are busy.
+	Heat int `json:"heat,omitempty"`
 	// Speaks is the newest cluster version that its program knows. It is zero if the node is dead.
 	Speaks uint32 `json:"speaks,omitempty"`
 	// Behind is set from when it drops out until its replicas have caught up. Its shards count as under-replicated.

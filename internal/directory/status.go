@@ -76,9 +76,11 @@ func nodeStatus(m placement.Member, state string) api.Node {
 }
 
 func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) {
-	replicas, hosts := make(map[ident.Node]int), make(map[ident.Node]int)
+	replicas, hosts, heat := map[ident.Node]int{}, map[ident.Node]int{}, map[ident.Node]int{}
 	for i := range t.Shards {
-		hosts[placement.Host(&t.Shards[i], view.Willing)]++
+		host := placement.Host(&t.Shards[i], view.Willing)
+		hosts[host]++
+		heat[host] += t.Shards[i].Heat
 		for _, n := range t.Shards[i].Replicas {
 			replicas[n]++
 		}
@@ -93,7 +95,8 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 		} else if m.State == placement.Draining {
 			node.State = api.NodeDraining
 		}
-		node.Replicas, node.Hosts, node.Directory = replicas[m.ID], hosts[m.ID], t.Directory.Involves(m.ID)
+		node.Hosts, node.Heat = hosts[m.ID], heat[m.ID]
+		node.Replicas, node.Directory = replicas[m.ID], t.Directory.Involves(m.ID)
 		nodes = append(nodes, node)
 	}
 	for _, m := range view.Members() {

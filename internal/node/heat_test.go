@@ -23,7 +23,9 @@ func TestHostOfABusyActorShedsShardsUntilItCools(t *testing.T) {
 			c.Must(json.Unmarshal([]byte(body), &view))
 			var hosts []int
 			for _, n := range view.Nodes {
-				hosts = append(hosts, n.Hosts)
+				if hosts = append(hosts, n.Hosts); (n.Heat > 0) != (n.Hosts == 1) {
+					t.Errorf("%s a node hosts %d shards, with a heat of %d", when, n.Hosts, n.Heat)
+				}
 			}
 			if slices.Sort(hosts); !slices.Equal(hosts, want) {
 				t.Fatalf("%s the nodes host %v shards, want %v", when, hosts, want)

@@ -130,11 +130,23 @@ func (s *stage) judgeOperation() {
 	if s.try(err); err != nil {
 		return
 	}
-	mean, furthest := float64(len(now.shards))/float64(len(now.nodes)), 0.0
-	for _, n := range now.nodes {
+	nodes, shards := now.nodes, len(now.shards)
+	s.count(Noted, "nodes at the end", float64(len(nodes)), 0)
+	if s.Load > 0 { // its busiest actors make some nodes hot, and those are meant to host fewer
+		nodes = nil
+		for _, n := range now.nodes {
+			if n.Heat == 0 {
+				nodes = append(nodes, n)
+			} else {
+				shards -= n.Hosts
+			}
+		}
+		s.count(Noted, "of which hot, and left out below", float64(len(now.nodes)-len(nodes)), 0)
+	}
+	mean, furthest := float64(shards)/float64(max(len(nodes), 1)), 0.0
+	for _, n := range nodes {
 		furthest = max(furthest, math.Abs(float64(n.Hosts)-mean))
 	}
-	s.count(Noted, "nodes at the end", float64(len(now.nodes)), 0)
 	s.count(Noted, "shards hosted by each, mean", mean, 0)
 	s.count(Target, "furthest from that", furthest, math.Round(100*max(1, 0.15*mean))/100)
 }
