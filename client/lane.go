@@ -34,6 +34,7 @@ type lane struct {
 	requests int  // in flight
 	timed    bool // a timer will pump it
 	stride   int  // the most messages in a request
+	flatOut  bool // its latest request was as large as any may be
 }
 
 type laneKind uint8
@@ -60,7 +61,7 @@ func (c *Client) wake(lines ...*line) {
 
 // queue puts a line in a lane or on hold, if it has something to send and is in neither.
 func (c *Client) queue(l *line) (ln *lane) {
-	if l.queued || l.sendable() == nil || l.head.inFlight && c.behind(l) {
+	if l.queued || l.sendable() == nil {
 		return nil
 	}
 	l.queued = true
@@ -74,20 +75,25 @@ func (c *Client) queue(l *line) (ln *lane) {
 	switch n := c.pick(r, 0); {
 	case l.failures > 0:
 		ln = &n.retry
-	case c.behind(l):
+	case time.Since(l.head.taken) > c.attemptTimeout:
 		ln = &n.backlog
 	case n == r.host || r.host == nil:
 		ln = &n.direct
 	default:
 		ln = &n.detour
 	}
+	if l.queued = ln.accepts(l); !l.queued {
+		return nil
+	}
 	ln.queue = append(ln.queue, l)
 	return ln
 }
 
-// behind reports whether a line is backlog. Such a line is in one request at a time. A busy
-// node may let a second one in first, or alone, and then it only waits for the other.
-func (c *Client) behind(l *line) bool { return time.Since(l.head.taken) > c.attemptTimeout }
+// accepts reports whether a line may queue here. A backlog's line is in one request at a
+// time, since a busy node may let a second one in first, or alone, to wait for the other.
+// But a node that takes the largest batches is not busy, and the line needs two requests
+// to go as fast as a fresh one. Otherwise it might never catch up.
+func (ln *lane) accepts(l *line) bool { return ln.kind != backlog || ln.flatOut || !l.head.inFlight }
 
 // pump starts as many of a lane's requests as are due. Every request pumps its
 // lane again when it returns.
@@ -143,7 +149,8 @@ func (c *Client) take(ln *lane) (calls []*call, strays []*line) {
 			calls = append(calls, k)
 			bytes += len(k.Body)
 		}
-		if l.queued = ln.kind != backlog && l.sendable() != nil; l.queued {
+		ln.flatOut = len(calls) == batchSends || bytes >= batchBytes
+		if l.queued = l.sendable() != nil && ln.accepts(l); l.queued {
 			ln.queue = append(ln.queue, l)
 		}
 	}

@@ -228,7 +228,7 @@ func TestBacklogOfOneActorGoesInOneGrowingBatchAtATime(t *testing.T) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {
 		var seen tally
 		w.strand(&seen)
-		waiting := w.chain(keyOn(0, 0), numbered(3000)...)
+		waiting := w.chain(keyOn(0, 0), numbered(490)...) // so that no batch is full
 		time.Sleep(10 * time.Second)
 		seen.take()
 		slow.mu.Lock()
@@ -239,9 +239,32 @@ func TestBacklogOfOneActorGoesInOneGrowingBatchAtATime(t *testing.T) {
 		for _, s := range waiting {
 			s.want(nil)
 		}
-		if _, n := seen.take(); n > 15 || slow.mostOpen > 1 {
+		if _, n := seen.take(); n > 6 || slow.mostOpen > 1 {
 			w.Errorf("it took %d requests, up to %d at once", n, slow.mostOpen)
 		}
+	})
+}
+
+// The actor is sent more than one request a round trip can carry.
+func TestBusyActorCatchesUpAfterAShortFault(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		const roundTrip = 200 * time.Millisecond
+		w.slowTo(roundTrip)
+		w.trickle("a", 5*time.Second)
+		key, n := keyOn(0, 0), 0
+		stream := func(d time.Duration) (last *sent) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				for range 30 {
+					n++
+					last = w.send(w.Context(), key, strconv.Itoa(n), client.InOrderNew)
+				}
+			}
+			return last
+		}
+		w.strand(new(tally))
+		stream(2 * time.Second)
+		w.Play(standin.Script{})
+		stream(15 * time.Second).want(nil).within(2 * roundTrip)
 	})
 }
 
