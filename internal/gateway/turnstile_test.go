@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -151,6 +152,41 @@ func TestTurnstileTurnsAwayTheLargestFirst(t *testing.T) {
 func TestTurnstileLetsSomeLargeRequestsIntoAFloodOfSmallOnes(t *testing.T) {
 	if crowded(t, 1, 500) == 0 {
 		t.Error("none of 20 got in")
+	}
+}
+
+// Whatever waits, and however the halves are spent, a round lets in one round's worth.
+func TestTurnstileKeepsToItsRate(t *testing.T) {
+	for _, sizes := range [][]int{{1}, {100}, {1, 10, 100}, {5000}} {
+		synctest.Test(t, func(t *testing.T) {
+			const perRound, rounds = 32, 1000
+			turnstile := &turnstile{perRound: perRound}
+			turn := func() {
+				synctest.Wait()
+				turnstile.round()
+				turnstile.turning.Store(true) // the test makes the rounds
+			}
+			for range rounds { // idle ones leave nothing to spend later
+				turn()
+			}
+			var requests sync.WaitGroup
+			for offered := 0; offered < 2*perRound*rounds; {
+				for _, work := range sizes {
+					offered += work
+					requests.Go(func() { _ = turnstile.enter(arrival(5*time.Second), (work-1)*bytesPerWork) })
+				}
+			}
+			slack := int64(2*perRound + slices.Max(sizes))
+			for i := range int64(rounds) {
+				turn()
+				synctest.Wait()
+				if in := turnstile.inside.Load(); in < i*perRound-slack || in > i*perRound+slack {
+					t.Errorf("of sizes %v, %d rounds let in %d", sizes, i+1, in)
+					break
+				}
+			}
+			requests.Wait()
+		})
 	}
 }
 
