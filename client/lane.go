@@ -17,6 +17,9 @@ const (
 	// cannot crowd a node. It is two, so that one stuck actor does not hold up the rest.
 	maxRequests   = 64
 	retryRequests = 2
+	// maxFullRequests is the bound for those with a full batch. More would only wait at a
+	// node that is overloaded, and be refused or answered too late. They had better wait here.
+	maxFullRequests = 8
 
 	// leastStride is the smallest batch of a backlog, and its first. See [lane.pace].
 	leastStride = 16
@@ -32,6 +35,7 @@ type lane struct {
 
 	queue    []*line
 	requests int  // in flight
+	full     int  // of which, with a full batch
 	timed    bool // a timer will pump it
 	stride   int  // the most messages in a request
 	flatOut  bool // its latest request was as large as any may be
@@ -103,7 +107,7 @@ func (c *Client) pump(ln *lane, lingered bool) {
 		eager, linger = 1, delay
 	}
 	for len(ln.queue) > 0 {
-		if ln.requests >= maxRequests || (ln.kind != fresh && ln.requests >= retryRequests) {
+		if ln.requests >= maxRequests || ln.full >= maxFullRequests || (ln.kind != fresh && ln.requests >= retryRequests) {
 			return
 		}
 		if ln.requests >= eager && len(ln.queue) < batchSends && !lingered {
@@ -113,6 +117,7 @@ func (c *Client) pump(ln *lane, lingered bool) {
 		calls, strays := c.take(ln)
 		if len(calls) > 0 {
 			ln.requests++
+			ln.full += len(calls) / batchSends
 			c.workers.Go(func() { c.request(ln, calls) })
 		}
 		c.wake(strays...)
@@ -184,6 +189,7 @@ func (c *Client) request(ln *lane, calls []*call) {
 		return
 	}
 	ln.requests--
+	ln.full -= len(calls) / batchSends
 
 	lines := make([]*line, len(calls))
 	for i, k := range calls {

@@ -350,6 +350,22 @@ func TestBacklogMovesToItsHostInOrderOnceThatIsKnown(t *testing.T) {
 	})
 }
 
+func TestFloodWaitsInTheClientAndNotAtTheNode(t *testing.T) {
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		slow.mu.Lock()
+		slow.perSend = 200 * time.Microsecond // so it is 4 s of work
+		slow.mu.Unlock()
+		for _, s := range w.sendToMany(0, 20_000) {
+			if s.want(nil).within(5 * time.Second); s.ack.Duplicate {
+				w.Fatal("a message was sent twice")
+			}
+		}
+		if slow.mostOpen > 16 {
+			w.Errorf("%d requests were open at once", slow.mostOpen)
+		}
+	})
+}
+
 // When nodes are overloaded every shard times out, and more requests would keep it so.
 func TestFailingShardsShareTheirRequests(t *testing.T) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {
