@@ -130,22 +130,23 @@ func (s *stage) judgeOperation() {
 	if s.try(err); err != nil {
 		return
 	}
-	nodes, shards := now.nodes, len(now.shards)
-	s.count(Noted, "nodes at the end", float64(len(nodes)), 0)
-	if s.Load > 0 { // its busiest actors make some nodes hot, and those are meant to host fewer
-		nodes = nil
-		for _, n := range now.nodes {
-			if n.Heat == 0 {
-				nodes = append(nodes, n)
-			} else {
-				shards -= n.Hosts
-			}
+	// A load's busiest actors make some nodes hot, and those are meant to host fewer than the others.
+	hot := func(n api.Node) bool { return s.Load > 0 && n.Heat > 0 }
+	cool, shards := len(now.nodes), len(now.shards)
+	for _, n := range now.nodes {
+		if hot(n) {
+			cool, shards = cool-1, shards-n.Hosts
 		}
-		s.count(Noted, "of which hot, and left out below", float64(len(now.nodes)-len(nodes)), 0)
 	}
-	mean, furthest := float64(shards)/float64(max(len(nodes), 1)), 0.0
-	for _, n := range nodes {
-		furthest = max(furthest, math.Abs(float64(n.Hosts)-mean))
+	mean, furthest := float64(shards)/float64(max(cool, 1)), 0.0
+	for _, n := range now.nodes {
+		if over := float64(n.Hosts) - mean; over > 0 || !hot(n) {
+			furthest = max(furthest, math.Abs(over))
+		}
+	}
+	s.count(Noted, "nodes at the end", float64(len(now.nodes)), 0)
+	if s.Load > 0 {
+		s.count(Target, "of which hot, and left out of the mean", float64(len(now.nodes)-cool), float64(len(now.nodes)-1))
 	}
 	s.count(Noted, "shards hosted by each, mean", mean, 0)
 	s.count(Target, "furthest from that", furthest, math.Round(100*max(1, 0.15*mean))/100)
