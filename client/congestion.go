@@ -19,9 +19,10 @@ type congestion struct {
 	threshold time.Duration
 	// excess is how much longer than their [distance] the fresh requests to all nodes take.
 	// It is a mean that moves slowly, so that one slow node is not taken for all.
-	// Client.mu guards it.
-	excess time.Duration
-	spell  atomic.Pointer[spell] // nil while the excess is below the threshold
+	// Client.mu guards it, and nearest, which is the distance of any node at all.
+	excess  time.Duration
+	nearest distance
+	spell   atomic.Pointer[spell] // nil while the excess is below the threshold
 }
 
 // spell is the latest word of congestion. It runs out, as a Client may stop sending.
@@ -32,7 +33,16 @@ type spell struct {
 
 const spellLife = 5 * time.Second
 
-func (c *congestion) note(excess time.Duration) {
+// acquaintance is how long a node is taken to be as near as the nearest. When many Clients
+// start together, all their first answers are slow, and that must not pass for distance.
+const acquaintance = time.Minute
+
+func (c *congestion) note(n *node, took time.Duration) {
+	c.nearest.note(took)
+	excess := took - n.distance.quickest
+	if time.Since(n.met) < acquaintance {
+		excess = took - c.nearest.quickest
+	}
 	var s *spell
 	if c.excess += (excess - c.excess) / 16; c.excess > c.threshold {
 		s = &spell{min(c.excess, 4*c.threshold), time.Now().Add(spellLife)}
@@ -58,10 +68,8 @@ type distance struct {
 // distanceLife is far longer than congestion lasts, yet lets a link become slower for good.
 const distanceLife = 10 * time.Minute
 
-// note takes in the time of an answer, and returns how much of it was not distance.
-func (d *distance) note(took time.Duration) (excess time.Duration) {
+func (d *distance) note(took time.Duration) {
 	if took <= d.quickest || time.Since(d.at) > distanceLife {
 		*d = distance{took, time.Now()}
 	}
-	return took - d.quickest
 }

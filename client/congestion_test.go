@@ -28,8 +28,15 @@ func (w *world) slowTo(roundTrip time.Duration) {
 }
 
 func TestCongestionMakesFewerRequestsOnFewerConnections(t *testing.T) {
+	t.Run("later", func(t *testing.T) { congest(t, (*world).warm) })
+	t.Run("before most nodes have answered", func(t *testing.T) {
+		congest(t, func(w *world) { w.send(w.Context(), "box", "first", client.InOrder).want(nil) })
+	})
+}
+
+func congest(t *testing.T, begin func(*world)) {
 	inWorld(t, client.Config{}, func(w *world) {
-		w.warm()
+		begin(w)
 		w.slowTo(500 * time.Millisecond)
 		w.trickle("a", 5*time.Second)
 		time.Sleep(40 * time.Second) // for the connections to expire

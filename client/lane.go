@@ -20,6 +20,9 @@ const (
 	// maxFullRequests is the bound for those with a full batch. More would only wait at a
 	// node that is overloaded, and be refused or answered too late. They had better wait here.
 	maxFullRequests = 8
+	// A backlog of full batches has one more for each wayPerRequest of its node's distance.
+	// Those are on the wire, and crowd nobody.
+	wayPerRequest = 25 * time.Millisecond
 
 	// leastStride is the smallest batch of a backlog, and its first. See [lane.pace].
 	leastStride = 16
@@ -38,7 +41,7 @@ type lane struct {
 	full     int  // of which, with a full batch
 	timed    bool // a timer will pump it
 	stride   int  // the most messages in a request
-	flatOut  bool // its latest request was as large as any may be
+	flatOut  bool // its batches have reached their largest size
 }
 
 type laneKind uint8
@@ -99,6 +102,19 @@ func (c *Client) queue(l *line) (ln *lane) {
 // to go as fast as a fresh one. Otherwise it might never catch up.
 func (ln *lane) accepts(l *line) bool { return ln.kind != backlog || ln.flatOut || !l.head.inFlight }
 
+// hasRoom reports whether the lane may start another request.
+func (ln *lane) hasRoom() bool {
+	switch {
+	case ln.full >= maxFullRequests && len(ln.queue) >= batchSends:
+		return false // but a few stuck actors, whose batches are full, keep no others out
+	case ln.kind == fresh:
+		return ln.requests < maxRequests
+	case ln.kind == backlog && ln.flatOut:
+		return ln.requests < retryRequests+int(ln.node.distance.quickest/wayPerRequest)
+	}
+	return ln.requests < retryRequests
+}
+
 // pump starts as many of a lane's requests as are due. Every request pumps its
 // lane again when it returns.
 func (c *Client) pump(ln *lane, lingered bool) {
@@ -107,7 +123,7 @@ func (c *Client) pump(ln *lane, lingered bool) {
 		eager, linger = 1, delay
 	}
 	for len(ln.queue) > 0 {
-		if ln.requests >= maxRequests || ln.full >= maxFullRequests || (ln.kind != fresh && ln.requests >= retryRequests) {
+		if !ln.hasRoom() {
 			return
 		}
 		if ln.requests >= eager && len(ln.queue) < batchSends && !lingered {
@@ -154,7 +170,7 @@ func (c *Client) take(ln *lane) (calls []*call, strays []*line) {
 			calls = append(calls, k)
 			bytes += len(k.Body)
 		}
-		ln.flatOut = len(calls) == batchSends || bytes >= batchBytes
+		ln.flatOut = ln.stride == batchSends || bytes >= batchBytes
 		if l.queued = l.sendable() != nil && ln.accepts(l); l.queued {
 			ln.queue = append(ln.queue, l)
 		}
@@ -200,8 +216,8 @@ func (c *Client) request(ln *lane, calls []*call) {
 	failed := slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err != nil && uncertain(o.err) })
 	if !failed && ln.kind != retry && slices.ContainsFunc(outcomes, func(o outcome) bool { return o.err == nil }) {
 		n.noteLatency(took)
-		if excess := n.distance.note(took); ln.kind == fresh {
-			c.congestion.note(excess)
+		if n.distance.note(took); ln.kind == fresh {
+			c.congestion.note(n, took)
 		}
 	}
 	if ln.kind == backlog {

@@ -22,6 +22,7 @@ type node struct {
 	worked         time.Time    // when a message last took its turn through it
 	latency        atomic.Int64 // of requests that wholly succeeded, smoothed; a time.Duration
 	exchanges      atomic.Int32 // under way
+	met            time.Time
 	distance       distance
 
 	probing   bool
@@ -36,7 +37,7 @@ const maxProbeGap = 2 * time.Second
 func (c *Client) node(url string) *node {
 	n := c.nodes[url]
 	if n == nil {
-		n = &node{url: url}
+		n = &node{url: url, met: time.Now()}
 		n.direct, n.detour = lane{kind: fresh, node: n, stride: batchSends}, lane{kind: fresh, node: n, stride: batchSends}
 		n.retry, n.backlog = lane{kind: retry, node: n, stride: batchSends}, lane{kind: backlog, node: n, stride: leastStride}
 		c.nodes[url] = n

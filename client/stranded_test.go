@@ -225,38 +225,43 @@ func TestBacklogOfABusyActorKeepsItsPaceAndLetsOthersIn(t *testing.T) {
 
 // A second request could only wait at the host for the first.
 func TestBacklogOfOneActorGoesInOneGrowingBatchAtATime(t *testing.T) {
+	oneAtATime(t, 490, 100*time.Microsecond, 6) // too few for a full batch
+	oneAtATime(t, 3000, 2*time.Millisecond, 15) // too slow for one
+}
+
+func oneAtATime(t *testing.T, messages int, perSend time.Duration, requests int) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {
 		var seen tally
 		w.strand(&seen)
-		waiting := w.chain(keyOn(0, 0), numbered(490)...) // so that no batch is full
+		waiting := w.chain(keyOn(0, 0), numbered(messages)...)
 		time.Sleep(10 * time.Second)
 		seen.take()
 		slow.mu.Lock()
-		slow.perSend, slow.mostOpen = 100*time.Microsecond, 0
+		slow.perSend, slow.mostOpen = perSend, 0
 		slow.mu.Unlock()
 
 		w.Play(standin.Script{Request: seen.count})
 		for _, s := range waiting {
 			s.want(nil)
 		}
-		if _, n := seen.take(); n > 6 || slow.mostOpen > 1 {
+		if _, n := seen.take(); n > requests || slow.mostOpen > 1 {
 			w.Errorf("it took %d requests, up to %d at once", n, slow.mostOpen)
 		}
 	})
 }
 
-// The actor is sent more than one request a round trip can carry.
-func TestBusyActorCatchesUpAfterAShortFault(t *testing.T) {
+// Each is sent more than one request a round trip can carry.
+func TestBusyActorsCatchUpAfterAShortFault(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
 		const roundTrip = 200 * time.Millisecond
 		w.slowTo(roundTrip)
 		w.trickle("a", 5*time.Second)
-		key, n := keyOn(0, 0), 0
+		keys, n := []string{keyOn(0, 0), keyOn(0, 1)}, 0
 		stream := func(d time.Duration) (last *sent) {
 			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-				for range 30 {
+				for range 60 {
 					n++
-					last = w.send(w.Context(), key, strconv.Itoa(n), client.InOrderNew)
+					last = w.send(w.Context(), keys[n%2], strconv.Itoa(n), client.InOrderNew)
 				}
 			}
 			return last
@@ -363,6 +368,23 @@ func TestFloodWaitsInTheClientAndNotAtTheNode(t *testing.T) {
 		if slow.mostOpen > 16 {
 			w.Errorf("%d requests were open at once", slow.mostOpen)
 		}
+	})
+}
+
+func TestFullBatchesOfStuckActorsKeepNoOthersOut(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Play(standin.Script{Before: func(_ int, s *api.Send) *api.Error {
+			if standin.ShardOf(s.Actor()) == 0 {
+				return standin.Hang
+			}
+			return nil
+		}})
+		for i := range 8 {
+			w.chain(keyOn(0, i), numbered(1024)...)
+		}
+		time.Sleep(100 * time.Millisecond)
+		w.send(w.Context(), keyOn(standin.Nodes, 0), "a", client.InOrder).want(nil).within(prompt)
 	})
 }
 
