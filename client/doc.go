@@ -45,10 +45,11 @@
 // waits in a lane (lane.go), which turns lines into requests (batch.go). A batch
 // is answered only when its slowest message is, so lanes keep apart what might
 // be slow: each node has one for the actors that it hosts, one for those that it
-// would forward to, and one for retries. The lines of a shard that fails wait apart
-// (hold.go), in silence if it is cut off (stranded.go). When it is back they go by a
-// fourth lane, in batches of a size that the host answers in good time. Routes and
-// the nodes' health (routes.go, node.go) only choose between lanes. They may be
-// wrong at no cost but time, since every node answers for every actor. When all of
-// them are slow, the Client spends time to save them work (congestion.go).
+// would forward to, and one for retries. What a node cannot take soon waits in its
+// lane, and not at the node. The lines of a shard that fails wait apart (hold.go),
+// in silence if it is cut off (stranded.go). When it is back they go by a fourth
+// lane, in batches of a size that the host answers in good time. Routes and the
+// nodes' health (routes.go, node.go) only choose between lanes. They may be wrong at
+// no cost but time, since every node answers for every actor. When all of them are
+// slow, the Client spends time to save them work (congestion.go).
 package client

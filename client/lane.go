@@ -20,8 +20,8 @@ const (
 	// maxFullRequests is the bound for those with a full batch. More would only wait at a
 	// node that is overloaded, and be refused or answered too late. They had better wait here.
 	maxFullRequests = 8
-	// A backlog of full batches has one more for each wayPerRequest of its node's distance.
-	// Those are on the wire, and crowd nobody.
+	// A backlog of full batches has one more for each wayPerRequest of its node's distance,
+	// up to that bound. Those are mostly on the wire.
 	wayPerRequest = 25 * time.Millisecond
 
 	// leastStride is the smallest batch of a backlog, and its first. See [lane.pace].
@@ -110,7 +110,7 @@ func (ln *lane) hasRoom() bool {
 	case ln.kind == fresh:
 		return ln.requests < maxRequests
 	case ln.kind == backlog && ln.flatOut:
-		return ln.requests < retryRequests+int(ln.node.distance.quickest/wayPerRequest)
+		return ln.requests < min(retryRequests+int(ln.node.distance.quickest/wayPerRequest), maxFullRequests)
 	}
 	return ln.requests < retryRequests
 }

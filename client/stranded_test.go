@@ -287,6 +287,29 @@ func TestBacklogFromAfarGoesInLargeBatchesToo(t *testing.T) {
 	})
 }
 
+func TestBacklogFromAfarDoesNotSwampASlowNode(t *testing.T) {
+	behindSlowNodes(t, func(w *world, slow *slowNodes) {
+		slow.mu.Lock()
+		slow.away = map[string]time.Duration{standin.IP(0): 800 * time.Millisecond}
+		slow.mu.Unlock()
+		time.Sleep(11 * time.Minute) // for the client to forget how near it was
+		w.trickle("a", 5*time.Second)
+		w.strand(new(tally))
+		var waiting []*sent
+		for i := range 100 {
+			waiting = append(waiting, w.chain(keyOn(0, i), numbered(300)...)...)
+		}
+		time.Sleep(30 * time.Second)
+		slow.mu.Lock()
+		slow.perSend = 500 * time.Microsecond // so the backlog is 15 s of work
+		slow.mu.Unlock()
+		w.Play(standin.Script{})
+		for _, s := range waiting {
+			s.want(nil).within(70 * time.Second)
+		}
+	})
+}
+
 // The routes may hear of a host's return before the host itself is sure of it.
 func TestHostOfAShardThatIsBackIsSoonProbedAgain(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
