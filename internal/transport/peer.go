@@ -14,10 +14,7 @@ import (
 
 // The kernel repeats an unanswered SYN after 1 s, then after 2, then 4. Giving
 // up and dialling again keeps the first of those intervals.
-const (
-	dialTimeout  = time.Second
-	greetTimeout = silenceLimit * tick
-)
+const dialTimeout = time.Second
 
 var errNoAddress = errors.New("its address is not known yet")
 
@@ -28,7 +25,6 @@ type peer struct {
 	posts, calls *lane
 	refused      atomic.Bool
 	shared       atomic.Pointer[inbound] // see share.go
-
 }
 
 func (t *Transport) peer(id ident.Node) *peer {
@@ -56,13 +52,7 @@ func (t *Transport) greeted(id ident.Node) {
 func (t *Transport) connect(ctx context.Context, p *peer, purpose purpose, k Kind) (*conn, error) {
 	c, err := t.dial(ctx, p.id)
 	if err == nil {
-		stop := context.AfterFunc(ctx, c.abort)
-		c.SetDeadline(time.Now().Add(greetTimeout))
-		err = t.greet(c, p.id, purpose, k)
-		c.SetDeadline(time.Time{})
-		if !stop() {
-			err = ctx.Err()
-		}
+		err = t.greetings.attend(ctx, c, func() error { return t.greet(c, p.id, purpose, k) })
 		if err != nil {
 			c.Close()
 		}

@@ -77,13 +77,14 @@ type Config struct {
 
 // Transport is one node's end of all its connections.
 type Transport struct {
-	cfg      Config
-	listener net.Listener
-	metrics  *metrics
-	warnings throttledLog
-	watchdog watchdog
-	lobby    lobby
-	peers    sync.Map // ident.Node to *peer
+	cfg       Config
+	listener  net.Listener
+	metrics   *metrics
+	warnings  throttledLog
+	watchdog  watchdog
+	greetings greetings
+	lobby     lobby
+	peers     sync.Map // ident.Node to *peer
 
 	// Written only before Start.
 	onPost   [256]func(ident.Node, []byte)
