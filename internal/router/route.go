@@ -67,9 +67,14 @@ func (rt *route) host() ident.Node { return ident.Node(rt.to.Load()) }
 // wait queues a call that found no host, or that a node turned away.
 func (rt *route) wait(c *call, notAt ident.Node) {
 	rt.to.CompareAndSwap(uint64(notAt), 0)
-	if s := rt.stranding.Load(); s != nil && rt.reviveIfBack(s) {
-		rt.route(c)
-	} else if err := rt.enqueue(c); err != nil {
+	if s := rt.stranding.Load(); s != nil {
+		if host, back := rt.back(s); back {
+			rt.revive(s, host)
+			rt.route(c)
+			return
+		}
+	}
+	if err := rt.enqueue(c); err != nil {
 		c.fail(err)
 	}
 }

@@ -15,8 +15,10 @@ import (
 // relay, and one watch for the whole node looks out for the shards' return.
 const (
 	watchEvery = 250 * time.Millisecond
-	// wakeAtOnce spreads the mail that a heal sets free: for 2,000 shards, over 4 s.
-	wakeAtOnce = 128
+	// The mail that a heal sets free is spread over wakePerShard for each shard of the
+	// cluster, and over wakeWithin at the most. See [lieIn].
+	wakePerShard = time.Millisecond
+	wakeWithin   = 4 * time.Second
 	// Gossip may be wrong, so each look also probes the route that was probed longest
 	// ago, if that was at least probeAfter.
 	probeAfter = 8 * time.Second
@@ -27,7 +29,10 @@ type stranding struct {
 	over   context.Context
 	end    context.CancelFunc
 	slices ident.Range // the shard's, when it began
-	probed time.Time   // only the watch uses it
+
+	// Only the watch uses these.
+	probed time.Time
+	back   time.Time // since when the reason has been gone, or zero
 }
 
 func (rt *route) quorate() bool { return rt.Table().Shard(rt.shard).Quorate(rt.Willing) }
@@ -54,14 +59,19 @@ func (rt *route) revive(s *stranding, host ident.Node) {
 	}
 }
 
-// reviveIfBack reports whether the reason for a stranding is gone.
-func (rt *route) reviveIfBack(s *stranding) bool {
+// back reports whether the reason for a stranding is gone, and who should host the shard now.
+func (rt *route) back(s *stranding) (host ident.Node, ok bool) {
 	shard := rt.Table().Shard(rt.shard)
-	back := shard.Quorate(rt.Willing) || shard.Range != s.slices
-	if back {
-		rt.revive(s, placement.Host(shard, rt.Willing))
-	}
-	return back
+	return placement.Host(shard, rt.Willing), shard.Quorate(rt.Willing) || shard.Range != s.slices
+}
+
+// lieIn is how long the mail for the i-th of n shards sleeps on, once that is back. The
+// shards need a moment to choose their hosts. Mail that came sooner would set every node
+// searching for every shard, and so delay what it was waiting for. The order is the same
+// on all nodes, so a shard's mail arrives together from all, and shares entries and syncs.
+func lieIn(i, n int) time.Duration {
+	spread := min(time.Duration(n)*wakePerShard, wakeWithin)
+	return spread/2 + spread*time.Duration(i)/time.Duration(n)
 }
 
 // watchStranded runs for the router's life, and ticks only while a route is stranded.
@@ -84,15 +94,15 @@ func (r *Router) watchStranded() {
 }
 
 // lookAtStranded revives the routes whose shards are back, probes one of the others,
-// and reports whether any was stranded. Every node takes the shards in the
-// same order, so a shard's mail arrives together from all, and shares entries and syncs.
+// and reports whether any was stranded.
 func (r *Router) lookAtStranded() (found bool) {
 	var (
-		woken  int
+		now    = time.Now()
 		due    *route
-		oldest = &stranding{probed: time.Now().Add(-probeAfter)}
+		oldest = &stranding{probed: now.Add(-probeAfter)}
 	)
-	for shards, i := r.Table().Shards, 0; i < len(shards) && woken < wakeAtOnce; i++ {
+	shards := r.Table().Shards
+	for i := range shards {
 		known, ok := r.routes.Load(shards[i].ID)
 		if !ok {
 			continue
@@ -103,15 +113,22 @@ func (r *Router) lookAtStranded() (found bool) {
 			continue
 		}
 		found = true
-		switch {
-		case rt.reviveIfBack(s):
-			woken++
-		case s.probed.Before(oldest.probed):
-			due, oldest = rt, s
+		host, back := rt.back(s)
+		if !back {
+			if s.back = (time.Time{}); s.probed.Before(oldest.probed) {
+				due, oldest = rt, s
+			}
+			continue
+		}
+		if s.back.IsZero() {
+			s.back = now
+		}
+		if now.Sub(s.back) >= lieIn(i, len(shards)) {
+			rt.revive(s, host)
 		}
 	}
 	if due != nil {
-		oldest.probed = time.Now()
+		oldest.probed = now
 		due.probe(func(host ident.Node) { due.revive(oldest, host) })
 	}
 	return found
