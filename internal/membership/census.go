@@ -11,9 +11,10 @@ import (
 
 // viewInterval is the least time between two views made from gossip, so that a
 // burst of rumours wakes the rest of the node once and not hundreds of times.
-// A view of n members takes time in proportion to make.
+// A view of n members takes time in proportion to make. The beats make views too,
+// so no news waits longer than for the next of those.
 func viewInterval(n int) time.Duration {
-	return max(10*time.Millisecond, time.Duration(n)*150*time.Microsecond)
+	return max(10*time.Millisecond, time.Duration(n)*time.Millisecond)
 }
 
 // reprieveTime is an age that a contact with one of n live members hardly ever

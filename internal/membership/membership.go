@@ -228,7 +228,8 @@ func (m *Membership) run(ctx context.Context) {
 	// Nodes that start together should not all ask their first question at once.
 	tick := time.NewTimer(m.cfg.Env.Jitter(beatInterval))
 	defer tick.Stop()
-	for {
+	stirred := m.stirred // nil while it is too soon for another view
+	for rested := (<-chan time.Time)(nil); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -236,9 +237,11 @@ func (m *Membership) run(ctx context.Context) {
 			tick.Reset(m.cfg.Env.Pulse.Until(beatInterval))
 			m.beat()
 			m.refresh()
-		case <-m.stirred:
+		case <-stirred:
 			m.refresh()
-			wake.After(ctx, viewInterval(len(m.View().members)))
+			stirred, rested = nil, time.After(viewInterval(len(m.View().members)))
+		case <-rested:
+			stirred = m.stirred
 		}
 	}
 }
