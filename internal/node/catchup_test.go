@@ -17,17 +17,22 @@ type trio struct {
 	*memcluster.Cluster
 	t                      *testing.T
 	host, second, absentee *memcluster.Node
+	missed                 int // turns, in an absence
 }
 
 func runTrio(t *testing.T, story func(trio)) {
-	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(3, `"shards": 1`)
-		r := trio{c, t, c.Nodes[0], c.Nodes[1], c.Nodes[2]}
-		if r.view(r.host).Nodes[0].Hosts != 1 {
-			t.Fatal("the story expects the first node to host")
-		}
-		story(r)
-	})
+	for name, missed := range map[string]int{"busy": 1200, "quiet": 120} {
+		t.Run(name, func(t *testing.T) {
+			memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+				c.Found(3, `"shards": 1`)
+				r := trio{c, t, c.Nodes[0], c.Nodes[1], c.Nodes[2], missed}
+				if r.view(r.host).Nodes[0].Hosts != 1 {
+					t.Fatal("the story expects the first node to host")
+				}
+				story(r)
+			})
+		})
+	}
 }
 
 func (r trio) view(n *memcluster.Node) (view api.Cluster) {
@@ -46,7 +51,7 @@ func (r trio) pay() (took time.Duration) {
 // carryOn makes an absence so long that the replay is put off, by 7 s at least.
 func (r trio) carryOn() {
 	time.Sleep(5 * time.Minute)
-	for range 1200 {
+	for range r.missed {
 		r.pay()
 	}
 }

@@ -7,10 +7,11 @@ import "go.etcd.io/raft/v3/raftpb"
 // urgent. The replay is not: its group has done without that replica all along. So each
 // leader puts it off by a random part of the absence, which spreads the work as well.
 const (
-	// A replica that was away for less than longAbsence, or missed fewer entries
-	// than muchMissed, catches up at once.
-	longAbsence = tick(300)
-	muchMissed  = 1000
+	// A replica that was away for less than longAbsence, or missed no more entries than
+	// littleMissed, catches up at once. That is very few, since it is thousands of
+	// shards together that make the work.
+	longAbsence  = tick(300)
+	littleMissed = 64
 	// Others wait for up to one part in waitShare of the rest, and longestWait at most.
 	// They wait a third of that at least, which leaves the messages their 15 s.
 	waitShare   = 6
@@ -29,7 +30,7 @@ func (g *group) welcome(p *peer, now tick) {
 // beat, so the wait ends as soon as the group needs the replica.
 func (g *group) putsOff(m *raftpb.Message, to *peer) bool {
 	now := g.store.now()
-	return now < to.replayAt && m.GetIndex()+muchMissed < g.hard.commit && !g.handingOver() && !g.copying() &&
+	return now < to.replayAt && m.GetIndex()+littleMissed < g.hard.commit && !g.handingOver() && !g.copying() &&
 		g.desc.hasQuorum(func(id uint64) bool { return id == g.id || g.dependable(id, now) })
 }
 

@@ -10,12 +10,15 @@ import (
 func TestReplayAfterALongAbsenceWaitsUnlessItIsNeeded(t *testing.T) {
 	for name, story := range map[string]struct {
 		away        time.Duration
+		missed      int
 		needed      bool
 		least, most time.Duration
 	}{
-		"a short absence":  {away: 20 * time.Second, most: 2 * time.Second},
-		"a long one":       {away: 5 * time.Minute, least: 7 * time.Second, most: 32 * time.Second},
-		"but it is needed": {away: 5 * time.Minute, needed: true, most: 3 * time.Second},
+		"a short absence":    {away: 20 * time.Second, missed: 2048, most: 2 * time.Second},
+		"a long one":         {away: 5 * time.Minute, missed: 2048, least: 7 * time.Second, most: 32 * time.Second},
+		"from a quiet shard": {away: 5 * time.Minute, missed: 128, least: 7 * time.Second, most: 46 * time.Second},
+		"from an idle one":   {away: 5 * time.Minute, missed: 16, most: 2 * time.Second},
+		"but it is needed":   {away: 5 * time.Minute, missed: 2048, needed: true, most: 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, three, func(t *testing.T, w *world) {
@@ -24,7 +27,7 @@ func TestReplayAfterALongAbsenceWaitsUnlessItIsNeeded(t *testing.T) {
 				time.Sleep(time.Second)
 				w.Isolate(laggard)
 				time.Sleep(story.away)
-				w.fill(l, 2048, 10)
+				w.fill(l, story.missed, 10)
 
 				w.Net.Heal()
 				healed := time.Now()
@@ -32,7 +35,7 @@ func TestReplayAfterALongAbsenceWaitsUnlessItIsNeeded(t *testing.T) {
 					w.Nodes[1].Crash()
 					w.set(l, 1, []byte("the leader never loses its quorum"))
 				}
-				for laggard.Store.Replicas()[0].Applied < 2048 && time.Since(healed) < time.Minute {
+				for laggard.Store.Replicas()[0].Applied < uint64(story.missed) && time.Since(healed) < time.Minute {
 					time.Sleep(100 * time.Millisecond)
 				}
 				if took := time.Since(healed); took < story.least || took > story.most {

@@ -222,7 +222,7 @@ type Status struct {
 	Leader                ident.Node
 	Term, Commit, Applied uint64
 	LastTerm, LastIndex   uint64
-	// Trailed is set if some other replica, perhaps a dead one, is far behind this one.
+	// Trailed is set if some other replica, perhaps a dead one, may have a replay to make.
 	Trailed bool
 }
 
@@ -240,7 +240,7 @@ func (g *group) status() Status {
 	defer g.mu.Unlock()
 	st := Status{
 		Descriptor: g.desc, Term: g.hard.term, Commit: g.hard.commit, Applied: g.applied.Index,
-		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor+muchMissed < g.hard.commit,
+		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor+littleMissed < g.hard.commit,
 	}
 	if g.leader == g.id {
 		st.Leader = g.store.self
