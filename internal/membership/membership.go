@@ -101,7 +101,8 @@ type Membership struct {
 	held      bool          // the lease, as last signalled
 	atOdds    instant       // since when every peer's census has differed from ours, or never
 
-	stirred   chan struct{}       // wakes run
+	stirred   chan struct{}       // wakes run, for a rumour
+	edited    chan struct{}       // and for news of our own, which does not wait
 	reconcile chan netip.AddrPort // a peer to exchange member lists with
 	stop      context.CancelFunc
 	running   sync.WaitGroup
@@ -139,6 +140,7 @@ func Start(cfg Config) (*Membership, error) {
 		returns:   returns{},
 		contacts:  contacts{self: cfg.Self.ID},
 		stirred:   make(chan struct{}, 1),
+		edited:    make(chan struct{}, 1),
 		reconcile: make(chan netip.AddrPort),
 		stop:      stop,
 	}
@@ -219,7 +221,7 @@ func (m *Membership) edit(change func(*profile)) {
 	}
 	m.mu.Unlock()
 	if edited {
-		wake.Up(m.stirred)
+		wake.Up(m.edited)
 	}
 }
 
@@ -228,14 +230,17 @@ func (m *Membership) run(ctx context.Context) {
 	// Nodes that start together should not all ask their first question at once.
 	tick := time.NewTimer(m.cfg.Env.Jitter(beatInterval))
 	defer tick.Stop()
-	stirred := m.stirred // nil while it is too soon for another view
-	for rested := (<-chan time.Time)(nil); ; {
+	stirred := m.stirred // nil from one view until rested
+	var rested <-chan time.Time
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-tick.C:
 			tick.Reset(m.cfg.Env.Pulse.Until(beatInterval))
 			m.beat()
+			m.refresh()
+		case <-m.edited:
 			m.refresh()
 		case <-stirred:
 			m.refresh()
