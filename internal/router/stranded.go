@@ -32,7 +32,7 @@ type stranding struct {
 
 	// Only the watch uses these.
 	probed time.Time
-	back   time.Time // since when the reason has been gone, or zero
+	back   time.Time // when the reason was first seen to be gone
 }
 
 func (rt *route) quorate() bool { return rt.Table().Shard(rt.shard).Quorate(rt.Willing) }
@@ -114,17 +114,14 @@ func (r *Router) lookAtStranded() (found bool) {
 		}
 		found = true
 		host, back := rt.back(s)
-		if !back {
-			if s.back = (time.Time{}); s.probed.Before(oldest.probed) {
-				due, oldest = rt, s
-			}
-			continue
-		}
-		if s.back.IsZero() {
+		if back && s.back.IsZero() {
 			s.back = now
 		}
-		if now.Sub(s.back) >= lieIn(i, len(shards)) {
+		switch {
+		case back && now.Sub(s.back) >= lieIn(i, len(shards)):
 			rt.revive(s, host)
+		case !back && s.probed.Before(oldest.probed):
+			due, oldest = rt, s
 		}
 	}
 	if due != nil {
