@@ -307,6 +307,9 @@ func (g *group) send(m *raftpb.Message) {
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
 		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
+		if !w.FarBehind {
+			p.replayAt = 0 // it counts as a copy from now on, so it must be kept one
+		}
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 	case raftpb.MsgTimeoutNow:

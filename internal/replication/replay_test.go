@@ -46,3 +46,27 @@ func TestReplayAfterALongAbsenceWaitsUnlessItIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+// Nothing would put it in doubt again, so its shard would be a copy short and be called whole.
+func TestReplicaThatHasCaughtUpIsNotPutOffAgain(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		laggard := w.Nodes[2]
+		l := w.Prefer(w.Nodes[0], rig.Shard)
+		time.Sleep(time.Second)
+		w.Isolate(laggard)
+		time.Sleep(5 * time.Minute)
+		w.Net.Heal()
+		laggard.Store.Doubt()
+		if time.Sleep(3 * time.Second); !laggard.Store.CaughtUp() {
+			t.Fatal("it had missed next to nothing, and is still in doubt")
+		}
+
+		w.Isolate(laggard)
+		w.fill(l, 512, 10)
+		w.Net.Heal()
+		want := w.Nodes[0].Store.Replicas()[0].Commit
+		if time.Sleep(4 * time.Second); laggard.Store.Replicas()[0].Applied < want {
+			t.Error("a hiccup has left it behind")
+		}
+	})
+}
