@@ -43,3 +43,6 @@ We could not get as many machines as the first time, and took fewer and larger o
 
 **The third sitting**, after [49](49-sharing-a-host-at-a-heal.md), [58](58-what-a-send-waits-for.md) and [59](59-keeping-to-the-memory-budget.md), repeated the target load, the pause and the long cut.
 p99 was 31 ms, the heal took 7.2 s, and no node passed 884 MiB. A seed that took every client's backlog had shown only at 100 nodes, not at 32.
+
+**On one machine afterwards,** 300 nodes with keys drowned in connections at a heal ([64](64-a-heal-with-no-time-to-spare.md)), and 100 overloaded ones kept refusing the smallest backlog ([68](68-a-refusal-is-dear.md)).
+The 300 then still drowned in searches for hosts ([69](69-a-heal-that-fed-on-itself.md)).

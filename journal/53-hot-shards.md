@@ -15,3 +15,8 @@ Now hot shards are parted by heat alone, and the cool ones fill in around them.
 **Measured.** `keelhaul drill hot --nodes 12`: a node with two actors at 200 events a second went from 11 shards to 1, after 51 s,
 and got its share back when they fell quiet. No send waited more than 70 ms. At 300 nodes it did not bring p99 down, which
 stayed above 100 ms. Followers sync a hot shard's entries too, and only hosting moves.
+
+The drill has since run on 300 nodes too: from 14 shards to 1, with no wait over 101 ms.
+
+**Nobody could see it.** The first drills of joining and draining under an uneven load missed their target for balance, by up to six shards, and neither the status nor a log
+said why. Now `keelhaul status` calls a node hot. Five to nine of 32 were, and the others were within one shard of their mean. Under load the drill now lets a hot node host fewer, but no more.

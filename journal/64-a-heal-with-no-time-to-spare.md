@@ -68,7 +68,7 @@ So we let a refused line stay in its backlog's lane, after a rest of at most hal
 | Staying in the lane | **16.0**, 14.4, 13.9 s | 25, 21, 23 s |
 
 That supports the reading, and gains some 2.5 s. **It is out for now**: it is not enough, and it overrides the node's `Retry-After`, whose worth under a lasting overload we have not measured without it.
-This variant is plainly the harder one, and today's code missed in all three of its runs.
+This variant is plainly the harder one, and the code of that day missed in all three of its runs. [68](68-a-refusal-is-dear.md) goes on from here.
 
 **Distance is not congestion.** At first any latency over 350 ms counted. A reviewer showed that a client 1.1 s away then took 15.9 s to get past a paused node, [where it had taken 8.9](81-an-audit-from-outside.md#clients-on-slow-links).
 Now only what exceeds the quickest answer counts, and it takes 10.9 s.

@@ -95,3 +95,8 @@ The bugs that were found in code that we had thought finished. Where a number li
 | Under packet loss, actors waited up to 25 s. | What a lossy leader had queued kept trickling through, and kept its followers loyal. | Followers give up a leader whose news is stale ([12](12-neither-dead-nor-well.md#a-leader-whose-words-come-late)). |
 | A shard was called whole up to 30 s before its returning replica had caught up. | The count knew only who was alive. | A node is *behind* from when it drops out ([22](22-repair.md#a-replica-that-is-back-but-behind)). |
 | A third of a growing cluster's copies were needless. | Balancing counted shards while only some had been halved. | It waits for the splits ([23](23-growth.md#fewer-peers-and-fewer-copies)). |
+| A node that was back from a cut said for 3 s that it was not ready, and clients went round it. | It waited for shards that it could not host until it had caught up. | Their stand-ins count as hosts ([68](68-a-refusal-is-dear.md)). |
+| A far Go client's backlog went 32 messages to a round trip, and busy actors might never catch up. | Its pace took distance for load, and its lane had two requests at any distance. | Both allow for distance ([68](68-a-refusal-is-dear.md)). |
+| A Go client 800 ms away never got a first answer without TLS. | Connecting counted as silence. | The wait begins anew with the connection. |
+| A heal of 300 starved nodes took up to 26 s, and cost 157 leases. | Mail woke before its shards had hosts, and late handshakes were begun again. | Mail sleeps on, and a slow crowd has longer ([69](69-a-heal-that-fed-on-itself.md)). |
+| A replica that had been called whole could be left behind for up to 45 s after a hiccup. | The time until which its replay could wait was never cleared. | It is, once the replica is told that it has caught up. |

@@ -245,3 +245,31 @@ The client had changed since, so yet another reader ran `make audit SEED=4` once
 No plan slows a client's links, so this run says little about the change itself. By reading, it affects only when requests are made and how long they are given.
 But the quickest answer is one for all nodes, and is never forgotten. A client with one near node and many far ones, or whose links
 become slower for good, still takes distance for congestion. One that starts during congestion does not notice it until it has seen better.
+
+## The fifth full run
+
+**Slow links again.** After [68](68-a-refusal-is-dear.md), a new reader repeated the check above at `905d9e4`. No answer was wrong in some 306,000 sends, all 15 forgeries were caught, and no wait was over 15 s.
+
+| Longest wait | Before | Now |
+| --- | --- | --- |
+| From the waking of two nodes | **18.3 s** | 13.1 s |
+| Past one paused node | 11.2 s | 7.1 s |
+| The same at 600, 800 and 1,100 ms | 3.9, 7.7, 10.9 s | 3.9, 5.4, 11.0 s |
+| On links that were fast at first | 5.0, 10.4, 11.2 s | 5.0, 10.6, 12.2 s |
+
+That check failed a precondition of its own, since its client was congested in only 198 of 423 readings. So it tried congestion less than it meant to. It was not run again, and the client has changed since,
+for the [three mistakes](68-a-refusal-is-dear.md#what-that-broke) that this reader and the next found.
+
+**The audit.** After [69](69-a-heal-that-fed-on-itself.md), one more reader who had written none of it listed the promises afresh, which added two rows to those left out, and read the changes.
+That found a replica that could be put off after it had been called whole, which `c5a8331` mends. The edited tests are as strict as they were, and their new cases fail on the old code.
+
+Then that reader ran `make audit SEED=5` once at `c5a8331`, on 32 cores. It took 519 s. **All 30 plans held**, over 297 faults and 852,755 successful sends, and all 62 forgeries were caught.
+
+| Check | Worst | Limit |
+| --- | --- | --- |
+| `deadline` | 0.34 s over | 1 s over |
+| `resume` | 4.8 s | 15 s |
+| `mail`, `fees` | 2.5, 5.5 s | 15 s |
+| `timers` | 1.7 s | 15 s |
+
+With seven nodes at the most, it says little about what 69 changed for hundreds. Only the drills try that.

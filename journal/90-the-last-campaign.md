@@ -1,6 +1,22 @@
 # The last campaign
 
-What was run after the last change to a node's or a client's behaviour (`3e165e6`), and what it found. Runs marked *earlier* lack that change, which only concerns clients whose quickest answer is slow.
+What was run after the last change to a node's or a client's behaviour (`c5a8331`), and what it found.
+
+| Run | Result |
+| --- | --- |
+| Simulator, seeds 1 to 10,000 | No violation. The longest wait was 11.1 s. |
+| `keelhaul chaos --program bin/testbed --faults 1000 --clusters 8 --seed 1900`, keys on | 1,019 faults on 24 clusters and 1.7 million messages: no violation. The longest wait was 7.0 s. |
+| `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 2.3, 0.2 and 4.5 s. The smaller side stopped after 4.1 s, and all shards served 3.1 s after the heal. |
+| `keelhaul drill join drain rolling`, and `grow`, likewise | Every limit met. No wait was over 220 ms. |
+| `keelhaul drill split-directory --hold 5m --load 6000`, likewise, three times | Every limit met. All shards served 14.9, 12.4 and 10.9 s after the heal. |
+| `keelhaul drill split-long --nodes 100 --load 26700 --rate 340 --hold 140s --insecure`, three times on 24 cores | No wrong answer. **One run took 15.1 s after the heal, and [that is not fixed](../docs/scale.md#heals-on-a-full-machine).** |
+| The [outside audit](81-an-audit-from-outside.md#the-fifth-full-run), `make audit SEED=5` | All 30 plans held, over 297 faults. |
+
+Nothing was repeated on separate machines. A first try, at `8d8564f`, ended when a drill [missed its 15 s](69-a-heal-that-fed-on-itself.md).
+
+## The campaign at `3e165e6`
+
+Runs marked *earlier* lack that commit, which only concerns clients whose quickest answer is slow.
 
 | Run | Result |
 | --- | --- |
@@ -9,10 +25,8 @@ What was run after the last change to a node's or a client's behaviour (`3e165e6
 | `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 2.2, 0.2 and 3.8 s. The smaller side stopped after 3.9 s, and all shards served 2.8 s after the heal. |
 | `keelhaul drill join drain rolling`, and `grow`, likewise; *earlier* | Every limit met. No wait was over 173 ms. |
 | `keelhaul drill split-directory --hold 5m --load 6000`, likewise | Every limit met. All shards served 14.2 and 13.8 s after the heal, in two runs; *earlier*, 13.3 s. |
-| `keelhaul drill split-long --nodes 100 --load 26700 --rate 170 --insecure`, three times; *earlier* | No wrong answer. **One run took 17.5 s after the heal, and three of a harder variant up to 18.1. [That is not fixed](../docs/scale.md#heals-on-a-full-machine).** |
+| `keelhaul drill split-long --nodes 100 --load 26700 --rate 170 --insecure`, three times; *earlier* | No wrong answer. **One run took 17.5 s after the heal, and three of a harder variant up to 18.1. See [68](68-a-refusal-is-dear.md).** |
 | The [outside audit](81-an-audit-from-outside.md), `make audit SEED=4` | All 30 plans held, over 305 faults. A separate check of clients on slow links found no wrong answer, but [waits of 18 s](81-an-audit-from-outside.md#clients-on-slow-links). |
-
-Nothing was repeated on separate machines.
 
 ## The campaign at `73c0c03`
 

@@ -87,6 +87,8 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [54](54-after-a-long-cut.md) Why a heal took 30 s, and what stranded work may cost.
 - [49](49-sharing-a-host-at-a-heal.md) Why it still took 17 s, and how clients now share a host.
 - [64](64-a-heal-with-no-time-to-spare.md) Why it took 26 s on one crowded machine, and what a client does under congestion.
+- [68](68-a-refusal-is-dear.md) Why a small backlog waited for the large ones, and refusing the largest requests first.
+- [69](69-a-heal-that-fed-on-itself.md) Mail that woke too soon, handshakes that were thrown away, and the replay of quiet shards.
 - [55](55-the-tail.md) The tail at a low rate: zeros ahead of the log, and rounds on a crowded machine.
 - [56](56-starting-a-thousand-nodes.md) Starting a thousand nodes, with no weaker a check of their disks.
 - [57](57-what-an-idle-node-costs.md) What wakes an idle node, and why its memory grew.
