@@ -16,13 +16,15 @@ const (
 	// They wait a third of that at least, which leaves the messages their 15 s.
 	waitShare   = 6
 	longestWait = tick(450)
+	// The end of the longest wait is left for the replay itself, and for the news of it.
+	replayTime = tick(40)
 )
 
 // welcome runs at every word from a peer, before that is noted.
 func (g *group) welcome(p *peer, now tick) {
 	// A leader knows nothing of the time before it led, since followers do not talk.
 	if most := min((now-max(p.heard, g.roleSince)-longAbsence)/waitShare, longestWait); most > 0 && p.heard != 0 {
-		p.replayAt = now + most - tick(g.store.Env.Rand.IntN(int(most)*2/3+1))
+		p.replayAt = now + min(most-tick(g.store.Env.Rand.IntN(int(most)*2/3+1)), longestWait-replayTime)
 	}
 }
 
