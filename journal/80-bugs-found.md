@@ -100,3 +100,4 @@ The bugs that were found in code that we had thought finished. Where a number li
 | A Go client 800 ms away never got a first answer without TLS. | Connecting counted as silence. | The wait begins anew with the connection. |
 | A heal of 300 starved nodes took up to 26 s, and cost 157 leases. | Mail woke before its shards had hosts, and late handshakes were begun again. | Mail sleeps on, and a slow crowd has longer ([69](69-a-heal-that-fed-on-itself.md)). |
 | A replica that had been called whole could be left behind for up to 45 s after a hiccup. | The time until which its replay could wait was never cleared. | It is, once the replica is told that it has caught up. |
+| A node that was back from minutes away could be behind for longer than the documented 45 s. Its test failed 6 times in 150. | The wait alone could take all of that. | It ends at 41 s. No failure in 300. |
