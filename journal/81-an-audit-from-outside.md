@@ -273,3 +273,6 @@ Then that reader ran `make audit SEED=5` once at `c5a8331`, on 32 cores. It took
 | `timers` | 1.7 s | 15 s |
 
 With seven nodes at the most, it says little about what 69 changed for hundreds. Only the drills try that.
+
+One small change followed (`e9a02c1`), so another reader ran it once more, with seed 6. **All 30 plans held**, over 298 faults and 867,738 successful sends, and all 62 forgeries were caught.
+No plan's cut is long enough to reach that change, which ends a replay's wait at 41 s. An eighth of the longest-absent replicas now begin together at that moment, and we have not run that on many nodes.

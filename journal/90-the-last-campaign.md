@@ -1,7 +1,7 @@
 # The last campaign
 
 What was run at `c5a8331`, and what it found. One change to a node came later: the longest wait for a replay is 41 s, not 45, since [a test failed](80-bugs-found.md).
-After that only the audit and the tests were run again.
+After that only the tests were run again, and the audit, whose 30 plans held with seed 6.
 
 | Run | Result |
 | --- | --- |
