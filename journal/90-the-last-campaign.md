@@ -5,7 +5,7 @@ After that only the tests were run again, and the audit, whose 30 plans held wit
 
 | Run | Result |
 | --- | --- |
-| Simulator, seeds 1 to 10,000 | No violation. The longest wait was 11.1 s. |
+| Simulator, seeds 1 to 10,000 | No violation. The longest wait of a message was 8.5 s, and the worst time under the `disks` check 11.1 s. |
 | `keelhaul chaos --program bin/testbed --faults 1000 --clusters 8 --seed 1900`, keys on | 1,019 faults on 24 clusters and 1.7 million messages: no violation. The longest wait was 7.0 s. |
 | `keelhaul drill pause storm split`, keys on: 300 processes on one machine, 500 sends a second | Every limit met. Longest waits 2.3, 0.2 and 4.5 s. The smaller side stopped after 4.1 s, and all shards served 3.1 s after the heal. |
 | `keelhaul drill join drain rolling`, and `grow`, likewise | Every limit met. No wait was over 220 ms. |
