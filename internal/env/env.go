@@ -33,6 +33,10 @@ type Env struct {
 	// while other programs had the processors. It is an estimate, which can fall, and may be nil.
 	Waited func() time.Duration
 	Pulse  *Pulse // may be nil
+	// Map maps the first size bytes of a file into memory, after creating it or padding
+	// it with zeros. What is stored there outlives the process, however that ends, at the
+	// cost of a store to memory. It need not outlive the machine's power. May be nil.
+	Map func(path string, size int) (memory []byte, unmap func(), err error)
 }
 
 // Network opens TCP and UDP sockets. Addresses are "host:port".
@@ -53,6 +57,7 @@ func System(log *slog.Logger) Env {
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
 		Waited:  func() time.Duration { return threadsWaited(threads) },
+		Map:     mapFile,
 	}
 }
 
