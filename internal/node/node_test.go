@@ -19,6 +19,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/test/memmap"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -50,7 +51,7 @@ func runLone(t *testing.T, stuck bool, story func(*lone)) {
 		}}}
 		n.stuck.Store(stuck)
 		e := env.System(slog.New(slog.NewTextHandler(t.Output(), nil)))
-		e.Net = network.Host("10.0.0.1")
+		e.Net, e.Map = network.Host("10.0.0.1"), new(memmap.Machine).Process()
 		e.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			for n.stuck.Load() && (op.Kind == errorfs.OpLock || op.Kind == errorfs.OpFileSyncData) {
 				time.Sleep(time.Second)

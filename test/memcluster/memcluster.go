@@ -20,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/test/memmap"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -42,11 +43,12 @@ type Node struct {
 	IP, URL string
 	Config  node.Config
 	FS      vfs.FS
+	Mapped  memmap.Machine
 
 	cluster *Cluster
 	stop    context.CancelFunc
 	exited  chan struct{}
-	err     error
+	err     *error // of the latest process, once it has exited
 }
 
 // Run plays a story in a bubble. The cluster has no nodes yet.
@@ -78,7 +80,7 @@ func (c *Cluster) Add() *Node {
 	types, err := actor.Registry(c.types...)
 	c.Must(err)
 	ip := fmt.Sprint("10.0.0.", len(c.Nodes)+1)
-	n := &Node{IP: ip, URL: "http://" + ip + ":80", FS: vfs.NewMem(), cluster: c, Config: node.Config{
+	n := &Node{IP: ip, URL: "http://" + ip + ":80", FS: vfs.NewCrashableMem(), cluster: c, Config: node.Config{
 		Types: types, Name: fmt.Sprint("n", len(c.Nodes)+1), Data: Data, Memory: node.MinMemory,
 		Listen: ip + ":7000", HTTP: ip + ":80", Join: []string{"10.0.0.1:7000", "10.0.0.2:7000"},
 	}}
@@ -119,22 +121,60 @@ func (c *Cluster) Must(err error) {
 func (n *Node) Start() {
 	config := n.Config
 	config.Env = env.System(slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("on", config.Name))
-	config.Env.Net, config.Env.FS = n.cluster.Net.Host(n.IP), n.FS
+	config.Env.Net, config.Env.FS, config.Env.Map = n.cluster.Net.Host(n.IP), n.FS, n.Mapped.Process()
 	ctx, stop := context.WithCancel(context.Background())
-	n.stop, n.exited = stop, make(chan struct{})
+	exited, err := make(chan struct{}), new(error)
+	n.stop, n.exited, n.err = stop, exited, err
 	go func() {
-		defer close(n.exited)
-		n.err = node.Run(ctx, config)
+		defer close(exited)
+		*err = node.Run(ctx, config)
 	}()
+}
+
+// Kill is SIGKILL: the node keeps all that it wrote, synced or not, and its mapped files.
+// The process winds down out of sight, on a disk and memory that the next does not share.
+func (n *Node) Kill() {
+	synctest.Wait()
+	n.FS = n.CopyDisk()
+	n.Mapped.Kill()
+	n.cluster.Net.Crash(n.IP)
+	n.abandon()
+}
+
+// PowerOff is a power loss: the node keeps what it synced, and no mapped file.
+func (n *Node) PowerOff() {
+	synctest.Wait()
+	n.FS = n.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.Mapped.PowerOff()
+	n.cluster.Net.PowerOff(n.IP)
+	n.abandon()
+}
+
+func (n *Node) abandon() {
+	if n.stop != nil {
+		n.stop()
+		n.stop = nil
+	}
+}
+
+// CopyDisk returns a snapshot of the node's disk, which a story may later make its FS.
+func (n *Node) CopyDisk() vfs.FS {
+	n.cluster.t.Helper()
+	synctest.Wait()
+	snapshot := vfs.NewCrashableMem()
+	_, err := vfs.Clone(n.FS, snapshot, "/", "/", vfs.CloneSync)
+	n.cluster.Must(err)
+	return snapshot
 }
 
 // Stop is SIGTERM. It returns the error that the node ended with, now or before.
 func (n *Node) Stop() error {
-	if n.stop != nil {
-		n.stop()
-		<-n.exited
+	if n.stop == nil {
+		return nil
 	}
-	return n.err
+	n.stop()
+	<-n.exited
+	return *n.err
 }
 
 // Get returns the status and the body of a path.

@@ -28,6 +28,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/keys"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/test/memmap"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -118,7 +119,7 @@ func (w *world) trust() {
 
 func (w *world) env(ip string) env.Env {
 	e := env.System(slog.New(slog.NewTextHandler(&w.log, &slog.HandlerOptions{Level: slog.LevelDebug})).With("ip", ip))
-	e.Net, e.FS = w.net.Host(ip), vfs.NewMem()
+	e.Net, e.FS, e.Map = w.net.Host(ip), vfs.NewMem(), new(memmap.Machine).Process()
 	return e
 }
 

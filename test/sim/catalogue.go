@@ -86,6 +86,7 @@ func swapDisk(swap func(*disk)) func(*strike) {
 	return downBy(func(m *machine) {
 		pick(m.rand, m.kill, m.powerOff)()
 		swap(m.disk)
+		m.mapped.RemoveAll(dataFolder)
 		m.mayChange.Store(true)
 	})
 }

@@ -14,10 +14,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/test/memmap"
 )
 
 const (
-	clientIP = "10.0.1.1"
+	clientIP   = "10.0.1.1"
+	dataFolder = "/data"
 	// repairAfter is longer than any fault of a storm, and shorter than some
 	// lone ones, so those have the node's replicas rebuilt elsewhere.
 	repairAfter = 12 * time.Second
@@ -29,6 +31,7 @@ type machine struct {
 	name, ip string
 	rand     *rand.Rand
 	disk     *disk
+	mapped   memmap.Machine
 	skew     time.Duration // of its wall clock, always
 	offset   atomic.Int64  // the skew and any step
 	process  *process      // the latest
@@ -82,10 +85,11 @@ func (m *machine) start() {
 			Rand:    env.Seeded(m.rand.Uint64(), 0),
 			Net:     s.net.Host(m.ip),
 			FS:      m.disk.newMount(),
+			Map:     m.mapped.Process(),
 			Log:     slog.New(muteHandler{s.log.Handler(), &p.killed}).With("on", m.name),
 			Metrics: prometheus.NewRegistry(),
 		},
-		Name: m.name, Data: "/data", Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
+		Name: m.name, Data: dataFolder, Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
 		Memory: node.MinMemory, RepairAfter: repairAfter,
 		NoLease: s.NoLease, Crowded: s.Crowded, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: time.Second,
 	}
@@ -109,12 +113,14 @@ func (m *machine) kill() {
 	m.process.killed.Store(true)
 	m.sim.net.Crash(m.ip)
 	m.disk.unmount()
+	m.mapped.Kill()
 	m.process.terminate()
 }
 
 func (m *machine) powerOff() {
 	m.sim.net.PowerOff(m.ip)
 	m.kill()
+	m.mapped.PowerOff()
 	m.disk.losePower(pick(m.rand, 0, 0, 50))
 }
 
