@@ -89,9 +89,10 @@ func (t *Turn[S]) SetTimer(name string, after time.Duration, m Message[S]) {
 func (t *Turn[S]) SetTimerAt(name string, due time.Time, m Message[S]) { t.setTimer(name, due, 0, m) }
 
 // RepeatTimer is [Turn.SetTimerAt] for a timer that is due again at every interval
-// after the first time, until it is cancelled or replaced. It does not drift, and
-// a refusal does not stop it. If the actor could not be run for several intervals,
-// the timer fires once for them all.
+// after the first time, until it is cancelled or replaced. It is never early and
+// does not drift, whatever the interval, and a refusal does not stop it. If the actor
+// could not be run for several intervals, the timer fires once for them all. A first
+// time before 1970 counts as the start of that year.
 //
 // If the interval is under a millisecond, the turn's own message is refused.
 func (t *Turn[S]) RepeatTimer(name string, first time.Time, every time.Duration, m Message[S]) {
@@ -108,7 +109,7 @@ func (t *Turn[S]) setTimer(name string, due time.Time, every time.Duration, m Me
 		return
 	}
 	if message, body, ok := t.encode(m); ok {
-		t.putTimer(app.Timer{Name: name, DueMs: dueMs(due), EveryMs: every.Milliseconds(), Message: message, Body: body})
+		t.putTimer(app.Timer{Name: name, Every: every, Message: message, Body: body}.At(due))
 	}
 }
 
@@ -118,20 +119,6 @@ func (t *Turn[S]) CancelTimer(name string) {
 	if ident.ValidKey(name) {
 		t.putTimer(app.Timer{Name: name})
 	}
-}
-
-// endOfTime bounds due times, so that no arithmetic on them can overflow.
-var endOfTime = time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC)
-
-// dueMs rounds up, because a timer may be late but never early.
-func dueMs(due time.Time) int64 {
-	switch {
-	case due.Unix() < 0:
-		return 0
-	case due.After(endOfTime):
-		return endOfTime.UnixMilli()
-	}
-	return due.Add(time.Millisecond - 1).UnixMilli()
 }
 
 func (e *effects) putTimer(timer app.Timer) {

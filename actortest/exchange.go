@@ -80,6 +80,6 @@ func (w *World) conclude(a alarm, out *app.Output, refusal error) {
 		}
 		out.Sends = append(out.Sends, answer)
 	case a.timer != "":
-		out.Repeat(app.Timer{Name: a.timer, DueMs: a.due.UnixMilli(), EveryMs: a.everyMs, Message: a.message, Body: a.body}, w.now.UnixMilli())
+		out.Repeat(a.set, w.now.UnixMilli())
 	}
 }

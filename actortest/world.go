@@ -52,7 +52,7 @@ func (d delivery) answers() bool { return d.result.Ending != 0 && d.timer == "" 
 type alarm struct {
 	delivery
 	due      time.Time
-	everyMs  int64
+	set      app.Timer // as its turn set it
 	call     *app.Call // until it has a result
 	attempts uint32
 }
@@ -168,7 +168,7 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	defer w.guard(&err)
 	a := w.actors[d.to]
 	out, err = typ.Handlers[d.message].Run(app.Input{
-		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, State: a.state,
+		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: true, State: a.state,
 		Rows: &a.rows, Result: d.result, Rand: w.rand,
 	})
 	if out.Size() > app.MaxTurnBytes {
@@ -213,7 +213,7 @@ func (w *World) release(from ident.Actor, out app.Output) {
 		if d.exchange != "" {
 			d.result.Ending = app.TimedOut // unless an answer or a call's result comes first
 		}
-		w.set(alarm{delivery: d, due: time.UnixMilli(t.DueMs).UTC(), everyMs: t.EveryMs, call: t.Call})
+		w.set(alarm{delivery: d, due: time.UnixMilli(t.DueMs).UTC(), set: t, call: t.Call})
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -52,10 +51,13 @@ type Input struct {
 	Position ident.Position // that this turn takes
 	Now      time.Time
 	Body     []byte // JSON
-	State    State
-	Rows     Rows       // of the actor's collections
-	Result   Result     // for a sequel
-	Rand     *rand.Rand // for the ids of exchanges
+	// Stored says that Body is mail, a timer or a sequel, and so was written by some
+	// release of the program. Unlike a client's, it may have no unknown field.
+	Stored bool
+	State  State
+	Rows   Rows       // of the actor's collections
+	Result Result     // for a sequel
+	Rand   *rand.Rand // for the ids of exchanges
 }
 
 // Output is everything that a turn does.
@@ -79,26 +81,6 @@ type Send struct {
 	// Message, and the result's data for a Body.
 	Exchange string
 	Ending   Ending
-}
-
-// Timer sets the timer of that name, or cancels it if Message is empty.
-type Timer struct {
-	Name    string
-	DueMs   int64
-	EveryMs int64 // zero unless it repeats
-	Message string
-	Body    []byte
-	Call    *Call // if set, the timer is a sequel's, and fires once this has a result
-}
-
-// Repeat sets a repeating timer again after it has fired, unless the turn has
-// set or cancelled it. The new due time is a whole number of intervals after the old
-// one: the first such that is still to come.
-func (o *Output) Repeat(fired Timer, nowMs int64) {
-	if fired.EveryMs > 0 && !o.Ends && !slices.ContainsFunc(o.Timers, func(t Timer) bool { return t.Name == fired.Name }) {
-		fired.DueMs += (max(nowMs-fired.DueMs, 0)/fired.EveryMs + 1) * fired.EveryMs
-		o.Timers = append(o.Timers, fired)
-	}
 }
 
 // ErrNewer means that a later release of the program has written the actor's state.

@@ -39,7 +39,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	}
 	out, err := w.run(a, j, handler, app.Input{
-		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, State: a.journal.State(), Rows: a.journal,
+		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: a.shard.Env.Rand,
 	})
 	if out.Ends {

@@ -3,6 +3,7 @@ package journal
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -80,7 +81,8 @@ func (d *draft) setTimers(t *Turn) error {
 			continue
 		}
 		row := &pb.Timer{
-			DueMs: timer.DueMs, EveryMs: timer.EveryMs, SetAt: uint64(t.Position),
+			DueMs: timer.DueMs, SetAt: uint64(t.Position),
+			EveryMs: timer.Every.Milliseconds(), EveryNs: int32(timer.Every % time.Millisecond), RoundingNs: int32(timer.Rounding),
 			Message: timer.Message, Body: timer.Body, Trace: t.Record.Trace,
 		}
 		if timer.Call != nil {
@@ -90,4 +92,12 @@ func (d *draft) setTimers(t *Turn) error {
 		d.putTimer(timer.Name, row)
 	}
 	return nil
+}
+
+// timerOf reads a row that setTimers wrote, other than a call's.
+func timerOf(name string, row *pb.Timer) app.Timer {
+	return app.Timer{
+		Name: name, DueMs: row.DueMs, Message: row.Message, Body: row.Body,
+		Every: time.Duration(row.EveryMs)*time.Millisecond + time.Duration(row.EveryNs), Rounding: time.Duration(row.RoundingNs),
+	}
 }

@@ -152,7 +152,7 @@ func (d *draft) consumeUnheard(t *Turn) error {
 	}
 	fired, err := d.cancelTimer(name)
 	if fired != nil {
-		t.Output.Repeat(app.Timer{Name: name, DueMs: fired.DueMs, EveryMs: fired.EveryMs, Message: fired.Message, Body: fired.Body}, r.TimeMs)
+		t.Output.Repeat(timerOf(name, fired), r.TimeMs)
 	}
 	return err
 }

@@ -77,7 +77,7 @@ func writeEntries(t *testing.T) string {
 			State: state, Reply: []byte("1"),
 			Sends: []app.Send{{To: acme, Message: "charge", Body: []byte("1")}, {To: acme, Message: "check", Exchange: "q"}},
 			Timers: []app.Timer{
-				{Name: "daily", DueMs: 2000, EveryMs: 1000, Message: "late"},
+				{Name: "daily", DueMs: 2000, Every: time.Second, Message: "late"},
 				{Name: app.SequelTimer("c"), Message: "paid", Call: &app.Call{Service: "bank", Request: []byte("1")}},
 			},
 			Rows: []*app.Row{{Name: app.LengthRow("fees"), Value: []byte("1")}, {Name: app.ItemRow("fees", "k"), Value: []byte("9")}},

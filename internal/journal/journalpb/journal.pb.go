@@ -1236,6 +1236,9 @@ type Timer struct {
 	Trace   string                 `protobuf:"bytes,5,opt,name=trace,proto3" json:"trace,omitempty"`
 	EveryMs int64                  `protobuf:"varint,6,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
 	Parked  bool                   `protobuf:"varint,7,opt,name=parked,proto3" json:"parked,omitempty"` // and so in no agenda
+	// For a repeating timer, what whole milliseconds leave out.
+	EveryNs    int32 `protobuf:"varint,12,opt,name=every_ns,json=everyNs,proto3" json:"every_ns,omitempty"`          // the interval is this much more than every_ms
+	RoundingNs int32 `protobuf:"varint,13,opt,name=rounding_ns,json=roundingNs,proto3" json:"rounding_ns,omitempty"` // the exact due time is this much before due_ms
 	// For a call's sequel.
 	Service       string  `protobuf:"bytes,8,opt,name=service,proto3" json:"service,omitempty"`
 	Request       []byte  `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
@@ -1322,6 +1325,20 @@ func (x *Timer) GetParked() bool {
 		return x.Parked
 	}
 	return false
+}
+
+func (x *Timer) GetEveryNs() int32 {
+	if x != nil {
+		return x.EveryNs
+	}
+	return 0
+}
+
+func (x *Timer) GetRoundingNs() int32 {
+	if x != nil {
+		return x.RoundingNs
+	}
+	return 0
 }
 
 func (x *Timer) GetService() string {
@@ -1529,7 +1546,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
 	"\x05trace\x18\x04 \x01(\tR\x05trace\x12\x1a\n" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
-	"\x06ending\x18\x06 \x01(\rR\x06ending\"\xae\x02\n" +
+	"\x06ending\x18\x06 \x01(\rR\x06ending\"\xea\x02\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
@@ -1537,7 +1554,10 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x14\n" +
 	"\x05trace\x18\x05 \x01(\tR\x05trace\x12\x19\n" +
 	"\bevery_ms\x18\x06 \x01(\x03R\aeveryMs\x12\x16\n" +
-	"\x06parked\x18\a \x01(\bR\x06parked\x12\x18\n" +
+	"\x06parked\x18\a \x01(\bR\x06parked\x12\x19\n" +
+	"\bevery_ns\x18\f \x01(\x05R\aeveryNs\x12\x1f\n" +
+	"\vrounding_ns\x18\r \x01(\x05R\n" +
+	"roundingNs\x12\x18\n" +
 	"\aservice\x18\b \x01(\tR\aservice\x12\x18\n" +
 	"\arequest\x18\t \x01(\fR\arequest\x12\x1a\n" +
 	"\battempts\x18\n" +
