@@ -136,7 +136,7 @@ func stormWithTimers(s *stage) {
 // split cuts the cluster in two. Once the smaller side must have stopped, every
 // shard is tried, so that "all serve" is not said of a sample.
 func split(s *stage) {
-	const readingTime = 3 * time.Second
+	const readingTime = 2 * time.Second
 	everywhere := s.activate(s.volleys, s.chart.everyShard(s.prefix+"everywhere-"))
 	s.begin()
 	larger := s.read(s.spared)
