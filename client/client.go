@@ -84,8 +84,9 @@ type Client struct {
 	lines      map[*line]struct{} // every line that is not empty
 	pending    int                // bytes in all lines
 	stalled    int                // of which, in stalled lines
+	blocked    int                // lines that are; see doubt.go
 	delivering int                // goroutines that are calling done functions
-	room       chan struct{}      // if not nil, closed when one of those three changes
+	room       chan struct{}      // if not nil, closed when one of those four changes
 	hopes      []hope             // of all that waits for a stranded shard
 	holds      map[ident.Shard]*hold
 	worked     map[ident.Shard]time.Time // when each last took a turn for us
@@ -163,11 +164,12 @@ func (c *Client) SetToken(token string) {
 	c.credentials.Store(&api.Credentials{TLS: c.credentials.Load().TLS, Token: token})
 }
 
-// Flush waits until no message is unanswered, and every done has returned.
+// Flush waits until no message is unanswered, and every done has returned. It does not
+// wait for a message that is in doubt and rejected, since that is not being sent.
 func (c *Client) Flush(ctx context.Context) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.pending > 0 || c.delivering > 0 {
+	for len(c.lines) > c.blocked || c.delivering > 0 {
 		if err := c.awaitRoom(ctx); err != nil {
 			return err
 		}
@@ -182,8 +184,8 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	c.closed = true
 	for l := range c.lines {
-		for l.head != nil {
-			c.settle(l.head, Ack{}, l.head.failure(ErrClosed), &results)
+		for l.tail != nil { // the head goes last, since a repeat of it shares its doubt
+			c.settle(l.tail, Ack{}, l.tail.failure(ErrClosed), &results)
 		}
 	}
 	c.unlockAndDeliver(results)

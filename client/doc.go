@@ -39,6 +39,12 @@
 // sending it, until Close if need be. To drop it would let a delayed copy land
 // after its successors.
 //
+// For the same reason a message stays if one attempt is in doubt and a later one is
+// rejected, as when its handler hangs or kills its host. Its caller gets the rejection
+// and [ErrUnknown]. Each later message to that actor has it tried again first, and
+// fails with a [BlockedError] while it is still rejected. To go on, mend the cause, or
+// give up its order with [Client.Forget].
+//
 // # How it works
 //
 // A message joins its actor's line (line.go). A line with something to send

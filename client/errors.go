@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 )
@@ -18,6 +19,20 @@ var (
 	// ErrClosed means that the Client was closed first.
 	ErrClosed = errors.New("the client is closed")
 )
+
+// BlockedError is the error of a message behind one that is in doubt, and whose
+// latest attempt the cluster rejected. To apply it could break their order.
+//
+// Mend the cause of the rejection and send again, or call [Client.Forget].
+type BlockedError struct {
+	ID        string // of the message in doubt
+	Rejection *Error // of that message, and so not found by [errors.AsType]
+}
+
+func (e *BlockedError) Error() string {
+	return fmt.Sprintf("the actor's earlier message %q may yet be applied, and is now rejected (%v); "+
+		"mend that and send again, or call Client.Forget to go on without its order", e.ID, e.Rejection)
+}
 
 // Error is the cluster's word on a message or a read. Find it with
 // [errors.AsType]. Its Code says what kind of failure it is, and its Detail why.

@@ -12,8 +12,7 @@ const (
 	// lineWindow is the most messages that one actor has in flight. It is a
 	// quarter of a host's mailbox.
 	lineWindow = 1024
-	// maxHandlerFailures keeps a message that always fails from blocking its
-	// actor's line for good.
+	// maxHandlerFailures keeps a message that always fails from being sent for ever.
 	maxHandlerFailures = 3
 	// callOverhead is roughly what a call and its line cost beyond the message.
 	callOverhead = 400
@@ -32,6 +31,7 @@ type call struct {
 	inFlight        bool
 	after           string // the predecessor that the attempt in flight names
 	uncertain       bool   // some past attempt may have been applied, or may yet be
+	forgotten       bool   // its caller has given up its order; see [Client.Forget]
 	handlerFailures int
 	lastErr         error
 }
@@ -43,11 +43,13 @@ func (k *call) failure(cause error) error {
 	if k.lastErr != nil && k.lastErr != cause {
 		cause = fmt.Errorf("%w (before that: %v)", cause, k.lastErr)
 	}
-	if k.inFlight || k.uncertain {
+	if head := k.line.head; k.inDoubt() || head.ID == k.ID && head.inDoubt() {
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
 	return cause
 }
+
+func (k *call) inDoubt() bool { return k.inFlight || k.uncertain }
 
 // answer adds a result for the caller, unless that has had one.
 func (k *call) answer(ack Ack, err error, out *results) {
@@ -61,9 +63,9 @@ func (k *call) answer(ack Ack, err error, out *results) {
 // has a line to itself.
 //
 // Order rests on two rules. A call leaves the line only when it has taken its
-// turn or will not be sent again. And each attempt names the call that is ahead
-// of it at that moment, which is all that relinking takes: an attempt that named
-// a call since rejected times out at the host, and the next names another.
+// turn, or no attempt at it ever can (doubt.go). And each attempt names the call
+// that is ahead of it at that moment, which is all that relinking takes: an attempt
+// that named a call since rejected times out at the host, and the next names another.
 type line struct {
 	actor      ident.Actor
 	slice      ident.Slice
@@ -77,6 +79,7 @@ type line struct {
 	restUntil time.Time
 	failures  int  // since it last settled a call
 	stalled   bool // its bytes count in Client.stalled
+	blocked   bool // its head is in doubt and rejected, and no caller waits
 }
 
 // sendable returns the next call that may be sent now, or nil.
@@ -86,7 +89,7 @@ func (l *line) sendable() *call {
 	}
 	k := l.cursor
 	switch {
-	case k == nil || l.resting:
+	case k == nil || l.resting || l.blocked:
 		return nil
 	case k == l.head:
 		return k
@@ -150,6 +153,7 @@ func (c *Client) enqueue(k *call, to ident.Actor, slice ident.Slice) {
 		}
 	}
 	l.push(k)
+	c.setBlocked(l, false)
 	c.account(l, k.size())
 	c.wake(l)
 }
@@ -183,6 +187,9 @@ func (c *Client) settle(k *call, ack Ack, err error, out *results) {
 		k.unwatch()
 	}
 	l := k.line
+	if k == l.head {
+		c.setBlocked(l, false)
+	}
 	l.remove(k)
 	c.account(l, -k.size())
 	if l.head == nil {
@@ -198,10 +205,11 @@ func (c *Client) settle(k *call, ack Ack, err error, out *results) {
 func (c *Client) abandon(k *call, cause error) {
 	var out results
 	c.mu.Lock()
-	k.answer(Ack{}, k.failure(cause), &out)
-	if l := k.line; l != nil && k.droppable() {
-		c.settle(k, Ack{}, nil, &out)
-		c.wake(l)
+	if l := k.line; l != nil {
+		if k.answer(Ack{}, k.failure(cause), &out); k.droppable() {
+			c.settle(k, Ack{}, nil, &out)
+			c.wake(l)
+		}
 	}
 	c.unlockAndDeliver(out)
 }
@@ -209,7 +217,7 @@ func (c *Client) abandon(k *call, cause error) {
 // droppable reports whether nobody, neither a caller nor a successor, needs to
 // know how the call ends.
 func (k *call) droppable() bool {
-	return k.done == nil && !k.inFlight && (!k.uncertain || k.Ordering == AnyOrder)
+	return k.done == nil && !k.inFlight && (!k.uncertain || k.Ordering == AnyOrder || k.forgotten)
 }
 
 // outcome is what one attempt came to.
@@ -242,9 +250,8 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		l.failures = 0
 		c.setStalled(l, false)
 		c.settle(k, o.ack, o.err, out)
-	case problem != nil && (!problem.Code.Retryable() || k.handlerFailures >= maxHandlerFailures):
-		l.failures = 0
-		c.settle(k, Ack{}, k.failure(o.err), out)
+	case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
+		c.reject(k, problem, out)
 	default:
 		k.lastErr, k.uncertain = o.err, k.uncertain || o.uncertain
 		l.cursor = l.head

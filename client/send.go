@@ -117,8 +117,12 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		if c.pending < c.maxPending {
 			return nil
 		}
+		l := c.ordered[to]
+		if l != nil && l.blocked {
+			return nil // nothing but a new message can free the room that it holds
+		}
 		used, stalled := c.pending-c.stalled, false
-		if l := c.ordered[to]; (l != nil && l.stalled) || c.holds[c.routing.find(slice).shard] != nil {
+		if (l != nil && l.stalled) || c.holds[c.routing.find(slice).shard] != nil {
 			used, stalled = c.stalled, true
 		}
 		if used < c.maxPending && c.pending < 3*c.maxPending {

@@ -25,4 +25,5 @@ after its successors when it wakes. A test does that, and with forgetting it see
 `ErrUnknown`, and the client keeps sending until it knows. Only a message that is certainly not applied is withdrawn.
 
 **A handler that keeps failing** would block its actor's line for good, since the code invites a retry. After three
-failures the client gives the error to the caller, and the line closes up.
+failures the client gives the error to the caller, and the line closes up. That was wrong if an earlier attempt is in
+doubt: see [98](98-a-message-in-doubt.md).

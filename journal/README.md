@@ -114,3 +114,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [88](88-the-whole-load-on-one-machine.md) The whole load on one machine, and why it misses.
 - [89](89-a-full-store.md) Making a full store cheaper: learned filters, the shape of the tree, and pages.
 - [90](90-the-last-campaign.md) The last campaign, and a seed where the test was wrong.
+
+## Hostile work
+
+- [98](98-a-message-in-doubt.md) A message in doubt, whose retry is rejected.

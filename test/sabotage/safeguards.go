@@ -114,6 +114,13 @@ var safeguards = []safeguard{
 		unseen: "it takes a failover and then a rejection",
 	},
 	{
+		name: "a client's doubt outlasts a rejection",
+		file: "client/doubt.go",
+		find: "case k.droppable():", put: "case BROKEN || k.droppable():",
+		test:   "TestDelayedCopyDoesNotOvertakeOnACluster",
+		unseen: "a copy must outlast its retries in a paused node, and then not be rejected as they were",
+	},
+	{
 		name: "wait for the predecessor",
 		file: "internal/host/screen.go",
 		find: `if j.after == "" {`, put: `if j.after == "" || BROKEN {`,

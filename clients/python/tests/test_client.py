@@ -104,6 +104,36 @@ class ClientTest(unittest.TestCase):
         actor.send("m", id="d")
         self.assertEqual("".join(self.ids), "aaaaacd")
 
+    def test_no_rejection_ends_a_doubt(self) -> None:
+        for status, code, attempts in [
+            (500, "handler_failed", 3),
+            (400, "invalid", 1),
+            (401, "unauthenticated", 1),
+            (403, "forbidden", 1),
+            (404, "unknown_message", 1),
+        ]:
+            with self.subTest(code):
+                actor = self.serve(problem(503, "unavailable"), *[problem(status, code)] * attempts, OK, OK)
+                with self.assertRaises(keelhaul.Unknown):
+                    actor.send("m", id="a")
+                actor.send("m", id="b")
+                self.assertEqual("".join(self.ids), "a" * (attempts + 2) + "b")
+
+    def test_a_blocked_sender_is_told_why_and_can_go_on(self) -> None:
+        failed, revoked = problem(500, "handler_failed"), problem(401, "unauthenticated")
+        actor = self.serve(problem(503, "unavailable"), *[failed] * 6, revoked, OK)
+        with self.assertRaises(keelhaul.Unknown):
+            actor.send("m", id="a")
+        actor.forget("another")
+        with self.assertRaises(keelhaul.Blocked) as blocked:
+            actor.send("m", id="b")
+        self.assertEqual((blocked.exception.id, blocked.exception.rejection.code), ("a", "handler_failed"))
+        with self.assertRaisesRegex(keelhaul.Problem, "unauthenticated"):
+            actor.send("m", id="b")
+        actor.forget("a")
+        actor.send("m", id="b")
+        self.assertEqual("".join(self.ids), "aaaaaaaab")
+
     def test_a_watch_resumes_after_its_last_whole_event(self) -> None:
         expired = 'event: problem\ndata: {"status": 410, "code": "expired", "detail": "", "position": 20}\n\n'
         turns = self.serve(

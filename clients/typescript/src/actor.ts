@@ -1,7 +1,7 @@
 import type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 import { problemOf, retryable, Unknown } from "./errors.js";
-import type { Lines } from "./lines.js";
-import { firstPauseMs, type Limit, type Nodes, type Request, sleep } from "./nodes.js";
+import type { Lines, Send } from "./lines.js";
+import { firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
 
 export interface CallOptions {
   /** How long to keep trying, in place of the client's time-out. */
@@ -38,7 +38,8 @@ export class Actor<T extends ActorType = ActorType> {
     body: T["messages"][M]["body"],
     { id = crypto.randomUUID(), ...options }: SendOptions = {},
   ): Promise<Ack<T["messages"][M]["reply"]>> {
-    const request: Request = {
+    const request: Send = {
+      id,
       path: `${this.#path}/${segment(message)}`,
       body: JSON.stringify(body ?? {}),
       headers: { "Idempotency-Key": headerOf(id), "Content-Type": "application/json" },
@@ -48,6 +49,16 @@ export class Actor<T extends ActorType = ActorType> {
     } catch (error) {
       throw request.uncertain ? new Unknown(id, error) : error;
     }
+  }
+
+  /**
+   * Gives up a message whose send ended in {@link Unknown}, and lets the actor's later messages go. It is still applied
+   * at most once, but if a delayed copy is applied after all, that may be after them.
+   *
+   * This is the way past `Blocked` when the cause cannot be mended. For any other id it does nothing.
+   */
+  forget(id: string, options: CallOptions = {}): Promise<void> {
+    return this.lines.forget(this.#path, id, this.#limit(options));
   }
 
   /** Returns the state, with every turn that was committed before the call. */

@@ -40,6 +40,24 @@ export class Unknown extends KeelhaulError {
   }
 }
 
+/**
+ * The message was not sent, since an earlier one to its actor is in doubt and is now rejected. `id` and `rejection` are
+ * those of the earlier one. Mend the cause and send again, or call `Actor.forget`.
+ */
+export class Blocked extends KeelhaulError {
+  override name = "Blocked";
+
+  constructor(
+    readonly id: string,
+    readonly rejection: Problem,
+  ) {
+    super(
+      `the actor's earlier message "${id}" may yet be applied, and is now rejected (${rejection.message}); ` +
+        "mend that and send again, or call forget to go on without its order",
+    );
+  }
+}
+
 /** Reads an error's body, if a node wrote it. */
 export function problemOf(text: string): Problem | undefined {
   try {

@@ -2,19 +2,25 @@
 //
 // That is not enough once a caller has stopped waiting. A paused node may hold a copy of the message, and apply it
 // after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the next send
-// to that actor settles it first.
+// to that actor settles it first. A rejection does not settle it: the delayed copy may meet another token, program or
+// state than the attempt that was rejected.
 
-import { Problem, Unavailable } from "./errors.js";
+import { Blocked, Problem, Unavailable } from "./errors.js";
 import type { Limit, Nodes, Request } from "./nodes.js";
 
 const final = ["refused", "id_reused"]; // these speak for every attempt with the id, and not only for the last
 const longestTimerMs = 2 ** 31 - 1;
 
+/** The request that carries a message. */
+export interface Send extends Request {
+  id: string;
+}
+
 interface Line {
   busy: boolean;
   /** What wakes each sender that waits, in the order of their calls. */
   waiting: Set<() => void>;
-  doubt?: Request;
+  doubt?: Send;
 }
 
 /** The lines of the actors that have a message on its way or in doubt. */
@@ -24,21 +30,38 @@ export class Lines {
   constructor(private readonly nodes: Nodes) {}
 
   /** Sends in turn. After an error, `request.uncertain` says whether it may be applied all the same. */
-  async send<T>(actor: string, request: Request, limit: Limit): Promise<T> {
+  send<T>(actor: string, request: Send, limit: Limit): Promise<T> {
+    return this.#inTurn(actor, limit, async (line) => {
+      const { doubt } = line;
+      if (doubt && same(doubt, request)) {
+        request.uncertain = true; // the caller is settling it
+      } else if (doubt) {
+        await this.#settle(line, doubt, limit).catch((error) => {
+          // With a bad token, this message would have got the same.
+          if (!(error instanceof Problem) || error.code === "unauthenticated") throw error;
+          if (line.doubt) throw new Blocked(doubt.id, error);
+        });
+      }
+      return this.#settle<T>(line, request, limit);
+    });
+  }
+
+  /** Drops the message in doubt, if it has this id. */
+  forget(actor: string, id: string, limit: Limit): Promise<void> {
+    return this.#inTurn(actor, limit, async (line) => {
+      if (line.doubt?.id === id) line.doubt = undefined;
+    });
+  }
+
+  /** Runs `use` with an actor's line to itself, after the calls that came before. */
+  async #inTurn<T>(actor: string, limit: Limit, use: (line: Line) => Promise<T>): Promise<T> {
     limit.signal?.throwIfAborted();
     const line = this.#lines.get(actor) ?? { busy: false, waiting: new Set() };
     this.#lines.set(actor, line);
     if (line.busy) await waitIn(line, limit);
     line.busy = true;
     try {
-      if (line.doubt && same(line.doubt, request)) {
-        request.uncertain = true; // the caller is settling it
-      } else if (line.doubt) {
-        await this.#settle(line, line.doubt, limit).catch((error) => {
-          if (line.doubt) throw error; // otherwise it is not this caller's
-        });
-      }
-      return await this.#settle(line, request, limit);
+      return await use(line);
     } finally {
       const [wakeNext] = line.waiting;
       if (wakeNext) wakeNext();
@@ -47,21 +70,20 @@ export class Lines {
     }
   }
 
-  async #settle<T>(line: Line, request: Request, limit: Limit): Promise<T> {
+  async #settle<T>(line: Line, request: Send, limit: Limit): Promise<T> {
     line.doubt = undefined;
     try {
       return await this.nodes.document<T>(request, limit);
     } catch (error) {
       if (error instanceof Problem && final.includes(error.code)) request.uncertain = false;
-      const hopeless = error instanceof Problem && error.code !== "unauthenticated"; // which a new token mends
-      if (request.uncertain && !hopeless) line.doubt = request;
+      if (request.uncertain) line.doubt = request;
       throw error;
     }
   }
 }
 
-function same(a: Request, b: Request): boolean {
-  return a.path === b.path && a.body === b.body && a.headers?.["Idempotency-Key"] === b.headers?.["Idempotency-Key"];
+function same(a: Send, b: Send): boolean {
+  return a.id === b.id && a.path === b.path && a.body === b.body;
 }
 
 /** Waits until the line is handed over, or leaves it at the limit. */

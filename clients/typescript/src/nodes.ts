@@ -5,7 +5,7 @@ import { Problem, problemOf, retryable, Unavailable } from "./errors.js";
 export const firstPauseMs = 25;
 const longestPauseMs = 1000;
 const longestRetryAfterMs = 60_000;
-const maxHandlerFailures = 3; // or a message that always fails would hold up its actor's others
+const maxHandlerFailures = 3; // or a message that always fails would be sent until its time-out
 
 /** As much of `fetch` as the client uses. */
 export type Fetch = (

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
-import { Client, Problem, Refused, Unavailable, Unknown } from "keelhaul";
+import { Blocked, Client, Problem, Refused, Unavailable, Unknown } from "keelhaul";
 
 type Step = (response: ServerResponse) => void;
 
@@ -73,6 +73,36 @@ test("a message in doubt is settled before the next", async (t) => {
   const names = results.map((result) => (result.status === "rejected" ? result.reason.name : "ok"));
   assert.deepEqual(names, ["Unknown", "Unknown", "Unavailable", "ok", "ok"]);
   assert.equal(ids.join(""), "aaaaacd");
+});
+
+test("no rejection ends a doubt", async (t) => {
+  for (const [status, code, attempts] of [
+    [500, "handler_failed", 3],
+    [400, "invalid", 1],
+    [401, "unauthenticated", 1],
+    [403, "forbidden", 1],
+    [404, "unknown_message", 1],
+  ] as const) {
+    const { actor, ids } = await serve(t, [lost, ...Array<Step>(attempts).fill(problem(status, code)), ok, ok]);
+    await assert.rejects(actor.send("m", {}, { id: "a" }), Unknown);
+    await actor.send("m", {}, { id: "b" });
+    assert.equal(ids.join(""), `${"a".repeat(attempts + 2)}b`, code);
+  }
+});
+
+test("a blocked sender is told why, and can go on", async (t) => {
+  const failures = Array<Step>(6).fill(problem(500, "handler_failed"));
+  const { actor, ids } = await serve(t, [lost, ...failures, problem(401, "unauthenticated"), ok]);
+  await assert.rejects(actor.send("m", {}, { id: "€" }), Unknown);
+  await actor.forget("another");
+  await assert.rejects(
+    actor.send("m", {}, { id: "b" }),
+    (error) => error instanceof Blocked && error.id === "€" && error.rejection.code === "handler_failed",
+  );
+  await assert.rejects(actor.send("m", {}, { id: "b" }), { code: "unauthenticated" });
+  await actor.forget("€");
+  await actor.send("m", {}, { id: "b" });
+  assert.equal(ids.join(""), "€€€€€€€€b");
 });
 
 test("a signal leaves a message in flight in doubt, and withdraws one that waits", async (t) => {

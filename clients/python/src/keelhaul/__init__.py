@@ -9,11 +9,12 @@ with keelhaul.Client(["http://127.0.0.1:7700"]) as client:
 from ._actor import Actor
 from ._client import Client
 from ._documents import Ack, Snapshot, Turn
-from ._errors import Error, Problem, Refused, Unavailable, Unknown
+from ._errors import Blocked, Error, Problem, Refused, Unavailable, Unknown
 
 __all__ = [
     "Ack",
     "Actor",
+    "Blocked",
     "Client",
     "Error",
     "Problem",

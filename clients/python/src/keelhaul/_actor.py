@@ -37,7 +37,7 @@ class Actor:
         Take `id` from whatever caused the message, so that it is safe to send again even after this program
         has crashed. Without one, a random id covers this call's own retries. The body defaults to `{}`.
 
-        Raises Refused, another Problem, Unavailable, or Unknown. Only after Unknown may it be applied.
+        Raises Refused, another Problem, Unavailable, Blocked or Unknown. Only after Unknown may it be applied.
         """
         if id is None:
             id = str(uuid.uuid4())
@@ -47,6 +47,7 @@ class Actor:
             f"{self._path}/{_segment(message)}",
             json.dumps({} if body is None else body, ensure_ascii=False, allow_nan=False).encode(),
             {"Idempotency-Key": id.encode(), "Content-Type": b"application/json"},
+            id=id,
         )
         try:
             return decode(Ack, self._lines.send(self._path, request, self._deadline(timeout)))
@@ -54,6 +55,14 @@ class Actor:
             if request.uncertain:
                 raise Unknown(id) from error
             raise
+
+    def forget(self, id: str, *, timeout: float | None = None) -> None:
+        """Give up a message whose send raised Unknown, and let the actor's later messages go.
+
+        It is still applied at most once, but if a delayed copy is applied after all, that may be after them.
+        This is the way past Blocked when the cause cannot be mended. For any other id it does nothing.
+        """
+        self._lines.forget(self._path, id, self._deadline(timeout))
 
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""

@@ -40,6 +40,23 @@ class Unknown(Error):
         return f"the message {self.id!r} may or may not be applied; send it again with that id"
 
 
+class Blocked(Error):
+    """The message was not sent, since an earlier one to its actor is in doubt and is now rejected.
+
+    `id` and `rejection` are those of the earlier one. Mend the cause and send again, or call `Actor.forget`.
+    """
+
+    def __init__(self, id: str, rejection: Problem) -> None:
+        super().__init__(id, rejection)
+        self.id, self.rejection = id, rejection
+
+    def __str__(self) -> str:
+        return (
+            f"the actor's earlier message {self.id!r} may yet be applied, and is now rejected ({self.rejection}); "
+            "mend that and send again, or call forget to go on without its order"
+        )
+
+
 def problem_of(document: dict[str, Any]) -> Problem:
     kind = Refused if document["code"] == "refused" else Problem
     return kind(document["status"], document["code"], document["detail"], document.get("position"))

@@ -2,7 +2,8 @@
 
 That is not enough once a caller has stopped waiting. A paused node may hold a copy of the message, and apply
 it after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the
-next send to that actor settles it first.
+next send to that actor settles it first. A rejection does not settle it: the delayed copy may meet another
+token, program or state than the attempt that was rejected.
 """
 
 import threading
@@ -12,7 +13,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
-from ._errors import Problem, Unavailable
+from ._errors import Blocked, Problem, Unavailable
 from ._nodes import Nodes, Request
 
 FINAL = {"refused", "id_reused"}  # these speak for every attempt with the id, and not only for the last
@@ -42,13 +43,20 @@ class Lines:
                 else:
                     try:
                         self._settle(line, doubt, deadline)
-                    except Problem:  # not this caller's, unless it leaves the doubt
-                        if line.doubt:
+                    except Problem as problem:
+                        if problem.code == "unauthenticated":  # this message would have got the same
                             raise
+                        if line.doubt:
+                            raise Blocked(doubt.id, problem) from problem
             return self._settle(line, request, deadline)
 
+    def forget(self, actor: str, id: str, deadline: float) -> None:
+        """Drop the message in doubt, if it has this id."""
+        with self._line(actor, deadline) as line:
+            if line.doubt and line.doubt.id == id:
+                line.doubt = None
+
     def _settle(self, line: _Line, request: Request, deadline: float) -> Any:
-        hopeless = False
         try:
             ack = self._nodes.document(request, deadline)
             request.uncertain = False
@@ -56,10 +64,9 @@ class Lines:
         except Problem as problem:
             if problem.code in FINAL:
                 request.uncertain = False
-            hopeless = problem.code != "unauthenticated"  # which a new token mends
             raise
         finally:  # on KeyboardInterrupt too
-            line.doubt = request if request.uncertain and not hopeless else None
+            line.doubt = request if request.uncertain else None
 
     @contextmanager
     def _line(self, actor: str, deadline: float) -> Iterator[_Line]:

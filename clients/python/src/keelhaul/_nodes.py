@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 from ._errors import Problem, Unavailable, problem_of
 
 FIRST_PAUSE, LONGEST_PAUSE, LONGEST_RETRY_AFTER = 0.025, 1.0, 60  # seconds
-MAX_HANDLER_FAILURES = 3  # or a message that always fails would hold up its actor's others
+MAX_HANDLER_FAILURES = 3  # or a message that always fails would be sent until its time-out
 MAX_IDLE_CONNECTIONS = 32  # to each node
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
 BROKEN = (OSError, HTTPException, json.JSONDecodeError)  # no answer, or not a node's
@@ -29,6 +29,7 @@ class Request:
     path: str
     body: bytes | None = None
     headers: dict[str, bytes] = field(default_factory=dict)
+    id: str = ""  # of the message, if it is a send
     uncertain: bool = False  # an attempt may have been applied, or may yet be
 
 

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// A message is in doubt once an attempt has ended in silence or a 503: a paused node
+// may hold that copy, and pass it on at any later time. Only an answer that rests on
+// a saved turn ends the doubt. A rejection does not, since the copy may meet another
+// token, program or state than the attempt that was rejected.
+//
+// Such a message can neither leave its line nor be sent in a loop, for its handler
+// may fail for ever. So it blocks the line: every caller there gets an error, and
+// nothing is sent until the actor's next message has it tried once more.
+
+// reject handles an answer that ends a call without taking the actor's turn.
+func (c *Client) reject(k *call, rejection *api.Error, out *results) {
+	l := k.line
+	k.answer(Ack{}, k.failure(rejection), out)
+	switch {
+	case k.droppable():
+		l.failures = 0
+		c.settle(k, Ack{}, nil, out)
+	case k == l.head:
+		c.block(l, rejection, out)
+	default: // it is tried again when those ahead of it are settled
+		l.cursor = l.head
+		l.failures = max(l.failures, 1)
+	}
+}
+
+// block stops a line whose head is in doubt and rejected, and answers the calls behind that.
+func (c *Client) block(l *line, rejection *api.Error, out *results) {
+	var blocked error = &BlockedError{ID: l.head.ID, Rejection: rejection}
+	for k := l.tail; k != l.head; {
+		prev, cause := k.prev, blocked
+		if k.ID == l.head.ID || rejection.Code == api.CodeUnauthenticated {
+			cause = rejection // it would have got the same
+		}
+		if k.answer(Ack{}, k.failure(cause), out); k.droppable() {
+			c.settle(k, Ack{}, nil, out)
+		}
+		k = prev
+	}
+	l.cursor, l.failures = l.head, 1
+	c.setStalled(l, true)
+	c.setBlocked(l, true)
+}
+
+func (c *Client) setBlocked(l *line, blocked bool) {
+	if l.blocked == blocked {
+		return
+	}
+	if l.blocked = blocked; blocked {
+		c.blocked++
+	} else {
+		c.blocked--
+	}
+}
+
+// Forget gives up a message whose call has ended with [ErrUnknown]: the Client stops
+// sending it, and lets the actor's later messages go. It is still applied at most once,
+// but if a delayed copy is applied after all, that may be after them.
+//
+// It is the way past a [BlockedError] whose cause cannot be mended, such as a
+// message that always makes its handler fail. For any other id it does nothing.
+func (c *Client) Forget(actorType, key, id string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.ordered[ident.Actor{Type: actorType, Key: key}]
+	if l == nil {
+		return
+	}
+	for k := l.tail; k != nil; {
+		prev := k.prev
+		if k.ID == id && k.done == nil {
+			if k.forgotten = true; k.droppable() {
+				c.settle(k, Ack{}, nil, nil) // which has nobody to answer
+			}
+		}
+		k = prev
+	}
+	c.wake(l)
+	c.signalRoom()
+}
