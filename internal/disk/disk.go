@@ -57,6 +57,7 @@ type Disk struct {
 	durable  atomic.Uint64
 	trusted  atomic.Bool
 	marks    marks
+	markers  syncMarkers
 
 	renewedAt uint64 // bytes written when the write buffers were last renewed
 
@@ -110,8 +111,12 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
-	d.guard = newGuard(e.FS, d.Fail, d.failed, syncs)
-	if d.failStore(checkLogTail(e.FS, folder.store)); d.Err() == nil {
+	key, err := folder.logKey()
+	if d.Fail(err); d.Err() == nil {
+		d.failStore(checkLogTail(e.FS, folder.store))
+	}
+	if d.Err() == nil {
+		d.guard, d.markers.tag = newGuard(key.wrap(e.FS), d.Fail, d.failed, syncs), key.tag
 		d.openStore(s)
 	}
 	if d.Err() == nil {

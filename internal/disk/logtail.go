@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"errors"
@@ -8,105 +9,137 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/wal"
 )
 
-// Pebble's log in [storeFormat] is blocks of chunks, each with this header:
+// Damage to the newest log and a write that a crash has torn both show as a bad record,
+// where Pebble stops reading. It does look further for a sign that the record had been
+// synced, but not in the same block, and only by a count that falls behind with every
+// block. Acknowledged writes would then vanish silently.
 //
-//	checksum:4 length:2 kind:1 log number:4 synced:8
+// So every synced write carries a sync marker, which says how far the log was durable:
 //
-// synced rises with each sync that completes, and is no more than the bytes then synced.
+//	tag:16 serial:8 durable:8 checksum:4
+//
+// Past a bad record nothing says where structure ends and users' bytes begin, so markers
+// can only be searched for. That is safe because the tag is a secret of the store.
 const (
-	logBlock    = 32 << 10
-	chunkHeader = 19
-	logNumberAt = 7
+	tagSize    = 16
+	markerSize = tagSize + 8 + 8 + crc32.Size
 )
 
-// checkLogTail tells damage to the newest log from a write that a crash has torn.
-//
-// Either shows as a bad chunk, where Pebble stops reading. It does look further for a
-// sign that the chunk had been synced, but not in the same block, and only by a count
-// that falls behind with every block. Acknowledged writes would then vanish silently.
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// syncMarkers makes the markers of one run. Serials may begin anew in each, since so does the log.
+type syncMarkers struct {
+	tag     []byte
+	serial  uint64 // the last one given out; guarded by Disk.order
+	durable atomic.Uint64
+}
+
+// next returns the marker for the next write to enter the log.
+func (m *syncMarkers) next() (marker []byte, serial uint64) {
+	m.serial++
+	marker = append(make([]byte, 0, markerSize), m.tag...)
+	marker = binary.BigEndian.AppendUint64(marker, m.serial)
+	marker = binary.BigEndian.AppendUint64(marker, m.durable.Load())
+	return binary.BigEndian.AppendUint32(marker, crc32.Checksum(marker, castagnoli)), m.serial
+}
+
+// synced notes that the write with that serial is durable, and so all before it.
+func (m *syncMarkers) synced(serial uint64) { raise(&m.durable, serial) }
+
+// checkLogTail returns an error if Pebble would stop reading the newest log short of a
+// write that had been synced.
 func checkLogTail(files vfs.FS, store string) error {
-	logs, err := wal.Scan(wal.Dir{FS: files, Dirname: store})
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(logs) == 0 {
-		return nil
-	} else if err != nil {
+	key, err := findLogKey(files, store)
+	if key == nil {
+		return err
+	}
+	logs, err := scanLogs(key.wrap(files), store)
+	if len(logs) == 0 {
 		return err
 	}
 	newest := logs[len(logs)-1]
-	_, path := newest.SegmentLocation(0)
+	end, _, err := readableEnd(newest)
+	if err != nil {
+		return err
+	}
+	files, path := newest.SegmentLocation(0)
 	f, err := files.Open(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-
-	tail := logTail{number: binary.LittleEndian.AppendUint32(nil, uint32(newest.Num))}
-	for block := make([]byte, logBlock); err == nil; tail.offset += logBlock {
-		var n int
-		if n, err = io.ReadFull(f, block); tail.damaged(block[:n]) {
-			return fmt.Errorf("%s is damaged at byte %d, which had been synced", files.PathBase(path), tail.badAt)
-		}
-	}
-	if err == io.EOF || err == io.ErrUnexpectedEOF {
-		return nil
+	lost, err := holdsSyncedWrite(io.NewSectionReader(f, end, math.MaxInt64-end), key.tag)
+	if lost {
+		return fmt.Errorf("%s is damaged after byte %d, where it had been synced", files.PathBase(path), end)
 	}
 	return err
 }
 
-// logTail is a reading of a log that goes on past its first bad chunk.
-type logTail struct {
-	number []byte // a recycled file ends in chunks with another
-	offset uint64 // of the next block
-
-	bad    bool
-	badAt  uint64
-	synced uint64 // as the latest good chunk after that has it
-	values int    // how many different ones those have had
+// scanLogs lists a store's logs, oldest first. The store need not exist.
+func scanLogs(files vfs.FS, store string) (wal.Logs, error) {
+	logs, err := wal.Scan(wal.Dir{FS: files, Dirname: store})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return logs, err
 }
 
-// damaged reads the next block, and reports whether the bad chunk is now known to have been synced.
-func (t *logTail) damaged(block []byte) bool {
-	for at := 0; at+chunkHeader <= len(block); {
-		size, synced := t.chunk(block[at:])
-		if size == 0 {
-			if !t.bad {
-				t.bad, t.badAt = true, t.offset+uint64(at)
-			}
-			skip := bytes.Index(block[at+1+logNumberAt:], t.number)
-			if skip < 0 {
+// readableEnd is the offset at which Pebble stops reading a log. It is clean if
+// that is where the log was closed or the file ends, and not at a bad record.
+func readableEnd(log wal.LogicalLog) (end int64, clean bool, err error) {
+	r := log.OpenForRead()
+	defer r.Close()
+	for {
+		_, offset, err := r.NextRecord()
+		if _, failed := errors.AsType[syscall.Errno](err); failed {
+			return 0, false, err
+		} else if err != nil {
+			return offset.Physical, err == io.EOF, nil
+		}
+	}
+}
+
+// holdsSyncedWrite reports whether one marker in tail says that another in it was durable.
+func holdsSyncedWrite(tail io.Reader, tag []byte) (bool, error) {
+	r := bufio.NewReaderSize(tail, 256<<10)
+	first := uint64(math.MaxUint64) // the lowest serial in the tail
+	for {
+		window, err := r.Peek(r.Size())
+		for rest := window; ; rest = rest[1:] {
+			at := bytes.Index(rest, tag)
+			if at < 0 {
 				break
 			}
-			at += 1 + skip
-			continue
+			rest = rest[at:]
+			if serial, durable, ok := decodeMarker(rest); ok {
+				if first = min(first, serial); durable >= first {
+					return true, nil
+				}
+			}
 		}
-		if at += size; t.bad && (t.values == 0 || synced > t.synced) {
-			t.synced = synced
-			t.values++
+		if err == io.EOF {
+			return false, nil
+		} else if err != nil {
+			return false, err
 		}
-		// The sync behind the second value may have begun before the bad chunk was
-		// written. The one behind the third began only when that had ended.
-		if t.synced > t.badAt || t.values == 3 {
-			return true
-		}
+		_, _ = r.Discard(len(window) - markerSize) // one may lie across the window's end
 	}
-	return false
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// chunk reads the chunk that data begins with. Its size is zero if there is no good one.
-func (t *logTail) chunk(data []byte) (size int, synced uint64) {
-	size = chunkHeader + int(binary.LittleEndian.Uint16(data[4:]))
-	if size > len(data) || !bytes.HasPrefix(data[logNumberAt:], t.number) {
-		return 0, 0
+// decodeMarker reads the marker that data begins with. It fails for one that is torn
+// or damaged, or that Pebble has divided between two blocks.
+func decodeMarker(data []byte) (serial, durable uint64, ok bool) {
+	const checksumAt = markerSize - crc32.Size
+	if len(data) < markerSize || crc32.Checksum(data[:checksumAt], castagnoli) != binary.BigEndian.Uint32(data[checksumAt:]) {
+		return 0, 0, false
 	}
-	sum := crc32.Checksum(data[6:size], castagnoli)
-	if masked := (sum>>15 | sum<<17) + 0xa282ead8; masked != binary.LittleEndian.Uint32(data) {
-		return 0, 0
-	}
-	return size, binary.LittleEndian.Uint64(data[logNumberAt+4:])
+	return binary.BigEndian.Uint64(data[tagSize:]), binary.BigEndian.Uint64(data[tagSize+8:]), true
 }

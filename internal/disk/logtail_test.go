@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -103,7 +104,16 @@ func TestClusterOfOneNeverStartsEmptyByItself(t *testing.T) {
 }
 
 func FuzzLogTail(f *testing.F) {
+	markers := syncMarkers{tag: noise(tagSize)}
+	first, serial := markers.next()
+	markers.synced(serial)
+	second, _ := markers.next()
 	f.Add(make([]byte, 64))
-	f.Add([]byte("\x00\x00\x00\x00\x02\x00\x09\x02\x00\x00\x00\xff\xff\xff\xff\xff\xff\xff\xffab\x02\x00\x00\x00"))
-	f.Fuzz(func(_ *testing.T, block []byte) { (&logTail{number: []byte{2, 0, 0, 0}}).damaged(block) })
+	f.Add(slices.Concat(first, second[:markerSize-1]))
+	f.Add(slices.Concat(first, second))
+	f.Fuzz(func(t *testing.T, tail []byte) {
+		if lost, _ := holdsSyncedWrite(bytes.NewReader(tail), markers.tag); lost && !bytes.Contains(tail, markers.tag) {
+			t.Fatal("bytes without the tag were believed")
+		}
+	})
 }

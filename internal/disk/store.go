@@ -32,7 +32,7 @@ func (d *Disk) openStore(s settings) {
 	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
 
 	// A new store begins in Pebble's oldest format, and so does its first log, which
-	// then has nothing for [checkLogTail] to go by.
+	// then does not say how far it was synced.
 	raised := false
 	options.EventListener.FormatUpgrade = func(pebble.FormatMajorVersion) { raised = true }
 

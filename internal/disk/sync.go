@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -28,6 +29,7 @@ type Pending struct {
 	disk   *Disk
 	batch  *pebble.Batch
 	number uint64
+	serial uint64 // of its sync marker
 }
 
 // begin commits b and any unsaved marks, under the next sync number if numbered.
@@ -43,8 +45,9 @@ func (d *Disk) begin(b *pebble.Batch, numbered bool) (*Pending, error) {
 		d.numbered++
 		err = b.Merge(tallyKey, tally{count: 1, highest: d.numbered}.encode(), nil)
 	}
-	if err == nil && b.Empty() {
-		err = b.LogData(nil, nil) // Pebble would not sync an empty batch
+	marker, serial := d.markers.next()
+	if err == nil {
+		err = b.LogData(marker, nil)
 	}
 	if err == nil {
 		err = d.DB.ApplyNoSyncWait(b, pebble.Sync)
@@ -53,7 +56,7 @@ func (d *Disk) begin(b *pebble.Batch, numbered bool) (*Pending, error) {
 		d.Fail(err)
 		return nil, d.Err()
 	}
-	return &Pending{d, b, d.numbered}, nil
+	return &Pending{d, b, d.numbered, serial}, nil
 }
 
 // Wait returns once the write is on the disk, along with everything before it.
@@ -64,8 +67,14 @@ func (p *Pending) Wait() error {
 	if err := d.Err(); err != nil {
 		return err
 	}
-	for old := d.durable.Load(); old < p.number && !d.durable.CompareAndSwap(old, p.number); {
-		old = d.durable.Load()
-	}
+	d.markers.synced(p.serial)
+	raise(&d.durable, p.number)
 	return nil
+}
+
+// raise sets n to at least that value.
+func raise(n *atomic.Uint64, to uint64) {
+	for old := n.Load(); old < to && !n.CompareAndSwap(old, to); {
+		old = n.Load()
+	}
 }
