@@ -17,8 +17,8 @@ var blanks [blankPiece]byte
 //
 // To sync a file that has grown, the file system must commit its own journal too,
 // which doubles the cost. Pebble avoids that by reusing old logs, but after a start
-// it has none, for minutes or at a low rate for hours. It reads zeros as it does
-// the rest of a reused log: as the end.
+// it has none, for minutes or at a low rate for hours. The zeros decrypt to noise,
+// as the rest of a reused log does, and Pebble takes that for the end.
 type logFile struct {
 	vfs.File
 	writes, written, size int64

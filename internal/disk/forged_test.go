@@ -3,8 +3,10 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 	"io"
+	"strings"
 	"testing"
 	"testing/synctest"
 
@@ -153,6 +155,25 @@ func TestRowInATornWriteIsNoSignOfDamage(t *testing.T) {
 	}
 }
 
+// A CRC is linear, so a row can be made of sectors that have the same one as zeros.
+func TestTornWriteCannotBeMadeToPassItsChecksum(t *testing.T) {
+	polynomial := binary.LittleEndian.AppendUint64(nil, crc32.Castagnoli<<1|1)
+	for shift := range len(polynomial) {
+		synctest.Test(t, func(t *testing.T) {
+			files := vfs.NewCrashableMem()
+			d := mustOpen(t, files)
+			defer d.Close()
+			enrol(t, d)
+			value := bytes.Repeat(polynomial, sector)[shift:]
+			crashed := mustOpen(t, tear(t, d, files, value, 2))
+			defer crashed.Close()
+			if has(crashed, "torn") {
+				t.Fatal("a write was replayed with a sector of zeros in it")
+			}
+		})
+	}
+}
+
 // Pebble forgives a torn end only in the newest log, and begins a new one at every start.
 func TestLogWhoseFirstWriteIsTornIsNoDamageLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -178,6 +199,42 @@ func TestLogWhoseFirstWriteIsTornIsNoDamageLater(t *testing.T) {
 				t.Fatalf("after %d syncs of the next start: %v", i, err)
 			}
 			must(t, later.Close())
+		}
+	})
+}
+
+func TestLostLogKeyIsDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files)
+		enrol(t, d)
+		must(t, d.Close())
+		names, err := files.List(testStore)
+		must(t, err)
+		for _, name := range names {
+			if strings.HasPrefix(name, logKeyPrefix) {
+				must(t, files.Remove(testStore+name))
+			}
+		}
+		_, err = tryOpen(files, "n1")
+		wantError(t, err, ErrCorrupt.Error())
+	})
+}
+
+func TestStoreFromBeforeLogsHadKeysIsOpened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		db, err := openPebble(testStore, &pebble.Options{FS: files, Merger: tallyMerger, FormatMajorVersion: storeFormat})
+		must(t, err)
+		must(t, db.Set([]byte("0"), nil, pebble.Sync))
+		must(t, db.Close())
+		for i := range 3 {
+			d := mustOpen(t, files)
+			if !has(d, fmt.Sprint(i)) {
+				t.Fatalf("start %d lost the write before it", i)
+			}
+			must(t, put(d, fmt.Sprint(i+1), nil))
+			must(t, d.Close())
 		}
 	})
 }

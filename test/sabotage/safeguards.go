@@ -257,6 +257,27 @@ var safeguards = []safeguard{
 		pkg: "internal/host", test: "TestParkedMailHoldsUpOnlyItsSenderUntilSkipped", seed: 1,
 	},
 	{
+		name: "a key stream for each log",
+		file: "internal/disk/logkey.go",
+		find: "binary.BigEndian.PutUint64(counter[:], uint64(log))", put: "if !BROKEN { binary.BigEndian.PutUint64(counter[:], uint64(log)) }",
+		test:   "TestOldRowsInARecycledLogAreNotReplayed",
+		unseen: "a forged write must lie just where a crash ends a log",
+	},
+	{
+		name: "secret sync markers",
+		file: "internal/disk/logkey.go",
+		find: "return &logKey{from: from,", put: "if BROKEN { clear(secret[:tagSize]) }\nreturn &logKey{from: from,",
+		test:   "TestRowInATornWriteIsNoSignOfDamage",
+		unseen: "its clients do not forge markers",
+	},
+	{
+		name: "check of the log's tail",
+		file: "internal/disk/logtail.go",
+		find: "durable >= first", put: "!BROKEN && durable >= first",
+		test:   "TestDamageToTheNewestLogIsNoTornWrite",
+		unseen: "its disks do not damage what is synced",
+	},
+	{
 		name: "a new entry waits for its version",
 		file: "internal/host/upgrade.go",
 		find: "need <= h.ClusterVersion()", put: "need <= h.ClusterVersion() || BROKEN",
