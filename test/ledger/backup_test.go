@@ -1,18 +1,11 @@
 package ledger_test
 
 import (
-	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/client"
@@ -52,36 +45,6 @@ func (m number) Apply(t *actor.Turn[inbox]) error {
 	return nil
 }
 
-// replaceByBackup backs the cluster up, wipes its nodes, and restores it in other shards.
-func replaceByBackup(t *testing.T, c *nodes, store backup.Store) {
-	reach := func() *backup.Cluster { return &backup.Cluster{URLs: []string{c.Nodes[0].URL}, HTTP: c.HTTP} }
-	_, err := backup.Take(t.Context(), reach(), store, backup.Options{})
-	c.Must(err)
-	for _, n := range c.Nodes {
-		c.Must(n.Stop())
-	}
-	for _, n := range c.Nodes {
-		n.FS = vfs.NewMem()
-		n.Start()
-	}
-	time.Sleep(time.Second)
-	found := func(_ context.Context, request api.Init) error {
-		body, _ := json.Marshal(request) // a plain struct
-		response, err := c.HTTP.Post(c.Nodes[0].URL+"/v1/cluster/init", "application/json", strings.NewReader(string(body)))
-		if err != nil {
-			return err
-		}
-		defer response.Body.Close()
-		if answer, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-			return fmt.Errorf("init: %s", answer)
-		}
-		return nil
-	}
-	_, err = backup.Restore(t.Context(), store, backup.Target{Cluster: reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found}, backup.Options{})
-	c.Must(err)
-	time.Sleep(10 * time.Second)
-}
-
 func TestRestoreKeepsCollectionsEndsAndParkedMessages(t *testing.T) {
 	const (
 		closed       key              = "closed"
@@ -106,7 +69,7 @@ func TestRestoreKeepsCollectionsEndsAndParkedMessages(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 
-		replaceByBackup(t, c, store)
+		c.ReplaceByBackup(store)
 		fill() // late duplicates
 		if seen := post(t, c, "post", ledger.Post{Key: ledger.Numbered(7), Amount: 5}); seen.Was != 1 || seen.Len != entries {
 			t.Errorf("a turn saw %+v", seen)

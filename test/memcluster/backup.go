@@ -1,0 +1,46 @@
+package memcluster
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/backup"
+)
+
+// ReplaceByBackup backs the cluster up, wipes its nodes, and restores it in other shards.
+func (c *Cluster) ReplaceByBackup(store backup.Store) {
+	reach := func() *backup.Cluster { return &backup.Cluster{URLs: []string{c.Nodes[0].URL}, HTTP: c.HTTP} }
+	_, err := backup.Take(c.t.Context(), reach(), store, backup.Options{})
+	c.Must(err)
+	for _, n := range c.Nodes {
+		c.Must(n.Stop())
+	}
+	for _, n := range c.Nodes {
+		n.FS = vfs.NewMem()
+		n.Start()
+	}
+	time.Sleep(time.Second)
+	found := func(_ context.Context, request api.Init) error {
+		body, _ := json.Marshal(request) // a plain struct
+		response, err := c.HTTP.Post(c.Nodes[0].URL+"/v1/cluster/init", "application/json", strings.NewReader(string(body)))
+		if err != nil {
+			return err
+		}
+		defer response.Body.Close()
+		if answer, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+			return fmt.Errorf("init: %s", answer)
+		}
+		return nil
+	}
+	_, err = backup.Restore(c.t.Context(), store, backup.Target{Cluster: reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found}, backup.Options{})
+	c.Must(err)
+	time.Sleep(10 * time.Second)
+}
