@@ -36,6 +36,7 @@ var layers = [][]string{
 	{"internal/keys"},
 	{"internal/api", "internal/app", "internal/env"},
 	{"internal/ident", "internal/codec", "internal/wake"},
+	{"internal/limits"},
 }
 
 // layerOf finds the entry of layers that covers a folder, and its row.

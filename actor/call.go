@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Service names an operation outside the cluster, which takes a Q and gives an R:
@@ -79,7 +80,7 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 func resultOf(reply any, err error) (app.Result, error) {
 	result := app.Result{Ending: app.Replied}
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
-		result = app.Result{Ending: app.Refused, Data: []byte(refusal.Reason)}
+		result = app.Result{Ending: app.Refused, Data: []byte(limits.Cut(refusal.Reason, limits.Reason))}
 	} else if err != nil {
 		return app.Result{}, err
 	} else if result.Data, err = app.Marshal(reply); err != nil {

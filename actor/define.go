@@ -7,6 +7,7 @@ import (
 	"regexp"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Definition is an actor type, as [Define] describes it.
@@ -117,10 +118,10 @@ func (k *kind[S]) checkHandler(name string, h *app.Handler) error {
 	return checkEncodable(h.Reply)
 }
 
-var validName = regexp.MustCompile(`^[a-z][a-z0-9_.-]{0,63}$`)
+var validName = regexp.MustCompile(`^[a-z][a-z0-9_.-]*$`)
 
 func checkName(name string) error {
-	if !validName.MatchString(name) {
+	if len(name) > limits.Name || !validName.MatchString(name) {
 		return errors.New("bad name: use a lower-case letter and then up to 63 lower-case letters, digits, '_', '-' or '.'")
 	}
 	return nil

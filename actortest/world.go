@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // maxTurns is how many turns may follow one another with the clock standing
@@ -171,10 +172,27 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: true, State: a.state,
 		Rows: &a.rows, Result: d.result, Rand: w.rand,
 	})
-	if out.Size() > app.MaxTurnBytes {
-		return app.Output{}, out.TooLarge()
+	written := out
+	if out.Ends {
+		written.Timers = append(w.cancellations(d.to), out.Timers...)
+	}
+	if written.Size() > limits.Output {
+		return app.Output{}, written.TooLarge()
+	}
+	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
+		refusal.Reason = limits.Cut(refusal.Reason, limits.Reason) // as the journal does
 	}
 	return out, err
+}
+
+// cancellations is what the end of an actor writes for its timers.
+func (w *World) cancellations(owner ident.Actor) (timers []app.Timer) {
+	for _, a := range w.timers {
+		if a.to == owner && a.exchange == "" {
+			timers = append(timers, app.Timer{Name: a.timer})
+		}
+	}
+	return timers
 }
 
 // commit saves a turn. A refused one has no output.

@@ -13,14 +13,13 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 const (
 	// slowestUpload, in bytes a second, gives a large request more time.
 	slowestUpload = 2 << 20
-	// maxAnswerBytes leaves room for a full page of the largest turns.
-	maxAnswerBytes = 2 * api.MaxHistory * api.MaxBodyBytes
-	maxRetryAfter  = 60 // seconds
+	maxRetryAfter = 60 // seconds
 )
 
 var errSilent = errors.New("it stayed silent for too long")
@@ -70,7 +69,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	defer resp.Body.Close()
 
 	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), api.MaxBatchBytes)+bytes.MinRead))
-	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, maxAnswerBytes), watchdog, patience}); err != nil {
+	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, limits.Response), watchdog, patience}); err != nil {
 		return nil, 0, fmt.Errorf("half an answer from %s: %w", n.url, err)
 	}
 	if resp.StatusCode == http.StatusOK {

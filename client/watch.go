@@ -14,14 +14,11 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
-const (
-	// watchBeat is how often a node is asked to show that a quiet stream is alive.
-	watchBeat = 3 * time.Second
-	// maxEventBytes is room for a turn with a body and a result, fully escaped.
-	maxEventBytes = 16 * api.MaxBodyBytes
-)
+// watchBeat is how often a node is asked to show that a quiet stream is alive.
+const watchBeat = 3 * time.Second
 
 // Watch yields an actor's turns as they are committed, from the given position
 // on, or from its next turn if that is 0. Each comes once and in order, whatever
@@ -92,7 +89,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 // events reads server-sent events. One counts only once its blank line has come.
 func (w *watch) events(stream io.Reader, watchdog *time.Timer) error {
 	lines := bufio.NewScanner(stream)
-	lines.Buffer(nil, maxEventBytes)
+	lines.Buffer(nil, limits.Shown)
 	var id, event string
 	var data []byte
 	for lines.Scan() {

@@ -8,16 +8,17 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Limits on requests.
 const (
-	MaxIDBytes     = 128
-	MaxBodyBytes   = 1 << 20
+	MaxIDBytes     = limits.ID
+	MaxBodyBytes   = limits.Body
 	MaxBodyDepth   = 100 // objects and arrays within each other
-	MaxBatchSends  = 1000
+	MaxBatchSends  = limits.BatchSends
 	MaxBatchBytes  = 16 << 20
-	MaxHistory     = 1000 // turns in one page
+	MaxHistory     = limits.PageItems // turns in one page
 	DefaultTimeout = 5 * time.Second
 )
 

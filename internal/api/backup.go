@@ -89,9 +89,6 @@ type Loaded struct {
 	End ident.Slice `json:"end"` // of the shard's range
 }
 
-// PageBytes is the size at which a page of [Rows] takes no more.
-const PageBytes = 512 << 10
-
 // Rows is rows of the journal, one after another: a key and a value, each behind
 // its length as a varint. Backups know only one thing of what is inside: a key's
 // second and third bytes are its slice.

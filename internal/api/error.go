@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Code is the stable name of a way to fail.
@@ -79,9 +80,10 @@ type Error struct {
 	Position ident.Position `json:"position,omitempty"`
 }
 
-// Errorf makes an error whose detail says what failed and what to do.
+// Errorf makes an error whose detail says what failed and what to do. That may
+// quote a program's own text, of any length, and so it is cut.
 func Errorf(code Code, format string, args ...any) *Error {
-	return &Error{Status: code.Status(), Code: code, Detail: fmt.Sprintf(format, args...)}
+	return &Error{Status: code.Status(), Code: code, Detail: limits.Cut(fmt.Sprintf(format, args...), limits.Reason)}
 }
 
 // DecodeError reads the body of an answer that is not 200. It returns nil if that

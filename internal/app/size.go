@@ -1,39 +1,46 @@
 package app
 
-import "fmt"
+import (
+	"fmt"
 
-// MaxTurnBytes bounds all that one turn writes.
-const MaxTurnBytes = 8 << 20
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
 
-// rowOverhead is what a row is taken to cost besides its value.
+// rowOverhead covers the numbers, the trace and the framing that go with a piece of
+// mail, a timer or an item.
 const rowOverhead = 256
 
 // MaxTurnRows is more rows than fit in a turn.
-const MaxTurnRows = MaxTurnBytes/rowOverhead + 1
+const MaxTurnRows = limits.Output/rowOverhead + 1
 
+// sizes counts a name as often as the journal may write it.
 func (o *Output) sizes() (sends, timers, rows int) {
-	for _, s := range o.Sends {
-		sends += rowOverhead + len(s.Body)
+	for _, s := range o.Sends { // the receiver is named by the mail, and by its count of mail
+		sends += rowOverhead + 2*(len(s.To.Type)+len(s.To.Key)) + len(s.Body)
 	}
-	for _, t := range o.Timers {
-		timers += rowOverhead + len(t.Body)
+	for _, t := range o.Timers { // a timer has two rows, and so has the one that it cancels or replaces
+		timers += rowOverhead + 2*len(t.Name)
+		if t.Message != "" {
+			timers += 2*len(t.Name) + len(t.Body)
+		}
 		if t.Call != nil {
-			timers += len(t.Call.Request)
+			timers += 2*len(t.Call.Service) + len(t.Call.Request)
 		}
 	}
 	for _, r := range o.Rows {
-		rows += rowOverhead + len(r.Value)
+		rows += rowOverhead + len(r.Name) + len(r.Value)
 	}
 	return sends, timers, rows
 }
 
-// Size is about how many bytes the turn writes.
+// Size is what counts against [limits.Output]: at least the bytes that the journal
+// writes for the output. It needs no journal, so a program's own tests meet the same limit.
 func (o *Output) Size() int {
 	sends, timers, rows := o.sizes()
 	return len(o.State.Data) + len(o.Reply) + sends + timers + rows
 }
 
-// TooLarge explains a Size over [MaxTurnBytes] by its largest part.
+// TooLarge explains a Size over [limits.Output] by its largest part.
 func (o *Output) TooLarge() error {
 	const spread = "do part of the work, and send the actor a message to do the rest"
 	sends, timers, rows := o.sizes()
@@ -50,5 +57,5 @@ func (o *Output) TooLarge() error {
 	default:
 		part, advice = fmt.Sprintf("%d changes to collections", len(o.Rows)), spread
 	}
-	return fmt.Errorf("the turn would write %d bytes, over the limit of %d, mostly for %s: %s", o.Size(), MaxTurnBytes, part, advice)
+	return fmt.Errorf("the turn would write %d bytes, over the limit of %d, mostly for %s: %s", o.Size(), limits.Output, part, advice)
 }

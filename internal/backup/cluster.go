@@ -18,6 +18,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
@@ -66,7 +67,7 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 		return err
 	}
 	defer response.Body.Close()
-	answer, err := io.ReadAll(io.LimitReader(response.Body, api.MaxBatchBytes))
+	answer, err := io.ReadAll(io.LimitReader(response.Body, limits.Response))
 	if err != nil {
 		return err
 	}

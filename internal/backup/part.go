@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	// whole, so that none of it is used before all of it is checked.
 	partBytes = 32 << 20
 	// maxPartBytes leaves room for the last page, which may hold one very large row.
-	maxPartBytes = partBytes + api.MaxBatchBytes
+	maxPartBytes = partBytes + limits.Page
 )
 
 // Part is one file of rows.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // recoveriesSince sets the new cluster's tokens above the old one's, provided that no
@@ -146,7 +147,7 @@ func (l loader) deal(ctx context.Context, rows api.Rows) (err error) {
 // leading returns up to a page of the first rows, as far as they are in r.
 func leading(rows api.Rows, r ident.Range) api.Rows {
 	rest := rows
-	for len(rows)-len(rest) < api.PageBytes {
+	for len(rows)-len(rest) < limits.PageFull {
 		row, after, ok := rest.Next()
 		if !ok || !r.Contains(row.Slice()) {
 			break

@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Take backs a running cluster up. It carries on while any replica that took a
@@ -141,9 +142,9 @@ func (k *copier) fetch(ctx context.Context, request api.CutPage, holder int) (pa
 	if err := k.cluster.post(ctx, url+"/v1/backup/rows", request, &page); err != nil {
 		return nil, err
 	}
-	pace, _ := k.paces.LoadOrStore(url, rate.NewLimiter(rate.Limit(k.nodeRate), api.PageBytes))
-	for owed := len(page); owed > 0 && err == nil; owed -= api.PageBytes {
-		err = pace.(*rate.Limiter).WaitN(ctx, min(owed, api.PageBytes))
+	pace, _ := k.paces.LoadOrStore(url, rate.NewLimiter(rate.Limit(k.nodeRate), limits.PageFull))
+	for owed := len(page); owed > 0 && err == nil; owed -= limits.PageFull {
+		err = pace.(*rate.Limiter).WaitN(ctx, min(owed, limits.PageFull))
 	}
 	return page, err
 }

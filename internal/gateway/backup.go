@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Backups is this node's part in backups and restores. Its errors are [*api.Error].
@@ -64,7 +65,7 @@ func (g *Gateway) readCut(x *exchange) error {
 	if page.Epoch == 0 {
 		return invalid("there is no cut of epoch 0")
 	}
-	if err := x.claim.grow(api.PageBytes); err != nil {
+	if err := x.claim.grow(limits.PageFull); err != nil {
 		return err
 	}
 	rows, err := g.Backups.ReadCut(page)
@@ -84,7 +85,7 @@ func (g *Gateway) loadRows(x *exchange) error {
 	if errors.Join(badSlice, badAge, badLeast) != nil {
 		return invalid("%s takes ?backup=ID&slice=N&age_ms=N&least_age_ms=N", x.r.URL.Path)
 	}
-	rows, bad := x.readBody(api.MaxBatchBytes)
+	rows, bad := x.readBody(limits.Page)
 	if bad != nil {
 		return bad
 	}

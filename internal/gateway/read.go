@@ -7,15 +7,16 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 const (
-	turnCost = 256 // a turn apart from its body, reason and result
+	turnCost = 256 // a turn apart from what its sender and its handler chose
 	// maxPageFetches bounds the pages of history on their way here. The budget
 	// cannot, since a page's size is known only once it has come.
 	maxPageFetches = 32
 	// maxHistoryBytes is where a response stops growing by further pages.
-	maxHistoryBytes = 16 << 20
+	maxHistoryBytes = limits.ResponseFull
 )
 
 // read serves GET /v1/actors/{type}/{key}.
@@ -93,7 +94,7 @@ func (g *Gateway) fetchPage(ctx context.Context, a ident.Actor, from ident.Posit
 }
 
 func costOf(t api.Turn) int {
-	cost := turnCost + len(t.Body) + len(t.Reason)
+	cost := turnCost + len(t.Body) + len(t.Reason) + len(t.ID) + len(t.From) + len(t.Timer)
 	if t.Result != nil {
 		cost += len(t.Result.Reply) + len(t.Result.Reason)
 	}

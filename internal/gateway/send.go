@@ -8,9 +8,13 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 var errTimedOut = api.Errorf(api.CodeUnavailable, "no answer in time, so the message may or may not be applied; retry with the same id")
+
+// errReplyLeftOut is for a send whose reply would take a batch's response past its limit.
+var errReplyLeftOut = api.Errorf(api.CodeUnavailable, "the batch's other replies left no room for this one; send the message again, with the same id, to get it")
 
 // send serves POST /v1/actors/{type}/{key}/{message}.
 func (g *Gateway) send(x *exchange) error {
@@ -100,6 +104,7 @@ type flight struct {
 	mu      sync.Mutex
 	results []api.Result // nil once abandoned
 	missing int
+	replies int // the bytes of those in results
 }
 
 func (f *flight) record(i int, r api.Result) {
@@ -108,7 +113,10 @@ func (f *flight) record(i int, r api.Result) {
 	if f.results == nil {
 		return
 	}
-	f.results[i] = r
+	if f.replies+len(r.Ack.Reply) > limits.Answer {
+		r = api.Result{Err: errReplyLeftOut}
+	}
+	f.results[i], f.replies = r, f.replies+len(r.Ack.Reply)
 	if f.missing--; f.missing == 0 {
 		close(f.landed)
 	}

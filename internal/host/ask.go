@@ -19,7 +19,7 @@ func (a *activation) screenAnswer(j *job) (owed bool, err error) {
 		return false, err
 	case sequel == nil:
 		a.shard.metrics.lateAnswers.Inc()
-		return false, a.aside(j, journal.Drop(j.from, j.number, j.parked != nil), 0, func() { a.shard.answer(j, api.Ack{}, nil) })
+		return false, a.aside(j, journal.Drop(j.from, j.number, j.parked != nil), func() { a.shard.answer(j, api.Ack{}, nil) })
 	}
 	j.message, j.body = sequel.Message, sequel.Body
 	return true, nil

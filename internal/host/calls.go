@@ -179,7 +179,7 @@ func (a *activation) noteAttempt(j *job) error {
 	} else {
 		call.DueMs = sh.session.AgeMs() + sh.Env.Jitter(app.Backoff(call.Attempts)).Milliseconds()
 	}
-	return a.aside(j, journal.Reschedule(j.timer, call), call.SizeVT(), func() {
+	return a.aside(j, journal.Reschedule(j.timer, call), func() {
 		sh.calls.expect(journal.AgendaOf(call), a.actor.Slice(), call.DueMs)
 		sh.answer(j, api.Ack{}, nil)
 	})

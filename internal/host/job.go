@@ -76,8 +76,8 @@ func (j *job) record(now time.Time) *pb.Record {
 	return r
 }
 
-// limits says when to turn a job away.
-type limits struct {
+// quota says when to turn a job away.
+type quota struct {
 	actorJobs int   // in one mailbox
 	nodeBytes int64 // over all jobs not yet answered
 	congested bool  // whether to take it although the shard's journal is behind
@@ -86,9 +86,9 @@ type limits struct {
 // Work that was already promised outranks new work, so that under overload it
 // is clients who wait, and not their charges and timers.
 var (
-	clientLimits = limits{actorJobs: 4096, nodeBytes: 64 << 20}
-	mailLimits   = limits{actorJobs: 8192, nodeBytes: 96 << 20, congested: true}
-	timerLimits  = limits{actorJobs: 16384, nodeBytes: 112 << 20, congested: true}
+	clientLimits = quota{actorJobs: 4096, nodeBytes: 64 << 20}
+	mailLimits   = quota{actorJobs: 8192, nodeBytes: 96 << 20, congested: true}
+	timerLimits  = quota{actorJobs: 16384, nodeBytes: 112 << 20, congested: true}
 )
 
 // Mail that finds longMailbox jobs before it has a budget of its own. Otherwise a

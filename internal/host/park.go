@@ -118,8 +118,8 @@ func (a *activation) turnAway(j *job, why error) {
 	} else {
 		p.Tries++
 	}
-	p.Record.Node, p.Record.Reason = sh.Name, journal.Brief(failure.Detail)
-	if a.aside(j, journal.Park(p), p.SizeVT(), func() { sh.answer(j, api.Ack{}, why) }) != nil {
+	p.Record.Node, p.Record.Reason = sh.Name, failure.Detail
+	if a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, why) }) != nil {
 		sh.answer(j, api.Ack{}, ErrNotHost)
 	}
 }
@@ -153,7 +153,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	}
 	skipped := j.record(a.shard.Env.Now())
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
-	return false, a.append(j, &journal.Turn{Record: skipped, Number: j.number, Parked: true}, len(j.body))
+	return false, a.append(j, &journal.Turn{Record: skipped, Number: j.number, Parked: true})
 }
 
 func errNotParked(a ident.Actor, id string) error {

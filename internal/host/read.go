@@ -3,12 +3,14 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Read returns an actor's state, with every turn committed before the call. It
@@ -36,7 +38,10 @@ func (h *Host) Read(ctx context.Context, a ident.Actor) (api.State, error) {
 
 func view(typ *app.Type, state app.State) (shown []byte, err error) {
 	defer guard(&err)
-	return typ.View(state)
+	if shown, err = typ.View(state); len(shown) > limits.Answer { // a binary form can be far smaller
+		return nil, fmt.Errorf("it is %d bytes as JSON, over the limit of %d: move what grows into an actor.Collection", len(shown), limits.Answer)
+	}
+	return shown, err
 }
 
 var outcomes = map[pb.Outcome]api.Outcome{

@@ -43,7 +43,7 @@ func newShard(h *Host, session *journal.Session) *shard {
 
 // accept puts jobs in an actor's mailbox, activating it if need be, or turns
 // them all away.
-func (sh *shard) accept(actor ident.Actor, l limits, jobs ...*job) {
+func (sh *shard) accept(actor ident.Actor, l quota, jobs ...*job) {
 	if err := sh.admit(actor, l, jobs); err != nil {
 		for _, j := range jobs {
 			j.done(api.Ack{}, err)
@@ -51,7 +51,7 @@ func (sh *shard) accept(actor ident.Actor, l limits, jobs ...*job) {
 	}
 }
 
-func (sh *shard) admit(actor ident.Actor, l limits, jobs []*job) error {
+func (sh *shard) admit(actor ident.Actor, l quota, jobs []*job) error {
 	typ := sh.Types[actor.Type]
 	if typ == nil {
 		if jobs[0].id != "" {

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // take gives a job its turn, if it is owed one, and sees that it is answered.
@@ -49,17 +50,16 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		Record: j.record(now),
 		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: handler.KeepID, Number: j.number, Parked: j.parked != nil,
 	}
-	size := out.Size()
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason
-	} else if err := a.objection(j, &t.Output, size, err); err != nil {
+	} else if err := a.objection(j, &t.Output, err); err != nil {
 		return err
 	}
-	return a.append(j, t, size+len(j.body)+len(j.result.GetData()))
+	return a.append(j, t)
 }
 
 // objection says why a handler's run, which ended with err, cannot be a turn.
-func (a *activation) objection(j *job, out *app.Output, size int, err error) error {
+func (a *activation) objection(j *job, out *app.Output, err error) error {
 	_, bad := errors.AsType[*app.BadMessage](err)
 	switch {
 	case bad && j.id != "":
@@ -70,7 +70,7 @@ func (a *activation) objection(j *job, out *app.Output, size int, err error) err
 		return a.shard.errOutdated(a.actor, err)
 	case err != nil:
 		return a.failed(j, err)
-	case size > app.MaxTurnBytes:
+	case out.Size() > limits.Output:
 		return a.failed(j, out.TooLarge())
 	}
 	if err = a.shard.checkVersion(out); err == nil && j.asked() && len(out.Reply) > api.MaxBodyBytes {
@@ -80,10 +80,16 @@ func (a *activation) objection(j *job, out *app.Output, size int, err error) err
 }
 
 // append sends a turn to the journal, which then answers the job.
-func (a *activation) append(j *job, t *journal.Turn, size int) error {
+func (a *activation) append(j *job, t *journal.Turn) error {
 	sh := a.shard
-	f := a.takeOff(size, j.id)
-	err := a.journal.Append(t, func(err error) {
+	draft, err := a.journal.Prepare(t)
+	if errors.Is(err, journal.ErrTooLarge) {
+		return a.failed(j, err)
+	} else if err != nil {
+		return err
+	}
+	f := a.takeOff(draft.Size(), j.id)
+	draft.Append(func(err error) {
 		if err != nil {
 			sh.metrics.unsaved(err).Inc()
 			sh.answer(j, api.Ack{}, ErrLost)
@@ -92,16 +98,17 @@ func (a *activation) append(j *job, t *journal.Turn, size int) error {
 		}
 		a.land(f, err)
 	})
-	if err != nil {
-		a.land(f, err)
-	}
-	return err
+	return nil
 }
 
 // aside is append for what is no turn. Once it is saved, saved must answer the job.
-func (a *activation) aside(j *job, change journal.Aside, size int, saved func()) error {
-	f := a.takeOff(size, "")
-	err := a.journal.AppendAside(change, func(err error) {
+func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
+	draft, err := a.journal.PrepareAside(change)
+	if err != nil {
+		return err
+	}
+	f := a.takeOff(draft.Size(), "")
+	draft.Append(func(err error) {
 		if err != nil {
 			a.shard.answer(j, api.Ack{}, ErrLost)
 		} else {
@@ -109,10 +116,7 @@ func (a *activation) aside(j *job, change journal.Aside, size int, saved func())
 		}
 		a.land(f, err)
 	})
-	if err != nil {
-		a.land(f, err)
-	}
-	return err
+	return nil
 }
 
 // release lets a committed turn be seen. Nothing else does.

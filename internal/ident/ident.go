@@ -8,6 +8,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Cluster identifies a cluster. It is drawn at random by init; zero means that
@@ -55,7 +57,7 @@ func (r Range) Contains(s Slice) bool { return r.Start <= s && s < r.End }
 func (r Range) Overlaps(o Range) bool { return max(r.Start, o.Start) < min(r.End, o.End) }
 
 // MaxKeyBytes is the length of the longest actor key.
-const MaxKeyBytes = 256
+const MaxKeyBytes = limits.Key
 
 // Actor is an actor's address.
 type Actor struct{ Type, Key string }

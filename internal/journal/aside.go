@@ -5,29 +5,23 @@ import pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 // Aside is a change to an actor's rows that is no turn. It takes no position and
 // leaves no history, because no handler has run: a message is parked, say, or a
 // call must be tried again. It is fenced and ordered just as a turn is.
-type Aside func(*draft) error
+type Aside func(*Draft) error
 
-// AppendAside is [Actor.Append] for an aside.
-func (a *Actor) AppendAside(change Aside, done func(error)) error {
+// PrepareAside is [Actor.Prepare] for an aside.
+func (a *Actor) PrepareAside(change Aside) (*Draft, error) {
 	// If this is lost, the next turn must be rejected too. Its position cannot show
 	// that, since an aside takes none. So the aside takes a new activation number,
 	// which the next turn says that it follows.
-	a.activation = a.s.activations.Add(1)
-	d := draft{Actor: a, turn: &pb.Turn{
-		Actor: a.address, Position: uint64(a.position), Activation: a.activation, Follows: a.follows,
+	d := &Draft{actor: a, state: a.state, turn: &pb.Turn{
+		Actor: a.address, Position: uint64(a.position), Activation: a.s.activations.Add(1), Follows: a.follows,
 		Aside: true, KeepsState: true,
 	}}
-	if change(&d) != nil {
-		return ErrEnded
-	}
-	a.follows = a.activation
-	d.submit(done)
-	return nil
+	return d.finish(change(d))
 }
 
 // Drop consumes mail without a turn. It is for an answer that came too late.
 func Drop(from string, number uint64, parked bool) Aside {
-	return func(d *draft) error {
+	return func(d *Draft) error {
 		d.receive(from, number, parked)
 		return nil
 	}
@@ -35,7 +29,7 @@ func Drop(from string, number uint64, parked bool) Aside {
 
 // Reschedule replaces a timer, and keeps the position that set it.
 func Reschedule(name string, timer *pb.Timer) Aside {
-	return func(d *draft) error {
+	return func(d *Draft) error {
 		_, err := d.cancelTimer(name)
 		d.putTimer(name, timer)
 		return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -41,7 +42,7 @@ func TestCutIsRestoredWithIdsThatLiveOutTheirTime(t *testing.T) {
 		a := w.activate(s, box)
 		for i := range 20 {
 			turn := fee(fmt.Sprint("before", i))
-			turn.Record.Body = []byte(strings.Repeat("x", api.PageBytes/8))
+			turn.Record.Body = []byte(strings.Repeat("x", limits.PageFull/8))
 			w.Must(<-w.begin(a, turn))
 		}
 		s.SeeBackupEpoch(2) // as mail would tell it

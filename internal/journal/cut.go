@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
@@ -157,9 +158,9 @@ func (cs *Cuts) Read(p api.CutPage) (rows api.Rows, err error) {
 	}
 	defer done()
 	from := append(slices.Clone(p.After), 0)
-	for k := kindHead; k < kindEnd && len(rows) < api.PageBytes && err == nil; k++ {
+	for k := kindHead; k < kindEnd && len(rows) < limits.PageFull && err == nil; k++ {
 		err = walk(view, span(k, ident.Range{Start: p.Cut.Start, End: p.Cut.End}), func(it *pebble.Iterator) error {
-			for ok := it.SeekGE(from); ok && len(rows) < api.PageBytes; ok = it.Next() {
+			for ok := it.SeekGE(from); ok && len(rows) < limits.PageFull; ok = it.Next() {
 				value, err := it.ValueAndErr()
 				if err != nil {
 					return err

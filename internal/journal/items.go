@@ -13,17 +13,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-const (
-	// fewItems is how many rows an ending actor deletes one by one. Beyond that it
-	// deletes their span, which takes no longer for a million but slows every read
-	// of the store a little until it is compacted away.
-	fewItems = 256
-	// itemPageBytes cuts a reader's page of a collection short.
-	itemPageBytes = 1 << 20
-)
+// fewItems is how many rows an ending actor deletes one by one. Beyond that it
+// deletes their span, which takes no longer for a million but slows every read
+// of the store a little until it is compacted away.
+const fewItems = 256
 
 // unsavedItems is what an actor's appended turns have done to the rows of its
 // collections. Unlike the session's other unsaved rows, these must be in order.
@@ -92,40 +89,46 @@ func (r savedItems) Scan(from, to string, visit func(app.Row) bool) error {
 	}))
 }
 
-// changeItems writes what the turn did to the actor's collections. It returns
-// done, with whatever must be forgotten once the turn is settled.
-func (d *draft) changeItems(out *app.Output, done func(error)) (func(error), error) {
-	if len(out.Rows) == 0 && !out.Ends {
-		return done, nil // before anything is allocated
-	}
-	changes, drop := out.Rows, false
+// changeItems writes what the turn did to the actor's collections.
+func (d *Draft) changeItems(out *app.Output) error {
+	changes := out.Rows
 	if out.Ends {
-		err := d.Scan("", app.AfterKeys, func(r app.Row) bool {
+		err := d.actor.Scan("", app.AfterKeys, func(r app.Row) bool {
 			changes = append(changes, &app.Row{Name: r.Name})
 			return len(changes) <= fewItems
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if drop = len(changes) > fewItems; drop {
+		if d.turn.DropsItems = len(changes) > fewItems; d.turn.DropsItems {
 			changes = nil
 		}
 	}
+	for _, r := range changes {
+		d.write(kindItem, nil, []byte(r.Name), r.Value, r.Value == nil)
+	}
+	d.items = changes
+	return nil
+}
 
-	u := &d.unsavedItems
+// remember shows a turn's changes to later turns. It returns done, with whatever
+// must be forgotten once the turn is settled.
+func (u *unsavedItems) remember(changes []*app.Row, drop bool, done func(error)) func(error) {
+	if len(changes) == 0 && !drop {
+		return done // before anything is allocated
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if d.turn.DropsItems = drop; drop {
+	if drop {
 		u.changes, u.drops = app.Overlay{}, u.drops+1
 	}
 	for _, r := range changes {
 		u.changes.Set(r)
-		d.write(kindItem, nil, []byte(r.Name), r.Value, r.Value == nil)
 	}
 	return func(err error) {
 		u.forget(changes, drop)
 		done(err)
-	}, nil
+	}
 }
 
 func (u *unsavedItems) forget(changes []*app.Row, drop bool) {
@@ -164,7 +167,7 @@ func (s *Session) Items(ctx context.Context, a ident.Actor, collection, after st
 		}
 		size := 0
 		for ok := it.SeekGE(slices.Concat(prefix, []byte(after), []byte{0})); ok && bytes.HasPrefix(it.Key(), prefix); ok = it.NextPrefix() {
-			if n := len(page.Items); n > 0 && (n >= limit || size >= itemPageBytes) {
+			if n := len(page.Items); n > 0 && (n >= limit || size >= limits.ItemsFull) {
 				page.Next = page.Items[n-1].Key
 				break
 			}

@@ -89,8 +89,14 @@ func fee(id string) *journal.Turn {
 
 func (w world) begin(a *journal.Actor, t *journal.Turn) <-chan error {
 	w.t.Helper()
+	return w.append(a.Prepare(t))
+}
+
+func (w world) append(d *journal.Draft, err error) <-chan error {
+	w.t.Helper()
+	w.Must(err)
 	outcome := make(chan error, 1)
-	w.Must(a.Append(t, func(err error) { outcome <- err }))
+	d.Append(func(err error) { outcome <- err })
 	return outcome
 }
 
@@ -302,9 +308,7 @@ func TestParkedMailLeavesARecoveredReceiverItsOneGap(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		n, mail := w.Nodes[0], &pb.Record{From: box.String()}
 		s, _ := w.host(n, week)
-		parked := make(chan error, 1)
-		w.Must(w.activate(s, acme).AppendAside(journal.Park(&pb.Stuck{Record: mail, Number: 1}), func(err error) { parked <- err }))
-		w.Must(<-parked)
+		w.Must(<-w.append(w.activate(s, acme).PrepareAside(journal.Park(&pb.Stuck{Record: mail, Number: 1}))))
 
 		// The replicas that were lost had gone on to mail 4.
 		w.Must(n.Store.Recover(rig.Shard, s.Range(), 2, 1))

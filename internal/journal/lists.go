@@ -3,7 +3,6 @@ package journal
 import (
 	"bytes"
 	"context"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -64,14 +63,11 @@ func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Curs
 }
 
 // noteRefusal lists a refusal that no sender will hear of, for as long as history has it.
-func (d *draft) noteRefusal(t *Turn) {
+func (d *Draft) noteRefusal(t *Turn) {
 	r := t.Record
 	brief := &pb.Stuck{Number: uint64(t.Position), Record: &pb.Record{
-		Node: r.Node, TimeMs: r.TimeMs, Message: r.Message, Reason: Brief(r.Reason),
+		Node: r.Node, TimeMs: r.TimeMs, Message: r.Message, Reason: r.Reason,
 		From: r.From, Timer: r.Timer, Service: r.Service, Exchange: r.Exchange,
 	}}
-	d.write(kindRefused, be32(d.s.eraAt(d.s.age())), be64(uint64(t.Position)), codec.Encode(brief), false)
+	d.write(kindRefused, be32(d.actor.s.eraAt(d.actor.s.age())), be64(uint64(t.Position)), codec.Encode(brief), false)
 }
-
-// Brief cuts a reason to a length that suits a list.
-func Brief(reason string) string { return fmt.Sprintf("%.1000s", reason) }

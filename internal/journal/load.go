@@ -8,13 +8,14 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
 // The reasons, besides [ErrMoved], for which the journal rejects a load.
 var (
 	ErrHosted = errors.New("the shard has had a host, and takes no rows from a backup")
-	ErrRows   = errors.New("the rows are malformed, or of a newer version")
+	ErrRows   = errors.New("the rows are malformed, too large, or of a newer version")
 )
 
 // Load puts rows from a backup into a shard. It may be repeated, since nothing
@@ -51,7 +52,7 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 	for rest := api.Rows(l.Rows); len(rest) > 0; {
 		row, after, ok := rest.Next()
 		switch {
-		case !ok || kind(row.Key[0]) < kindHead || kind(row.Key[0]) >= kindEnd:
+		case !ok || kind(row.Key[0]) < kindHead || kind(row.Key[0]) >= kindEnd || len(row.Key)+len(row.Value) > limits.Row:
 			return ErrRows
 		case !tx.Descriptor.Range.Contains(row.Slice()):
 			return ErrMoved

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
@@ -22,29 +23,26 @@ import (
 // has forgotten was trimmed from the outbox long ago.
 const epochNumbers = 1 << 40
 
-// Limits on one run of mail, which is delivered and trimmed as a whole.
-const (
-	MaxMails     = 128
-	MaxMailBytes = 1 << 20
-)
+// MaxMails is the longest run of mail, which is delivered and trimmed as a whole.
+const MaxMails = limits.RunOfMail
 
 // Route is a sender and a receiver.
 type Route struct{ From, To ident.Actor }
 
 // send numbers the turn's messages and puts them in the outbox.
-func (d *draft) send(t *Turn) error {
+func (d *Draft) send(t *Turn) error {
 	counts := map[ident.Actor]*pb.Count{}
 	for _, m := range t.Output.Sends {
 		to := m.To.String()
 		count := counts[m.To]
 		if count == nil {
 			count = new(pb.Count)
-			if _, err := d.lookup(kindSent, to, count); err != nil {
+			if _, err := d.actor.lookup(kindSent, to, count); err != nil {
 				return err
 			}
 			counts[m.To] = count
 		}
-		count.Last = max(count.Last, uint64(d.s.desc.Epoch)*epochNumbers) + 1
+		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending)}
 		t.Mail = append(t.Mail, mail)
 		d.write(kindOutbox, nil, mailName(to, mail.Number), codec.Encode(mail), false)
@@ -59,8 +57,8 @@ func (d *draft) send(t *Turn) error {
 }
 
 // receive counts a piece of mail as consumed.
-func (d *draft) receive(from string, number uint64, parked bool) {
-	count := &pb.Count{Last: number, Epoch: d.s.desc.Epoch}
+func (d *Draft) receive(from string, number uint64, parked bool) {
+	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch}
 	if parked {
 		// It may have been parked before a recovery, so it must not use up the one gap.
 		count.Epoch = 0
@@ -74,7 +72,7 @@ func (t *Turn) answer() {
 	asker, _ := ident.ParseActor(t.Record.From)
 	answer := app.Send{To: asker, Exchange: t.Record.Exchange, Ending: app.Replied, Body: t.Output.Reply}
 	if t.Record.Outcome != pb.Outcome_APPLIED {
-		answer.Ending, answer.Body = app.Refused, []byte(Brief(t.Record.Reason))
+		answer.Ending, answer.Body = app.Refused, []byte(t.Record.Reason)
 	}
 	t.Output.Sends = append(t.Output.Sends, answer)
 }
@@ -137,7 +135,7 @@ func outboxSpan(r Route, first uint64) replication.Span {
 func (s *Session) Outbox(r Route, first uint64) (run []*pb.Mail, err error) {
 	err = walk(s.DB, outboxSpan(r, first), func(it *pebble.Iterator) error {
 		size := 0
-		for ok := it.First(); ok && len(run) < MaxMails && size < MaxMailBytes; ok = it.Next() {
+		for ok := it.First(); ok && len(run) < MaxMails && size < limits.MailFull; ok = it.Next() {
 			number := binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
 			if len(run) > 0 && number != run[len(run)-1].Number+1 {
 				break
@@ -165,10 +163,14 @@ type Delivered struct {
 
 // Trim deletes delivered mail. If that is lost, the mail is only repeated.
 func (s *Session) Trim(runs []Delivered) {
-	s.enqueue(func(b *batch) {
-		for _, r := range runs {
-			b.entry.Trims = append(b.entry.Trims,
-				&pb.Trim{From: r.From.String(), To: r.To.String(), First: r.First, Count: uint32(r.Count)})
-		}
-	})
+	for len(runs) > 0 {
+		s.enqueue(func(b *batch) (size int) {
+			for ; len(runs) > 0 && b.bytes+size < limits.EntryFull; runs = runs[1:] {
+				r := runs[0]
+				trim := &pb.Trim{From: r.From.String(), To: r.To.String(), First: r.First, Count: uint32(r.Count)}
+				b.entry.Trims, size = append(b.entry.Trims, trim), size+sizeInEntry(trim.SizeVT())
+			}
+			return size
+		})
+	}
 }

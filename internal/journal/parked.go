@@ -25,17 +25,17 @@ func ParkedID(from, timer string, number uint64) string {
 
 // Park sets a message aside, or brings the record of one up to date.
 func Park(p *pb.Stuck) Aside {
-	return func(d *draft) error {
+	return func(d *Draft) error {
 		from := p.Record.From
 		d.put(kindParked, ParkedID(from, string(p.Timer), p.Number), p)
 		if from != "" {
 			var count pb.Count
-			_, err := d.lookup(kindReceived, from, &count)
+			_, err := d.actor.lookup(kindReceived, from, &count)
 			count.Parked = true
 			d.put(kindReceived, from, &count)
 			return err
 		}
-		timer, err := d.Timer(string(p.Timer))
+		timer, err := d.actor.Timer(string(p.Timer))
 		if timer != nil {
 			timer.Parked = true
 			d.put(kindTimer, string(p.Timer), timer)

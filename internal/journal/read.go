@@ -11,11 +11,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
-
-// pageBytes cuts a page of history short.
-const pageBytes = 24 << 20
 
 // read runs f once the disk is known to hold every committed turn.
 //
@@ -47,6 +45,17 @@ type Past struct {
 	*pb.Record
 }
 
+// shownSize is at least the size of the turn as JSON. A body and a reply are JSON
+// already, and all else may have to be escaped.
+func (p Past) shownSize() int {
+	const fieldNames = 256
+	verbatim := len(p.Body)
+	if app.Ending(p.Result.GetEnding()) == app.Replied {
+		verbatim += len(p.Result.Data)
+	}
+	return fieldNames + verbatim + limits.Escaped*(p.SizeVT()-verbatim)
+}
+
 // History returns up to limit of an actor's committed turns, from a position on.
 func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (turns []Past, err error) {
 	o, size := ownerOf(a), 0
@@ -57,14 +66,14 @@ func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Positio
 			era := binary.BigEndian.Uint32(it.Key()[sliceKeyLen:])
 			prefix := o.key(kindHistory, be32(era), nil)
 			for it.SeekGE(o.key(kindHistory, be32(era), be64(uint64(from)))); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
-				if len(turns) >= limit || size >= pageBytes {
+				if len(turns) >= limit || size >= limits.HistoryFull {
 					return nil
 				}
 				p := Past{ident.Position(binary.BigEndian.Uint64(it.Key()[len(prefix):])), new(pb.Record)}
 				if err := current(it, p.Record); err != nil {
 					return err
 				}
-				turns, size = append(turns, p), size+p.SizeVT()
+				turns, size = append(turns, p), size+p.shownSize()
 			}
 			// A seek would clear an error, and pass a hole off as the end of the run.
 			ok = it.Error() == nil && it.SeekGE(append(bytes.Clone(all.Start), be32(era+1)...))

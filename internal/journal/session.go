@@ -13,14 +13,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-const (
-	entryBytes = 512 << 10 // at which an entry takes no more turns
-	// maxBacklog is the bytes of unsaved turns at which a shard is congested.
-	maxBacklog = 8 << 20
-)
+// maxBacklog is the bytes of unsaved changes at which a shard is congested.
+const maxBacklog = 8 << 20
 
 // ErrEnded means that a session is over. Its unanswered appends may or may not
 // have committed: to find out, fence again and read.
@@ -144,25 +142,29 @@ func (s *Session) checked(err error) error {
 	return nil
 }
 
-// enqueue lets add put something in the next entry.
-func (s *Session) enqueue(add func(*batch)) {
+// enqueue lets add put something in the next entry, and say how large that is.
+func (s *Session) enqueue(add func(*batch) (size int)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if n := len(s.waiting); n == 0 || s.waiting[n-1].bytes >= entryBytes {
+	if n := len(s.waiting); n == 0 || s.waiting[n-1].bytes >= limits.EntryFull {
 		s.waiting = append(s.waiting, new(batch))
 	}
-	add(s.waiting[len(s.waiting)-1])
+	b := s.waiting[len(s.waiting)-1]
+	size := add(b)
+	b.bytes += size
+	s.backlog.Add(int64(size))
 	s.tempo.note()
 	s.propose()
 }
 
-// commit lets change alter the next entry, and returns the shard's Meta after it.
+// commit lets change set numbers in the next entry, and returns the shard's Meta after it.
 // That is nil if the session or ctx ended first.
 func (s *Session) commit(ctx context.Context, change func(*pb.Entry)) *pb.Meta {
 	done := make(chan *pb.Meta, 1)
-	s.enqueue(func(b *batch) {
+	s.enqueue(func(b *batch) (size int) {
 		change(&b.entry)
 		b.awaited = append(b.awaited, done)
+		return 0
 	})
 	select {
 	case meta := <-done:

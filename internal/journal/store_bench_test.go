@@ -51,11 +51,13 @@ func BenchmarkFullStore(b *testing.B) {
 		id := fmt.Sprintf("%016x", random.Uint64())
 		_, err := a.Receipt(id)
 		check(b, err)
-		check(b, a.Append(&journal.Turn{
+		draft, err := a.Prepare(&journal.Turn{
 			Record:      &pb.Record{Id: id, Message: "carrier_event", TimeMs: time.Now().UnixMilli(), Body: fmt.Appendf(nil, `{"code":"arrived","note":"%x%x"}`, random.Uint64(), random.Uint64())},
 			Output:      app.Output{State: app.State{Version: 1, Data: fmt.Appendf(nil, `{"status":"arrived","events":%d,"fees":0,"paid":0}`, a.Position())}},
 			Fingerprint: random.Uint64(), Request: random.Uint64(),
-		}, func(err error) { check(b, err) }))
+		})
+		check(b, err)
+		draft.Append(func(err error) { check(b, err) })
 		if sent++; sent%64 == 0 {
 			log.drain()
 		}

@@ -50,8 +50,8 @@ func (a *Actor) TimerNames() (names []string, err error) {
 }
 
 // cancelTimer deletes all of a timer's rows, and returns it if it was set.
-func (d *draft) cancelTimer(name string) (*pb.Timer, error) {
-	old, err := d.Timer(name)
+func (d *Draft) cancelTimer(name string) (*pb.Timer, error) {
+	old, err := d.actor.Timer(name)
 	if old == nil {
 		return nil, err
 	}
@@ -65,13 +65,13 @@ func (d *draft) cancelTimer(name string) (*pb.Timer, error) {
 	return old, nil
 }
 
-func (d *draft) putTimer(name string, timer *pb.Timer) {
+func (d *Draft) putTimer(name string, timer *pb.Timer) {
 	d.put(kindTimer, name, timer)
 	k, order := AgendaOf(timer).place(timer.DueMs)
 	d.write(k, order, []byte(name), binary.AppendUvarint(nil, timer.SetAt), false)
 }
 
-func (d *draft) setTimers(t *Turn) error {
+func (d *Draft) setTimers(t *Turn) error {
 	for i := range t.Output.Timers {
 		timer := &t.Output.Timers[i]
 		if _, err := d.cancelTimer(timer.Name); err != nil {
@@ -86,7 +86,7 @@ func (d *draft) setTimers(t *Turn) error {
 			Message: timer.Message, Body: timer.Body, Trace: t.Record.Trace,
 		}
 		if timer.Call != nil {
-			timer.DueMs = d.s.AgeMs()
+			timer.DueMs = d.actor.s.AgeMs()
 			row.DueMs, row.Service, row.Request = timer.DueMs, timer.Call.Service, timer.Call.Request
 		}
 		d.putTimer(timer.Name, row)

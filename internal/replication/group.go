@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
@@ -129,7 +130,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             limits.MessageFull,
 		MaxCommittedSizePerReady:  4 << 20,
 		MaxInflightMsgs:           maxInflight,
 		MaxInflightBytes:          4 << 20,

@@ -8,12 +8,16 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
 // ErrLeadOver means that this node has stopped leading the shard. A command that
 // fails so may still commit under the next leader.
 var ErrLeadOver = errors.New("this node no longer leads the shard")
+
+// ErrTooLarge means that a command is over [limits.Entry], and was not put in the log.
+var ErrTooLarge = errors.New("the command is too large to replicate")
 
 // Lead is one unbroken spell of leading a shard, over a fixed range. It begins
 // when everything committed before it is applied, and ends for good when the
@@ -108,14 +112,23 @@ func (l *Lead) do(f func()) (ran bool) {
 }
 
 // Propose appends a command to the log. Once it is committed and applied here,
-// done gets the machine's result; otherwise it gets [ErrLeadOver]. It is called
-// on another goroutine, and must not block.
+// done gets the machine's result; otherwise it gets [ErrLeadOver] or [ErrTooLarge].
+// It is called on another goroutine, and must not block.
 func (l *Lead) Propose(command []byte, done func(result any, err error)) {
 	l.propose(&pb.Command{Kind: &pb.Command_Machine{Machine: command}}, done)
 }
 
 func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 	data := codec.Encode(c)
+	if len(data) > limits.Entry {
+		// In the log it might never reach a follower, and nothing after it could commit.
+		// The Lead must end, since no command may commit after one that did not. The
+		// next begins within a tick.
+		l.g.log.Error("refused a command that is too large to replicate; this is a bug, please report it", "bytes", len(data), "limit", limits.Entry)
+		l.do(l.g.endLead)
+		go done(nil, ErrTooLarge)
+		return
+	}
 	ran := l.do(func() {
 		g := l.g
 		l.proposals = append(l.proposals, proposal{g.entries.last + 1, done})

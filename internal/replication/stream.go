@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"golang.org/x/time/rate"
 )
 
 const (
 	maxCopies     = 4 // snapshots that a node sends at once, and receives at once
-	chunkBytes    = 256 << 10
-	maxFrameBytes = 64 << 20
+	chunkBytes    = limits.ChunkFull
 	streamTimeout = 10 * time.Second // for each frame
 )
 
@@ -74,7 +74,7 @@ func (st *stream) read(m codec.Message) error {
 		return err
 	}
 	size := binary.BigEndian.Uint32(head[:])
-	if size > maxFrameBytes {
+	if size > limits.Frame {
 		return errors.New("snapshot frame too large")
 	}
 	if err := st.admit(int(size)); err != nil {

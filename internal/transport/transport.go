@@ -29,6 +29,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Kind says which handler a payload is for. The numbers are on the wire:
@@ -47,7 +48,7 @@ const (
 )
 
 // MaxPayload is the size of the largest post, call or answer.
-const MaxPayload = 64 << 20
+const MaxPayload = limits.Frame
 
 var (
 	// ErrNotSent marks a call that certainly did not reach its handler. After

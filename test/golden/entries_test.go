@@ -54,14 +54,14 @@ func writeEntries(t *testing.T) string {
 	box, acme := ident.Actor{Type: "shipment", Key: "box"}, ident.Actor{Type: "account", Key: "acme"}
 	a, err := s.Activate(box)
 	must(t, err)
-	settle := func(err error) {
+	settle := func(d *journal.Draft, err error) {
 		must(t, err)
+		d.Append(func(err error) {
+			if err != nil {
+				t.Error(err)
+			}
+		})
 		synctest.Wait()
-	}
-	saved := func(err error) {
-		if err != nil {
-			t.Error(err)
-		}
 	}
 	state := app.State{Version: 1, Data: []byte("{}")}
 
@@ -69,9 +69,9 @@ func writeEntries(t *testing.T) string {
 	for i := range 257 {
 		many = append(many, &app.Row{Name: string(rune('!' + i)), Value: []byte{1}})
 	}
-	settle(a.Append(&journal.Turn{Record: &pb.Record{Id: "fill", Message: "fill"}, Output: app.Output{State: state, Rows: many}}, saved))
-	settle(a.Append(&journal.Turn{Record: &pb.Record{Id: "end", Message: "end"}, Output: app.Output{Ends: true}}, saved))
-	settle(a.Append(&journal.Turn{
+	settle(a.Prepare(&journal.Turn{Record: &pb.Record{Id: "fill", Message: "fill"}, Output: app.Output{State: state, Rows: many}}))
+	settle(a.Prepare(&journal.Turn{Record: &pb.Record{Id: "end", Message: "end"}, Output: app.Output{Ends: true}}))
+	settle(a.Prepare(&journal.Turn{
 		Record: &pb.Record{Id: "fee", Message: "fee", Body: []byte("{}"), TimeMs: 1000}, Fingerprint: 7, Request: 8, KeepID: true,
 		Output: app.Output{
 			State: state, Reply: []byte("1"),
@@ -82,9 +82,9 @@ func writeEntries(t *testing.T) string {
 			},
 			Rows: []*app.Row{{Name: app.LengthRow("fees"), Value: []byte("1")}, {Name: app.ItemRow("fees", "k"), Value: []byte("9")}},
 		},
-	}, saved))
-	settle(a.Append(&journal.Turn{Record: &pb.Record{From: acme.String(), Message: "hold", Outcome: pb.Outcome_REFUSED, Reason: "no"}, Number: 1}, saved))
-	settle(a.AppendAside(journal.Park(&pb.Stuck{Record: &pb.Record{From: acme.String(), Message: "new"}, Number: 2, Tries: 5}), saved))
+	}))
+	settle(a.Prepare(&journal.Turn{Record: &pb.Record{From: acme.String(), Message: "hold", Outcome: pb.Outcome_REFUSED, Reason: "no"}, Number: 1}))
+	settle(a.PrepareAside(journal.Park(&pb.Stuck{Record: &pb.Record{From: acme.String(), Message: "new"}, Number: 2, Tries: 5})))
 	s.Trim([]journal.Delivered{{Route: journal.Route{From: box, To: acme}, First: 1, Count: 1}})
 	synctest.Wait()
 	return r.transcript()

@@ -77,21 +77,21 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "reply after the commit",
-		file: "internal/journal/turn.go",
-		find: "t.Position = a.position + 1",
-		put:  "t.Position = a.position + 1; if BROKEN { defer done(nil); done = func(error) {} }",
+		file: "internal/journal/draft.go",
+		find: "a, s := d.actor, d.actor.s",
+		put:  "a, s := d.actor, d.actor.s; if BROKEN { defer done(nil); done = func(error) {} }",
 		pkg:  "internal/host", test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{
 		name: "mail after the commit",
 		file: "internal/host/turn.go",
-		find: "f := a.takeOff(size, j.id)",
+		find: "f := a.takeOff(draft.Size(), j.id)",
 		put: `defer func() {
 			for i := 0; BROKEN && i < len(t.Mail); i++ {
 				sh.relay.post(journal.Route{From: a.actor, To: t.Output.Sends[i].To}, t.Mail[i])
 			}
 		}()
-		f := a.takeOff(size, j.id)`,
+		f := a.takeOff(draft.Size(), j.id)`,
 		test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{
