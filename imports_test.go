@@ -34,6 +34,7 @@ var layers = [][]string{
 	{"internal/transport"},
 	{"internal/express", "internal/sealed", "internal/tracing"},
 	{"internal/keys"},
+	{"internal/schema"},
 	{"internal/api", "internal/app", "internal/env"},
 	{"internal/ident", "internal/codec", "internal/wake"},
 	{"internal/limits"},

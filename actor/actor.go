@@ -42,8 +42,12 @@
 //
 // State is stored as JSON, by the rules of [encoding/json], unless a pointer to
 // it implements both [encoding.BinaryMarshaler] and [encoding.BinaryUnmarshaler].
-// Readers see JSON either way. Fields may be added at any time; for other
-// changes see [Migrate]. What grows without bound belongs in a [Collection], and
+// Readers see JSON either way. A turn fails rather than save what would not come
+// back as it is. Fields may be added at any time; any other change fails the turns
+// that would lose a value by it, until [Migrate], [Convert] or [Dropped] says what
+// is to become of that value.
+//
+// What grows without bound belongs in a [Collection], and
 // an actor whose work is done frees its space with [Turn.End].
 package actor
 

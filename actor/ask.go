@@ -1,9 +1,8 @@
 package actor
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -28,9 +27,11 @@ func (r *Refusal) Error() string { return r.Reason }
 // take the question back: that is still applied, if it has not been already.
 var ErrTimeout = errors.New("no answer came in time")
 
-// OnAnswer registers the sequel M under a name. Clients cannot send it.
-func OnAnswer[M Sequel[S, R], S, R any](name string) Part[S] {
-	return handle(name, []Option{Internal}, nil, func(m M, t *Turn[S]) (any, error) {
+// OnAnswer registers the sequel M under a name. Clients cannot send it. The
+// conversions may be to M or to its reply.
+func OnAnswer[M Sequel[S, R], S, R any](name string, earlier ...Conversion) Part[S] {
+	o := options{flags: Internal, conversions: earlier}
+	return handle(name, o, signature{takes: reflect.TypeFor[R]()}, func(m M, t *Turn[S]) (any, error) {
 		var reply R
 		switch t.result.Ending {
 		case app.TimedOut:
@@ -38,8 +39,8 @@ func OnAnswer[M Sequel[S, R], S, R any](name string) Part[S] {
 		case app.Refused:
 			return nil, m.Resume(t, reply, &Refusal{string(t.result.Data)})
 		}
-		if err := json.Unmarshal(t.result.Data, &reply); err != nil {
-			t.failure = fmt.Errorf("the sequel %T cannot read its reply as a %T: %w", m, reply, err)
+		if err := o.conversions.decode(t.result.Data, &reply, "the sequel's reply", "actor.OnAnswer"); err != nil {
+			t.failure = err
 			return nil, nil
 		}
 		return nil, m.Resume(t, reply, nil)

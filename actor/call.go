@@ -3,7 +3,6 @@ package actor
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
@@ -12,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Service names an operation outside the cluster, which takes a Q and gives an R:
@@ -32,7 +32,7 @@ type Service[Q, R any] string
 func Call[S, Q, R any](t *Turn[S], service Service[Q, R], request Q, then Sequel[S, R]) {
 	if err := checkName(string(service)); err != nil {
 		t.failure = fmt.Errorf("service %.70q: %w", service, err)
-	} else if body, ok := t.marshal(request); ok {
+	} else if body, ok := t.marshal(&request); ok {
 		t.await(app.NewExchange(t.rand), t.now, &app.Call{Service: string(service), Request: body}, then)
 	}
 }
@@ -59,31 +59,33 @@ type Provider struct {
 // A reply or a [*Refusal] goes to the sequel. Any other error, or a panic, leaves
 // the outcome unknown, and the call is tried again after 0.1 to 10 s. The error is
 // logged, so keep the request and any credentials out of it.
-func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request Q) (R, error), limits Limits) Provider {
+//
+// The conversions are for requests that an earlier release has stored.
+func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request Q) (R, error), limits Limits, earlier ...Conversion) Provider {
 	p := Provider{name: string(s), service: &app.Service{
 		Concurrency: cmp.Or(limits.Concurrency, 64), Timeout: cmp.Or(limits.Timeout, 10*time.Second),
 	}}
-	p.err = errors.Join(checkName(p.name), checkEncodable(reflect.TypeFor[Q]()), checkEncodable(reflect.TypeFor[R]()))
+	p.err = errors.Join(checkName(p.name), checkTypes(reflect.TypeFor[Q](), reflect.TypeFor[R]()), conversions(earlier).check(reflect.TypeFor[Q]()))
 	if limits.Concurrency < 0 || limits.Timeout < 0 {
 		p.err = errors.Join(p.err, errors.New("its limits cannot be negative"))
 	}
 	p.service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
 		var request Q
-		if err := json.Unmarshal(body, &request); err != nil {
-			return app.Result{}, fmt.Errorf("cannot read the stored request as a %T: %w", request, err)
+		if err := conversions(earlier).decode(body, &request, "the stored request", "Provide"); err != nil {
+			return app.Result{}, err
 		}
 		return resultOf(try(ctx, key, request))
 	}
 	return p
 }
 
-func resultOf(reply any, err error) (app.Result, error) {
+func resultOf[R any](reply R, err error) (app.Result, error) {
 	result := app.Result{Ending: app.Replied}
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		result = app.Result{Ending: app.Refused, Data: []byte(limits.Cut(refusal.Reason, limits.Reason))}
 	} else if err != nil {
 		return app.Result{}, err
-	} else if result.Data, err = app.Marshal(reply); err != nil {
+	} else if result.Data, err = schema.Encode(&reply); err != nil {
 		return app.Result{}, fmt.Errorf("cannot encode the reply %T: %w", reply, err)
 	}
 	if len(result.Data) > api.MaxBodyBytes {

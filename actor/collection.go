@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Limits on collections.
@@ -27,20 +27,41 @@ const (
 //
 // Changes are part of the turn: it sees them at once, they are saved with it, and
 // a refusal discards them. A key is 1 to 256 bytes of UTF-8. A value is stored as
-// JSON and is not migrated, so its type may gain fields but should not otherwise change.
+// JSON. Its type may gain fields; for other changes see [Convert].
 type Collection[S any, K ~string, V any] string
 
+// collection is one that an actor type holds.
+type collection struct {
+	value       reflect.Type
+	conversions conversions
+}
+
+func (c *collection) decode(name string, data []byte, into any) error {
+	return c.conversions.decode(data, into, "a value of the collection "+name, "actor.Holds")
+}
+
+// viewItem renders a stored value for a reader, as a handler would get it.
+func (k *kind[S]) viewItem(name string, data []byte) ([]byte, error) {
+	c := k.collections[name]
+	value := reflect.New(c.value).Interface()
+	if err := c.decode(name, data, value); err != nil {
+		return nil, err
+	}
+	return schema.Show(value)
+}
+
 // Holds registers a collection. Its name follows the rules of [Define].
-func Holds[S any, K ~string, V any](c Collection[S, K, V]) Part[S] {
+func Holds[S any, K ~string, V any](c Collection[S, K, V], earlier ...Conversion) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
-		err := errors.Join(checkName(string(c)), checkEncodable(reflect.TypeFor[V]()))
+		held := &collection{reflect.TypeFor[V](), earlier}
+		err := errors.Join(checkName(string(c)), schema.Check(held.value), held.conversions.check(held.value))
 		if k.collections[string(c)] != nil {
 			err = errors.New("two collections have this name: rename one")
 		}
 		if err != nil {
 			return fmt.Errorf("collection %q: %w", string(c), err)
 		}
-		k.collections[string(c)] = reflect.TypeFor[V]()
+		k.collections[string(c)] = held
 		return nil
 	}}
 }
@@ -57,7 +78,7 @@ func (c Collection[S, K, V]) Get(t *Turn[S], key K) (value V, found bool) {
 // Put stores a value under a key. If the key is not valid, or the value is over
 // [MaxValueBytes], the turn's own message is refused.
 func (c Collection[S, K, V]) Put(t *Turn[S], key K, value V) {
-	data, err := json.Marshal(&value)
+	data, err := schema.Encode(&value)
 	switch {
 	case err != nil:
 		t.failure = fmt.Errorf("cannot encode a value of the collection %q: %w", string(c), err)
@@ -107,7 +128,7 @@ func (c Collection[S, K, V]) Scan(t *Turn[S], from K, limit int) iter.Seq2[K, V]
 
 // held reports whether the actor's type has this collection, and fails the turn if not.
 func (c Collection[S, K, V]) held(t *Turn[S]) bool {
-	if t.collections[string(c)] == reflect.TypeFor[V]() {
+	if held := t.collections[string(c)]; held != nil && held.value == reflect.TypeFor[V]() {
 		return true
 	}
 	t.misread(fmt.Errorf("the collection %q of %v is not registered: list it in its actor's actor.Define, with actor.Holds", string(c), reflect.TypeFor[V]()))
@@ -124,9 +145,7 @@ func (c Collection[S, K, V]) read(t *Turn[S], row string) []byte {
 }
 
 func (c Collection[S, K, V]) decode(t *Turn[S], data []byte) (value V) {
-	if err := json.Unmarshal(data, &value); err != nil {
-		t.misread(fmt.Errorf("cannot read a value of %q as %v; a type that has changed needs a new collection: %w", string(c), reflect.TypeFor[V](), err))
-	}
+	t.misread(t.collections[string(c)].decode(string(c), data, &value))
 	return value
 }
 

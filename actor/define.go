@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"reflect"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Definition is an actor type, as [Define] describes it.
@@ -23,7 +25,7 @@ type Part[S any] struct {
 // kind is an actor type on its way to an [app.Type].
 type kind[S any] struct {
 	handlers    map[string]*app.Handler
-	collections map[string]reflect.Type // of their values
+	collections map[string]*collection
 	state       stateCodec[S]
 	names       *app.Names // of the whole program; filled in before any turn runs
 }
@@ -36,27 +38,51 @@ type kind[S any] struct {
 // Mistakes in a definition are reported, all together, when the program starts.
 func Define[S any](name string, parts ...Part[S]) Definition {
 	return Definition{func(names *app.Names) (*app.Type, error) {
-		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]reflect.Type{}, names: names}
+		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]*collection{}, names: names}
 		errs := []error{checkName(name)}
 		for _, p := range parts {
 			errs = append(errs, p.add(k))
 		}
-		errs = append(errs, k.state.check())
+		errs = append(errs, schema.CheckState(reflect.TypeFor[S]()))
 		for i, err := range errs {
 			if err != nil {
 				errs[i] = fmt.Errorf("actor type %q: %w", name, err)
 			}
 		}
-		return &app.Type{Name: name, Handlers: k.handlers, View: k.state.view, State: reflect.TypeFor[S](), Collections: k.collections}, errors.Join(errs...)
+		t := &app.Type{
+			Name: name, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem,
+			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{},
+		}
+		for name, c := range k.collections {
+			t.Collections[name] = c.value
+		}
+		return t, errors.Join(errs...)
 	}}
 }
 
-// Option changes how a kind of message is treated.
-type Option uint8
+// Option changes how a kind of message is treated. It is [Internal], [KeepID] or a [Conversion].
+type Option interface{ addTo(*options) }
+
+// options are those of one kind of message.
+type options struct {
+	flags       flag
+	conversions conversions
+}
+
+func collect(given []Option) (o options) {
+	for _, option := range given {
+		option.addTo(&o)
+	}
+	return o
+}
+
+type flag uint8
+
+func (f flag) addTo(o *options) { o.flags |= f }
 
 const (
 	// Internal closes a message to clients: only actors and timers can send it.
-	Internal Option = iota + 1
+	Internal flag = 1 << iota
 
 	// KeepID remembers a client's id for the message as long as the actor lives,
 	// not only for the cluster's retention. It costs a row for each message, and
@@ -66,30 +92,31 @@ const (
 
 // On registers the message M under a name.
 func On[M Message[S], S any](name string, options ...Option) Part[S] {
-	return handle(name, options, nil, func(m M, t *Turn[S]) (any, error) { return nil, m.Apply(t) })
+	return handle(name, collect(options), signature{}, func(m M, t *Turn[S]) (any, error) { return nil, m.Apply(t) })
 }
 
 // OnQuestion registers the question M under a name.
 func OnQuestion[M Question[S, R], S, R any](name string, options ...Option) Part[S] {
-	return handle(name, options, reflect.TypeFor[R](), func(m M, t *Turn[S]) (any, error) {
+	return handle(name, collect(options), signature{gives: reflect.TypeFor[R]()}, func(m M, t *Turn[S]) (any, error) {
 		reply, err := m.Answer(t)
-		return &reply, err // a pointer, for the reason given at app.Marshal
+		return &reply, err // a pointer, so that it is encoded as an R even if that is an interface
 	})
 }
 
-func handle[M, S any](name string, options []Option, reply reflect.Type, handler func(M, *Turn[S]) (any, error)) Part[S] {
+// signature has the type of the reply that a question gives, or that a sequel takes.
+type signature struct{ gives, takes reflect.Type }
+
+func handle[M, S any](name string, o options, sig signature, handler func(M, *Turn[S]) (any, error)) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
-		h := &app.Handler{Open: true, Message: reflect.TypeFor[M](), Reply: reply}
-		for _, o := range options {
-			switch o {
-			case Internal:
-				h.Open = false
-			case KeepID:
-				h.KeepID = true
+		h := &app.Handler{Open: o.flags&Internal == 0, KeepID: o.flags&KeepID != 0, Message: reflect.TypeFor[M](), Reply: sig.gives}
+		h.Run = func(in app.Input) (app.Output, error) {
+			m, err := decodeMessage[M](in, o.conversions)
+			if err != nil {
+				return app.Output{}, err
 			}
+			return run(k, m, handler, in)
 		}
-		h.Run = func(in app.Input) (app.Output, error) { return run(k, handler, reply != nil, in) }
-		if err := k.checkHandler(name, h); err != nil {
+		if err := cmp.Or(k.checkHandler(name, h), checkTypes(h.Message, sig.gives, sig.takes), o.conversions.check(h.Message, sig.takes)); err != nil {
 			return fmt.Errorf("message %q: %w", name, err)
 		}
 		k.handlers[name] = h
@@ -112,10 +139,17 @@ func (k *kind[S]) checkHandler(name string, h *app.Handler) error {
 			return fmt.Errorf("%v is already registered as %q: give each name a Go type of its own", h.Message, other)
 		}
 	}
-	if err := checkEncodable(h.Message); err != nil || h.Reply == nil {
-		return err
+	return nil
+}
+
+// checkTypes reports the first that could not be stored. It passes over nil.
+func checkTypes(types ...reflect.Type) error {
+	for _, t := range types {
+		if t != nil && schema.Check(t) != nil {
+			return schema.Check(t)
+		}
 	}
-	return checkEncodable(h.Reply)
+	return nil
 }
 
 var validName = regexp.MustCompile(`^[a-z][a-z0-9_.-]*$`)

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Turn is one actor's handling of one message. It is valid until the handler
@@ -37,7 +38,7 @@ type effects struct {
 	rand        *rand.Rand
 	sends       []app.Send
 	timers      []app.Timer
-	collections map[string]reflect.Type
+	collections map[string]*collection
 	rows        app.Overlay
 	ends        bool
 
@@ -140,7 +141,7 @@ func (e *effects) encode(m any) (name string, body []byte, ok bool) {
 }
 
 func (e *effects) marshal(m any) (body []byte, ok bool) {
-	body, err := app.Marshal(m)
+	body, err := schema.Encode(m)
 	switch {
 	case err != nil:
 		e.failure = fmt.Errorf("cannot encode the message %T: %w", m, err)
@@ -154,11 +155,7 @@ func (e *effects) marshal(m any) (body []byte, ok bool) {
 
 // run takes one turn, from bytes to bytes. The state is decoded afresh each
 // time, which is what lets a refusal or a panic leave no trace.
-func run[M, S any](k *kind[S], handler func(M, *Turn[S]) (any, error), replies bool, in app.Input) (app.Output, error) {
-	m, err := decodeMessage[M](in.Body)
-	if err != nil {
-		return app.Output{}, &app.BadMessage{Err: err}
-	}
+func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
 		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result,
 		effects: effects{names: k.names, rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}},
@@ -185,28 +182,40 @@ func run[M, S any](k *kind[S], handler func(M, *Turn[S]) (any, error), replies b
 	} else if out.State, err = k.state.store(&t.State); err != nil {
 		return app.Output{}, err
 	}
-	if replies {
-		if out.Reply, err = json.Marshal(reply); err != nil {
+	if reply != nil {
+		encode := schema.Show
+		if in.Stored { // an actor asked, whose sequel will read the reply back
+			encode = schema.Encode
+		}
+		if out.Reply, err = encode(reply); err != nil {
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
 		}
 	}
 	return out, nil
 }
 
-// decodeMessage ignores fields that it does not know, so that senders can be
-// upgraded before receivers.
-func decodeMessage[M any](body []byte) (M, error) {
-	var m M
-	if string(body) == "null" && reflect.TypeFor[M]().Kind() == reflect.Struct {
-		return m, errors.New("the message is null: send an object")
+func decodeMessage[M any](in app.Input, earlier conversions) (m M, err error) {
+	if in.Stored {
+		err = earlier.decode(in.Body, &m, "the stored message", "its actor.On, OnQuestion or OnAnswer")
+	} else if err = decodeRequest(in.Body, &m, earlier); err != nil {
+		err = &app.BadMessage{Err: err}
 	}
-	err := json.Unmarshal(body, &m)
+	return m, err
+}
+
+// decodeRequest ignores fields that it does not know, so that clients can be
+// upgraded before nodes.
+func decodeRequest[M any](body []byte, m *M, earlier conversions) error {
+	if string(body) == "null" && reflect.TypeFor[M]().Kind() == reflect.Struct {
+		return errors.New("the message is null: send an object")
+	}
+	err := earlier.decodeRequest(body, m)
 	// The sender knows the JSON, and has no use for the names of Go types.
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if mismatch.Field == "" {
-			return m, fmt.Errorf("the message cannot be a JSON %s", mismatch.Value)
+			return fmt.Errorf("the message cannot be a JSON %s", mismatch.Value)
 		}
-		return m, fmt.Errorf("the field %q takes %v, not a JSON %.60s", mismatch.Field, mismatch.Type.Kind(), mismatch.Value)
+		return fmt.Errorf("the field %q takes %v, not a JSON %.60s", mismatch.Field, mismatch.Type.Kind(), mismatch.Value)
 	}
-	return m, err
+	return err
 }

@@ -17,7 +17,6 @@
 package actortest
 
 import (
-	"encoding/json"
 	"reflect"
 	"slices"
 	"time"
@@ -25,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Send has an actor take a message, and returns its refusal, if any. Unlike a
@@ -41,7 +41,7 @@ func Ask[S, R any](w *World, to actor.Key[S], q actor.Question[S, R]) (R, error)
 	var reply R
 	data, err := w.send(address(w, to), q)
 	if err == nil {
-		w.must(json.Unmarshal(data, &reply))
+		w.must(schema.DecodeResponse(data, &reply))
 	}
 	return reply, err
 }
@@ -53,7 +53,7 @@ func Read[S any](w *World, key actor.Key[S]) S {
 	view, err := w.types[a.Type].View(w.actors[a].state)
 	w.must(err)
 	var state S
-	w.must(json.Unmarshal(view, &state))
+	w.must(schema.DecodeResponse(view, &state))
 	return state
 }
 

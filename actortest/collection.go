@@ -1,12 +1,12 @@
 package actortest
 
 import (
-	"encoding/json"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Items returns all of an actor's collection.
@@ -18,8 +18,10 @@ func Items[S any, K ~string, V any](w *World, key actor.Key[S], c actor.Collecti
 	}
 	first, rows := app.ItemRow(string(c), ""), w.actors[a].rows
 	w.must(rows.Scan(first, first+app.AfterKeys, func(r app.Row) bool {
+		view, err := w.types[a.Type].ViewItem(string(c), r.Value)
+		w.must(err)
 		var value V
-		w.must(json.Unmarshal(r.Value, &value))
+		w.must(schema.DecodeResponse(view, &value))
 		items[K(r.Name[len(first):])] = value
 		return true
 	}))

@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // maxTurns is how many turns may follow one another with the clock standing
@@ -103,7 +104,7 @@ func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 	w.t.Helper()
 	name, err := w.names.Message(m)
 	w.must(err)
-	body, err := app.Marshal(m)
+	body, err := schema.Encode(m)
 	w.must(err)
 	a := alarm{delivery: delivery{to: to, message: name, body: body}}
 	out, err := w.run(a.delivery)
@@ -169,7 +170,7 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	defer w.guard(&err)
 	a := w.actors[d.to]
 	out, err = typ.Handlers[d.message].Run(app.Input{
-		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: true, State: a.state,
+		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
 		Rows: &a.rows, Result: d.result, Rand: w.rand,
 	})
 	written := out

@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Listed is an actor's Key, and the Position of its latest turn.
@@ -49,7 +50,7 @@ func items[K ~string, V any](ctx context.Context, c *Client, of ident.Actor, col
 		decoded := make([]Item[K, V], len(page.Items))
 		for i, item := range page.Items {
 			decoded[i].Key = K(item.Key)
-			if err := json.Unmarshal(item.Value, &decoded[i].Value); err != nil {
+			if err := schema.DecodeResponse(item.Value, &decoded[i].Value); err != nil {
 				return nil, "", fmt.Errorf("decoding %q in the collection %s of %v: %w", item.Key, collection, of, err)
 			}
 		}

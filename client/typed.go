@@ -2,15 +2,14 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"iter"
 	"reflect"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // ErrBadReply means that a question was applied and saved, but that its reply
@@ -39,7 +38,7 @@ func Ask[S, R any](ctx context.Context, c *Client, id string, to actor.Key[S], q
 	if err != nil {
 		return reply, err
 	}
-	if err := json.Unmarshal(ack.Reply, &reply); err != nil {
+	if err := schema.DecodeResponse(ack.Reply, &reply); err != nil {
 		return reply, fmt.Errorf("%w: %w", ErrBadReply, err)
 	}
 	return reply, nil
@@ -65,7 +64,7 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	if err != nil {
 		return Message{}, err
 	}
-	body, err := app.Marshal(m)
+	body, err := schema.Encode(m)
 	if err != nil {
 		return Message{}, fmt.Errorf("encoding the message %q: %w", name, err)
 	}
@@ -83,7 +82,7 @@ func Read[S any](ctx context.Context, c *Client, key actor.Key[S]) (S, error) {
 	if err != nil {
 		return state, err
 	}
-	if err := json.Unmarshal(read.State, &state); err != nil {
+	if err := schema.DecodeResponse(read.State, &state); err != nil {
 		return state, fmt.Errorf("decoding the state of %s/%s: %w", actorType, key, err)
 	}
 	return state, nil

@@ -22,6 +22,8 @@ type Type struct {
 	Handlers map[string]*Handler // by message name
 	// View renders stored state as JSON for a reader. Empty state is the zero state.
 	View func(State) ([]byte, error)
+	// ViewItem does the same for a value of one of the Collections.
+	ViewItem func(collection string, value []byte) ([]byte, error)
 	// State is the state's Go type. It serves [Names] and the API's schemas.
 	State reflect.Type
 	// Collections has the Go type of each collection's values, by name.
@@ -83,7 +85,7 @@ type Send struct {
 	Ending   Ending
 }
 
-// ErrNewer means that a later release of the program has written the actor's state.
+// ErrNewer means that a later release of the program has, or may have, written what is being read.
 var ErrNewer = errors.New("finish upgrading the nodes")
 
 // Refusal is a handler's "no".

@@ -2,8 +2,11 @@ package host
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
@@ -37,7 +40,30 @@ func (h *Host) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) 
 
 // Items returns a page of one of an actor's collections.
 func (h *Host) Items(ctx context.Context, a ident.Actor, collection, after string, limit int) (api.Items, error) {
-	return readFrom(h, a.Slice(), func(s *journal.Session) (api.Items, error) {
+	page, err := readFrom(h, a.Slice(), func(s *journal.Session) (api.Items, error) {
 		return s.Items(ctx, a, collection, after, limit)
 	})
+	typ := h.Types[a.Type]
+	if err != nil || len(page.Items) == 0 {
+		return page, err
+	} else if typ == nil || typ.Collections[collection] == nil {
+		return api.Items{}, h.errOutdated(a, fmt.Errorf("it has no collection %q: %w", collection, app.ErrNewer))
+	}
+	if err := viewItems(typ, collection, page.Items); errors.Is(err, app.ErrNewer) {
+		return api.Items{}, h.errOutdated(a, err)
+	} else if err != nil {
+		return api.Items{}, api.Errorf(api.CodeHandlerFailed, "the items of %s cannot be shown: %v", a, err)
+	}
+	return page, nil
+}
+
+// viewItems replaces stored values with what a handler would get for them.
+func viewItems(typ *app.Type, collection string, items []api.Item) (err error) {
+	defer guard(&err)
+	for i := range items {
+		if items[i].Value, err = typ.ViewItem(collection, items[i].Value); err != nil {
+			return fmt.Errorf("under the key %q: %w", items[i].Key, err)
+		}
+	}
+	return nil
 }

@@ -16,7 +16,7 @@ import (
 // the shard getting another host, and every new host retries what is parked.
 
 func (h *Host) errOutdated(a ident.Actor, why error) error {
-	return api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program is too old for it: %v", a, h.Name, why)
+	return api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it: %v", a, h.Name, why)
 }
 
 // checkVersion holds back a turn whose entry some replica might not understand.

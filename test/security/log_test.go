@@ -45,6 +45,8 @@ func (s indiscreet) MarshalText() ([]byte, error) {
 	return nil, nil
 }
 
+func (*indiscreet) UnmarshalText([]byte) error { return nil }
+
 func TestNoSecretReachesALog(t *testing.T) {
 	const secret = "TOPSECRET"
 	run(t, true, func(w *world) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/google/jsonschema-go/jsonschema"
+
+	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // schemaOf describes a Go type's JSON. A schema may be vague but must not be
@@ -37,7 +39,7 @@ func findSpecial(t reflect.Type, special map[reflect.Type]*jsonschema.Schema, se
 		special[t] = &jsonschema.Schema{Type: "string", Format: "date-time"}
 	case t == reflect.TypeFor[json.Number]():
 		special[t] = &jsonschema.Schema{Type: "number"}
-	case kind == reflect.Interface || pointer.Implements(reflect.TypeFor[json.Marshaler]()):
+	case kind == reflect.Interface || t == reflect.TypeFor[schema.Dropped]() || pointer.Implements(reflect.TypeFor[json.Marshaler]()):
 		special[t] = anyJSON()
 	case pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
 		special[t] = &jsonschema.Schema{Type: "string"}

@@ -1,0 +1,74 @@
+package schema
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+)
+
+// Binary is a state that is stored in a form of its own. Readers still get JSON.
+type Binary interface {
+	encoding.BinaryMarshaler
+	encoding.BinaryUnmarshaler
+}
+
+var (
+	binaryMarshaler   = reflect.TypeFor[encoding.BinaryMarshaler]()
+	binaryUnmarshaler = reflect.TypeFor[encoding.BinaryUnmarshaler]()
+)
+
+// CheckState is [Check] for a type that may be [Binary].
+func CheckState(t reflect.Type) error {
+	switch marshals := has(t, binaryMarshaler); {
+	case marshals != has(t, binaryUnmarshaler):
+		return fmt.Errorf("%v has only half of a binary form: give it both MarshalBinary and UnmarshalBinary, or neither", t)
+	case marshals:
+		return errors.Join(checkOwnMarshaler(t, binaryMarshaler, t.String()), schemaOf(t).unwritable)
+	}
+	return Check(t)
+}
+
+// EncodeState is [Encode] for a pointer to a value that may be [Binary]. Nothing is
+// known of such a form, so it always makes the round trip.
+func EncodeState(state any) ([]byte, error) {
+	b, binary := state.(Binary)
+	if !binary {
+		return Encode(state)
+	}
+	data, err := b.MarshalBinary()
+	if err != nil {
+		return nil, err
+	}
+	v := reflect.ValueOf(state).Elem()
+	back := reflect.New(v.Type())
+	if err := DecodeState(data, back.Interface()); err != nil {
+		return nil, fmt.Errorf("it cannot be read back from its own binary form: %w", err)
+	}
+	if _, err := Show(back.Interface()); err != nil {
+		return nil, fmt.Errorf("readers could not be given it as JSON: %w", err)
+	}
+	return data, (&comparison{binary: true}).check(v, back.Elem())
+}
+
+// DecodeState is the inverse of [EncodeState].
+func DecodeState(data []byte, state any) error {
+	b, binary := state.(Binary)
+	if !binary {
+		return Decode(data, state)
+	}
+	// If it kept the host's bytes, the handler would change the state that its turn began from.
+	if err := b.UnmarshalBinary(bytes.Clone(data)); err != nil {
+		return err
+	}
+	// A decoder that checks nothing would make something of the JSON that was stored
+	// before its type had a binary form.
+	if bytes.HasPrefix(data, []byte("{")) && json.Valid(data) {
+		if again, err := b.MarshalBinary(); err != nil || !json.Valid(again) {
+			return errors.New("it was stored as JSON, and the type now has a binary form")
+		}
+	}
+	return nil
+}

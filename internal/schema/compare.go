@@ -1,0 +1,200 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math"
+	"reflect"
+	"sync"
+	"time"
+	"unsafe"
+)
+
+// comparison judges a value against what came back from its stored form. It differs
+// from [reflect.DeepEqual] in that an empty slice or map equals a nil one, and a type
+// that encodes itself may say what equal means, with a method Equal or Cmp.
+type comparison struct {
+	// binary says that the form is not JSON, so json tags do not excuse a field.
+	binary bool
+	// seen ends cycles, which are sound inside a type that encodes itself.
+	seen  map[visit]bool
+	depth int
+}
+
+// maxCompareDepth keeps a long list inside such a type from overflowing the stack.
+const maxCompareDepth = 100_000
+
+type visit struct {
+	was, is unsafe.Pointer
+	typ     reflect.Type
+	length  int
+}
+
+// difference is a part of a value that did not come back.
+type difference struct{ label, what string }
+
+func (c *comparison) check(was, is reflect.Value) error {
+	if d := c.compare(was, is); d != nil {
+		return fmt.Errorf("%s would not be read back as it is: %s", cmp.Or(d.label, was.Type().String()), d.what)
+	}
+	return nil
+}
+
+func (c *comparison) differs(different bool) *difference {
+	switch {
+	case !different:
+		return nil
+	case c.binary:
+		return &difference{what: "have MarshalBinary and UnmarshalBinary keep it or, if it need not be kept, give the state a method Equal that ignores it"}
+	}
+	return &difference{what: "have its marshaler and unmarshaler keep it or, if it need not be kept, tag it `json:\"-\"`"}
+}
+
+// compare takes addressable values of one type.
+func (c *comparison) compare(was, is reflect.Value) *difference {
+	if equal := equalityOf(was.Type()); equal != nil {
+		return c.differs(!equal(was, is))
+	}
+	if c.depth++; c.depth > maxCompareDepth {
+		return &difference{what: "or at least it is too deep to tell: give the type that encodes it a method Equal"}
+	}
+	defer func() { c.depth-- }()
+	switch was.Kind() {
+	case reflect.Func, reflect.Chan:
+		return nil // behaviour, not data
+	case reflect.Float32, reflect.Float64:
+		return c.differs(was.Float() != is.Float() && !(math.IsNaN(was.Float()) && math.IsNaN(is.Float())))
+	case reflect.Struct:
+		return c.compareFields(was, is)
+	case reflect.Interface:
+		if was.IsNil() && is.IsNil() {
+			return nil
+		} else if before, after := reflect.TypeOf(was.Interface()), reflect.TypeOf(is.Interface()); before != after {
+			return &difference{what: fmt.Sprintf("it holds a %v in an interface, and would come back as %v: give it a concrete type, or use json.RawMessage", before, after)}
+		}
+		return c.compare(withAddress(was.Elem()), withAddress(is.Elem()))
+	case reflect.Pointer:
+		if was.IsNil() != is.IsNil() {
+			return &difference{what: "a pointer would be saved just as nil is: drop the pointer, or leave it nil"}
+		} else if was.Pointer() == is.Pointer() || c.revisits(was, is, 0) {
+			return nil
+		}
+		return c.compare(was.Elem(), is.Elem())
+	case reflect.Slice, reflect.Array, reflect.Map:
+		return c.compareElements(was, is)
+	}
+	return c.differs(!was.Equal(is))
+}
+
+func (c *comparison) compareFields(was, is reflect.Value) *difference {
+	for i := range was.NumField() {
+		f := was.Type().Field(i)
+		if f.Name == "_" || !c.binary && f.Tag.Get("json") == "-" {
+			continue
+		}
+		if d := c.compare(exposed(was.Field(i)), exposed(is.Field(i))); d != nil {
+			d.label = cmp.Or(d.label, labelOf(was.Type(), f))
+			return d
+		}
+	}
+	return nil
+}
+
+func (c *comparison) compareElements(was, is reflect.Value) *difference {
+	switch kind := was.Kind(); {
+	case was.Len() != is.Len() || was.Len() == 0:
+		return c.differs(was.Len() != is.Len())
+	case kind == reflect.Slice && was.Type().Elem().Kind() == reflect.Uint8:
+		return c.differs(!bytes.Equal(was.Bytes(), is.Bytes()))
+	case kind != reflect.Array && c.revisits(was, is, was.Len()):
+		return nil
+	case kind == reflect.Map:
+		for key, value := range was.Seq2() {
+			other := is.MapIndex(key)
+			if !other.IsValid() {
+				return &difference{what: "a key of the map would come back as one that is not == to it: use strings or integers"}
+			} else if d := c.compare(withAddress(value), withAddress(other)); d != nil {
+				return d
+			}
+		}
+		return nil
+	}
+	for i := range was.Len() {
+		if d := c.compare(was.Index(i), is.Index(i)); d != nil {
+			return d
+		}
+	}
+	return nil
+}
+
+func (c *comparison) revisits(was, is reflect.Value, length int) bool {
+	v := visit{was.UnsafePointer(), is.UnsafePointer(), was.Type(), length}
+	if c.seen[v] {
+		return true
+	} else if c.seen == nil {
+		c.seen = map[visit]bool{}
+	}
+	c.seen[v] = true
+	return false
+}
+
+// exposed lifts reflect's ban on using an unexported field, which is just where a
+// type that encodes itself keeps its data. The field is only read.
+func exposed(field reflect.Value) reflect.Value {
+	if field.CanInterface() {
+		return field
+	}
+	return reflect.NewAt(field.Type(), unsafe.Pointer(field.UnsafeAddr())).Elem()
+}
+
+// equality is a type's own idea of it.
+type equality func(a, b reflect.Value) bool
+
+var equalities sync.Map // of equality, by reflect.Type
+
+// equalityOf returns nil for a type that is compared by its structure.
+func equalityOf(t reflect.Type) equality {
+	if t.PkgPath() == "" {
+		return nil
+	}
+	equal, known := equalities.Load(t)
+	if !known {
+		equal, _ = equalities.LoadOrStore(t, findEquality(t))
+	}
+	return equal.(equality)
+}
+
+func findEquality(t reflect.Type) equality {
+	switch {
+	case t == timeType: // the common case of a method Equal, without the cost of a reflected call
+		return func(a, b reflect.Value) bool {
+			return a.Addr().Interface().(*time.Time).Equal(*b.Addr().Interface().(*time.Time))
+		}
+	case t == rawType || t == numberType: // encoding/json compacts the one, and writes 0 for the other if it is empty
+		return func(a, b reflect.Value) bool {
+			first, _ := json.Marshal(a.Interface())
+			second, _ := json.Marshal(b.Interface())
+			return bytes.Equal(first, second)
+		}
+	case !has(t, jsonMarshaler) && !has(t, textMarshaler) && !has(t, binaryMarshaler):
+		return nil // its Equal may well compare no more than an id
+	}
+	for _, want := range []struct {
+		name   string
+		result any
+	}{{"Equal", true}, {"Cmp", 0}} {
+		m, ok := reflect.PointerTo(t).MethodByName(want.name)
+		if !ok || m.Type.NumIn() != 2 || pointee(m.Type.In(1)) != t || m.Type.NumOut() != 1 || m.Type.Out(0) != reflect.TypeOf(want.result) {
+			continue
+		}
+		return func(a, b reflect.Value) bool {
+			if m.Type.In(1) != t {
+				b = b.Addr()
+			}
+			return m.Func.Call([]reflect.Value{a.Addr(), b})[0].Interface() == want.result
+		}
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+// Package schema moves a program's values to and from their stored forms, and
+// returns an error wherever encoding/json would silently lose something.
+//
+// There are three moments at which a loss can be seen:
+//
+//   - At start-up, [Check] refuses what a type shows, such as an unexported field.
+//   - In a turn, [Encode] refuses what only a value shows, such as invalid UTF-8.
+//   - After a release, [Decode] refuses stored JSON that the type no longer holds.
+//
+// The invariant between the last two is that what Encode returns, Decode accepts
+// for the same type, and yields an equal value. Proving that takes a round trip
+// and a comparison, but most types cannot fail in a way that needs one. So each
+// type is analysed once, and its values get only the checks that it calls for.
+//
+// Errors name types and fields, and never quote values.
+package schema
+
+import (
+	"reflect"
+	"sync"
+)
+
+// schema is what is known of one Go type.
+type schema struct {
+	root *node
+	traits
+
+	unwritable error // why JSON cannot hold it at all
+	lossy      error // why it would not come back whole; includes unwritable
+}
+
+// traits are what a type has somewhere within it. They decide its values' checks.
+type traits struct {
+	unbounded bool // its depth depends on its value
+	times     bool // a time.Time
+	dynamic   bool // an interface
+	arrays    bool // an array of fixed length
+	custom    bool // code of its own has a say in its JSON
+	ambiguous bool // two of its values have the same JSON, as do nil and a pointer to nil
+}
+
+func (t traits) needsRoundTrip() bool { return t.custom || t.dynamic || t.ambiguous }
+
+// node describes the JSON of one type. Those of a recursive type form a cycle.
+type node struct {
+	typ    reflect.Type
+	form   form
+	elem   *node    // of a pointer, a slice, an array or a map
+	fields []*field // of a struct, with those of the structs that it embeds
+	byName map[string]*field
+	// required counts the fields that are written whatever their values.
+	required int
+}
+
+// form says where a type's JSON comes from.
+type form uint8
+
+const (
+	structural form = iota // its kind
+	timestamp              // time.Time, which is too common to pay for being opaque
+	opaque                 // its own marshaler
+	dropped                // nowhere: it is [Dropped]
+)
+
+// field is one member of a struct's JSON object.
+type field struct {
+	*node
+	name     string // in JSON
+	label    string // in Go, for errors
+	index    []int
+	optional bool // some values are not written
+}
+
+// Dropped is the type of a field whose stored values are to be discarded.
+type Dropped struct{}
+
+// UnmarshalJSON accepts anything.
+func (*Dropped) UnmarshalJSON([]byte) error { return nil }
+
+var schemas sync.Map // of *schema, by reflect.Type
+
+func schemaOf(t reflect.Type) *schema {
+	s, known := schemas.Load(t)
+	if !known {
+		s, _ = schemas.LoadOrStore(t, analyse(t))
+	}
+	return s.(*schema)
+}
+
+// Check reports a part of t that would not survive a trip through JSON, whatever its value.
+func Check(t reflect.Type) error { return schemaOf(t).lossy }
