@@ -185,6 +185,9 @@ func (g *group) tickLeader(now tick) {
 	// tick, which resends what was lost and soon shows whether it has a quorum.
 	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.asked != nil
 	if !g.heirless() && !g.standsBack(now) && (waiting || now%beat == 0 || !g.inTouch(g.desc, now)) {
+		if g.lead != nil {
+			g.lead.askAgain(now)
+		}
 		g.raft.Tick()
 		g.advance()
 	}

@@ -47,6 +47,7 @@ type proposal struct {
 type barrier struct {
 	id     uint64
 	index  uint64
+	sent   tick // when Raft was last asked
 	passed chan struct{}
 }
 
@@ -199,8 +200,25 @@ func (l *Lead) Barrier(ctx context.Context) error {
 func (l *Lead) ask() {
 	if l.asked == nil && l.next != nil {
 		l.asked, l.next = l.next, nil
-		l.g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.asked.id))
+		l.readIndex()
 	}
+}
+
+// askAgain repeats a barrier that has been out for a whole tick. Raft does not promise
+// to answer a ReadIndex, nor say when it will not, and every later reader waits behind
+// this one. It never answers, for instance, if the last other voter is removed meanwhile.
+//
+// An answer to any of the requests will do, since all were made after the barrier's
+// last reader came.
+func (l *Lead) askAgain(now tick) {
+	if l.asked != nil && now-l.asked.sent > 1 {
+		l.readIndex()
+	}
+}
+
+func (l *Lead) readIndex() {
+	l.asked.sent = l.g.store.now()
+	l.g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.asked.id))
 }
 
 func (l *Lead) confirm(states []raft.ReadState) {
