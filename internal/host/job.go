@@ -3,10 +3,9 @@ package host
 import (
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/tracing"
 )
@@ -54,15 +53,7 @@ type job struct {
 // the layers on either side.
 const jobOverhead = 1 << 10
 
-// fingerprint tells a repeat of a message from another one under the same id.
-func (j *job) fingerprint() uint64 {
-	var d xxhash.Digest
-	d.Reset()
-	_, _ = d.WriteString(j.message)
-	_, _ = d.Write([]byte{0})
-	_, _ = d.Write(j.body)
-	return d.Sum64()
-}
+func (j *job) fingerprint() uint64 { return journal.Fingerprint(j.message, j.body) }
 
 // record is the job as history will show it.
 func (j *job) record(now time.Time) *pb.Record {

@@ -2,10 +2,7 @@ package journal
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -20,7 +17,7 @@ import (
 // ParkedID names a parked message within its actor. The source is a sender and
 // the mail's number, or a timer and the position that set it.
 func ParkedID(from, timer string, number uint64) string {
-	return fmt.Sprintf("%016x", xxhash.Sum64(binary.AppendUvarint(appendText(appendText(nil, from), timer), number)))
+	return fmt.Sprintf("%016x", digest(appendText(appendText(nil, from), timer), be64(number)))
 }
 
 // Park sets a message aside, or brings the record of one up to date.

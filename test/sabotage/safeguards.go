@@ -251,6 +251,13 @@ var safeguards = []safeguard{
 		pkg: "internal/host", test: "TestParkedMailHoldsUpOnlyItsSenderUntilSkipped", seed: 1,
 	},
 	{
+		name: "a digest covers the body",
+		file: "internal/journal/digest.go",
+		find: "h.Write(rest)", put: "if !BROKEN { h.Write(rest) }",
+		pkg: "test/misuse", test: "TestForgedBodyIsNotTakenForARepeat",
+		unseen: "its clients forge no collisions",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
