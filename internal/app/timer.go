@@ -28,7 +28,7 @@ func (t Timer) At(due time.Time) Timer {
 	switch {
 	case due.Unix() < 0:
 		due = time.UnixMilli(0)
-	case due.After(endOfTime):
+	case due.Unix() >= endOfTime.Unix(): // not After, to which the largest Unix times are long past
 		due = endOfTime
 	}
 	t.DueMs = due.Add(time.Millisecond - 1).UnixMilli()

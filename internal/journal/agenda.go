@@ -81,26 +81,33 @@ type Firing struct {
 	SetAt ident.Position
 }
 
+// agendaValue is the value of an agenda's row: the position that set the timer, and
+// the shard's age as the row was made.
+func agendaValue(setAt uint64, ageMs int64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, setAt), uint64(ageMs))
+}
+
 // firingAt reads an agenda's row, whose due time ends at that byte of its key.
-func firingAt(it *pebble.Iterator, dueEnd int) (Firing, error) {
+func firingAt(it *pebble.Iterator, dueEnd int) (f Firing, ageMs int64, err error) {
 	key := it.Key()
 	value, err := it.ValueAndErr()
 	if err != nil {
-		return Firing{}, err
+		return Firing{}, 0, err
 	}
 	actor, name, ok := cutActor(key[min(dueEnd, len(key)):])
 	setAt, n := binary.Uvarint(value)
-	if !ok || n <= 0 {
-		return Firing{}, malformed(key)
+	age, m := binary.Uvarint(value[max(n, 0):])
+	if !ok || n <= 0 || m < 0 {
+		return Firing{}, 0, malformed(key)
 	}
-	return Firing{actor, string(name), int64(binary.BigEndian.Uint64(key[dueEnd-8:])), ident.Position(setAt)}, nil
+	return Firing{actor, string(name), int64(binary.BigEndian.Uint64(key[dueEnd-8:])), ident.Position(setAt)}, int64(age), nil
 }
 
 // FirstDue visits the earliest timer of each slice that has one.
 func (s *Session) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
 	return s.checked(walk(s.DB, span(kindDue, s.desc.Range), func(it *pebble.Iterator) error {
 		for ok := it.First(); ok; ok = it.SeekGE(sliceSpan(kindDue, sliceOf(it.Key())).End) {
-			f, err := firingAt(it, sliceKeyLen+8)
+			f, _, err := firingAt(it, sliceKeyLen+8)
 			if err != nil {
 				return err
 			}
@@ -111,22 +118,30 @@ func (s *Session) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
 }
 
 // Due calls fire for all that an agenda has due in a slice from fromMs to nowMs,
-// in order, and returns the due time of the next, or [Never]. fire may block.
+// in order, and returns the earliest due time of the rest, or [Never]. fire may block.
+//
+// What is set after the call has begun is left for the next call, even if it is due.
+// Otherwise timers that set themselves again in the past could stay ahead of the scan
+// for ever, and it would reach neither the later timers nor the other slices.
 func (s *Session) Due(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fire func(Firing)) (nextMs int64, err error) {
 	const page = 256
-	rest := agenda.from(slice, fromMs)
+	rest, began := agenda.from(slice, fromMs), s.AgeMs()
+	nextMs = Never
 	for more := true; more; {
 		var due []Firing
-		nextMs, more = Never, false
+		more = false
 		err := s.checked(walk(s.DB, rest, func(it *pebble.Iterator) error {
 			for ok := it.First(); ok; ok = it.Next() {
-				f, err := firingAt(it, len(rest.End))
+				f, ageMs, err := firingAt(it, len(rest.End))
 				switch {
 				case err != nil:
 					return err
 				case f.DueMs > nowMs:
-					nextMs = f.DueMs
+					nextMs = min(nextMs, f.DueMs)
 					return nil
+				case ageMs > began:
+					nextMs = min(nextMs, f.DueMs)
+					continue
 				case len(due) == page:
 					rest.Start, more = bytes.Clone(it.Key()), true
 					return nil

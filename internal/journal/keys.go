@@ -26,9 +26,9 @@ const (
 	kindReceived                                // name: sender → Count
 	kindOutbox                                  // name: receiver, number → Mail
 	kindTimer                                   // name: the timer's → Timer
-	kindDue                                     // order: due time; name: the timer's → Timer.set_at
+	kindDue                                     // order: due time; name: the timer's → agendaValue
 	kindHistory                                 // order: era; name: position → Record
-	kindCallDue                                 // order: service, due time; name: the timer's → Timer.set_at
+	kindCallDue                                 // order: service, due time; name: the timer's → agendaValue
 	kindParked                                  // name: id → Stuck
 	kindRefused                                 // order: era; name: position → Stuck
 	kindItem                                    // name: an app.Row's → its value

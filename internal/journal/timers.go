@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -68,7 +67,7 @@ func (d *Draft) cancelTimer(name string) (*pb.Timer, error) {
 func (d *Draft) putTimer(name string, timer *pb.Timer) {
 	d.put(kindTimer, name, timer)
 	k, order := AgendaOf(timer).place(timer.DueMs)
-	d.write(k, order, []byte(name), binary.AppendUvarint(nil, timer.SetAt), false)
+	d.write(k, order, []byte(name), agendaValue(timer.SetAt, d.actor.s.AgeMs()), false)
 }
 
 func (d *Draft) setTimers(t *Turn) error {

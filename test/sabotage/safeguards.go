@@ -258,6 +258,13 @@ var safeguards = []safeguard{
 		unseen: "its clients forge no collisions",
 	},
 	{
+		name: "a scan of timers ends",
+		file: "internal/journal/agenda.go",
+		find: "case ageMs > began:", put: "case !BROKEN && ageMs > began:",
+		pkg: "test/misuse", test: "TestTimersThatNeverCatchUpHoldUpNoOthers",
+		unseen: "it takes hundreds of actors in one slice",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
