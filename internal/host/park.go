@@ -2,6 +2,8 @@ package host
 
 import (
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,8 +29,6 @@ const (
 	// maxSuspects is how many failing messages a shard keeps count of. Any beyond that
 	// are tried without being counted, until others have been parked.
 	maxSuspects = 4096
-	// forgiveAfter is the time without a failure after which a count starts again.
-	forgiveAfter = time.Minute
 
 	// Parked messages are tried again whenever their shard gets a host, which
 	// covers every new version of the program, and then at this interval.
@@ -47,14 +47,16 @@ type parking struct {
 	suspects map[suspect]strikes
 }
 
+// suspect is a piece of mail and its number, or a timer and the position that set it.
 type suspect struct {
-	actor ident.Actor
-	id    string
+	actor       ident.Actor
+	from, timer string
+	number      uint64
 }
 
 type strikes struct {
-	count       uint32
-	first, last time.Time
+	count uint32
+	first time.Time
 }
 
 // strike counts a failure, and reports whether it is time to park the message.
@@ -66,10 +68,10 @@ func (p *parking) strike(who suspect, slow bool) (count uint32, out bool) {
 	if !known && len(p.suspects) >= maxSuspects {
 		return 0, false
 	}
-	if !known || now.Sub(s.last) > forgiveAfter {
+	if !known {
 		s = strikes{first: now}
 	}
-	s.count, s.last = s.count+1, now
+	s.count++
 	p.suspects[who] = s
 	patience := p.ParkAfter
 	if slow {
@@ -82,16 +84,23 @@ func (p *parking) strike(who suspect, slow bool) (count uint32, out bool) {
 	return s.count, out
 }
 
-// forgive forgets the messages that have stopped failing, and says if any are left.
-func (p *parking) forgive() (suspects bool) {
+// forgive forgets the messages that will not be tried again, and says if any are left.
+// It asks the journal, because a long time without a failure proves nothing: behind
+// enough others that overrun, a message waits for its next try as long as one likes.
+func (p *parking) forgive() (left bool) {
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	for who, s := range p.suspects {
-		if time.Since(s.last) > forgiveAfter {
-			delete(p.suspects, who)
+	suspects := slices.Collect(maps.Keys(p.suspects))
+	p.mu.Unlock()
+	for _, who := range suspects {
+		if due, _ := p.session.StillDue(who.actor, who.from, who.timer, who.number); due { // an error ends the session
+			left = true
+			continue
 		}
+		p.mu.Lock()
+		delete(p.suspects, who)
+		p.mu.Unlock()
 	}
-	return len(p.suspects) > 0
+	return left
 }
 
 // turnAway answers a job that got no turn, and parks it if it is time to.
@@ -110,7 +119,7 @@ func (a *activation) turnAway(j *job, why error) {
 		p = &pb.Stuck{Record: j.record(sh.Env.Now()), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt))}
 		id := journal.ParkedID(j.from, j.timer, p.Number)
 		var out bool
-		if p.Tries, out = sh.parking.strike(suspect{a.actor, id}, j.slow); !out {
+		if p.Tries, out = sh.parking.strike(suspect{a.actor, j.from, j.timer, p.Number}, j.slow); !out {
 			sh.answer(j, api.Ack{}, why)
 			return
 		}

@@ -192,3 +192,20 @@ func TestCutOffHostCallsNoMessageUnparked(t *testing.T) {
 		}
 	})
 }
+
+// A shard keeps count of only so many failing messages.
+func TestMessagesThatStoppedFailingLeaveRoomForOthersToBeParked(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const many = 4096
+		for i := range 8 {
+			w.run(fmt.Sprint(i), "failing", errand{Timers: many / 8, Query: note{Panic: true}})
+		}
+		time.Sleep(500 * time.Millisecond)
+		for i := range 8 {
+			w.run(fmt.Sprint(i), "replaced", errand{Timers: many / 8, Query: note{Refuse: true}})
+		}
+		w.tell("a", "b", note{Panic: true})
+		time.Sleep(time.Minute)
+		w.wantParked(1)
+	})
+}

@@ -51,6 +51,18 @@ func (a *Actor) Parked(id string) (*pb.Stuck, error) {
 	return p, nil
 }
 
+// StillDue reports whether mail or a timer, named as for [ParkedID], has yet to be
+// consumed, cancelled or parked by what is committed.
+func (s *Session) StillDue(a ident.Actor, from, timer string, number uint64) (bool, error) {
+	if from == "" {
+		t, err := s.Timer(a, timer)
+		return t != nil && t.SetAt == number && !t.Parked, err
+	}
+	var count pb.Count
+	_, err := get(s.DB, ownerOf(a).key(kindReceived, nil, []byte(from)), &count)
+	return number > count.Last && !count.Parked, s.checked(err)
+}
+
 // ReadParked is [Actor.Parked] for a reader: it sees only what is committed.
 func (s *Session) ReadParked(ctx context.Context, a ident.Actor, id string) (*pb.Stuck, error) {
 	p, found := new(pb.Stuck), false

@@ -66,3 +66,19 @@ func TestTimerAtTheEndOfTimeDoesNotFire(t *testing.T) {
 		}
 	})
 }
+
+// Each try takes the whole time-out, so minutes pass before a message gets its next.
+func TestManyMessagesThatOverrunAreParked(t *testing.T) {
+	memcluster.Run(t, alarms, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		const n = 50
+		for i := range n {
+			setAlarm(t, c, "a", set{Names: []string{fmt.Sprint(i)}, DueUnix: time.Now().Unix() + 5, Ring: ring{Takes: 3*time.Second + time.Duration(i)}})
+		}
+		for start := time.Now(); parked(c) < n; time.Sleep(10 * time.Second) {
+			if time.Since(start) > 20*time.Minute {
+				t.Fatalf("after %v, %d of %d are parked", time.Since(start), parked(c), n)
+			}
+		}
+	})
+}

@@ -265,6 +265,20 @@ var safeguards = []safeguard{
 		unseen: "it takes hundreds of actors in one slice",
 	},
 	{
+		name: "strikes outlast a long wait",
+		file: "internal/host/park.go",
+		find: "who.number); due {", put: "who.number); due && !BROKEN {",
+		pkg: "test/misuse", test: "TestManyMessagesThatOverrunAreParked",
+		unseen: "it takes minutes of overruns at one actor",
+	},
+	{
+		name: "strikes end with their message",
+		file: "internal/host/park.go",
+		find: "delete(p.suspects, who)\n\t\tp.mu.Unlock()", put: "if !BROKEN { delete(p.suspects, who) }\np.mu.Unlock()",
+		test:   "TestMessagesThatStoppedFailingLeaveRoomForOthersToBeParked",
+		unseen: "it takes thousands of failing messages in one shard",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
