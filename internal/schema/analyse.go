@@ -93,6 +93,8 @@ func (a *analysis) node(t placed, path string) *node {
 	case reflect.Struct:
 		n.byName = map[string]*field{}
 		a.addFields(n, embedding{placed: t}, path)
+	case reflect.Float32, reflect.Float64:
+		a.irregular = true
 	case reflect.String:
 		a.custom = a.custom || t.Type == numberType // encoding/json treats it as no other string
 	}
@@ -110,6 +112,7 @@ func (a *analysis) form(t placed, path string) form {
 	}
 	unmarshals := has(t.Type, jsonUnmarshaler) || has(t.Type, textUnmarshaler)
 	a.custom = a.custom || unmarshals
+	a.irregular = a.irregular || has(t.Type, streamUnmarshaler)
 	for _, marshaler := range []reflect.Type{jsonMarshaler, textMarshaler} {
 		if !has(t.Type, marshaler) {
 			continue
@@ -131,6 +134,7 @@ func (a *analysis) form(t placed, path string) form {
 func (a *analysis) checkKey(key reflect.Type, path string) {
 	zero, writes, reads := reflect.Zero(key), key.Implements(textMarshaler), has(key, textUnmarshaler)
 	a.custom = a.custom || writes || reads
+	a.irregular = a.irregular || key.Kind() != reflect.String || has(key, jsonUnmarshaler) || has(key, streamUnmarshaler)
 	switch {
 	case key.Kind() == reflect.String: // written as it is, whatever its methods
 	case writes && !reads:
@@ -156,6 +160,7 @@ func (a *analysis) addFields(object *node, e embedding, path string) {
 	for _, f := range savedFields(e.Type) {
 		options := strings.Split(f.Tag.Get("json"), ",")
 		tag, options := validTag.FindString(options[0]), options[1:]
+		a.irregular = a.irregular || !plainTag.MatchString(f.Tag.Get("json"))
 		path, index := path+"."+f.Name, slices.Concat(e.index, f.Index)
 
 		switch inner := pointee(f.Type); {

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // Binary is a state that is stored in a form of its own. Readers still get JSON.
@@ -47,8 +49,10 @@ func EncodeState(state any) ([]byte, error) {
 	if err := DecodeState(data, back.Interface()); err != nil {
 		return nil, fmt.Errorf("it cannot be read back from its own binary form: %w", err)
 	}
-	if _, err := Show(back.Interface()); err != nil {
+	if shown, err := Show(back.Interface()); err != nil {
 		return nil, fmt.Errorf("readers could not be given it as JSON: %w", err)
+	} else if len(shown) > limits.Answer {
+		return nil, fmt.Errorf("readers could not be given its %d bytes of JSON: move what grows into an actor.Collection", len(shown))
 	}
 	return data, (&comparison{binary: true}).check(v, back.Elem())
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"pgregory.net/rapid"
 )
 
@@ -174,6 +175,39 @@ func TestPlainValuesNeedNoRoundTrip(t *testing.T) {
 		}
 		if err := (&comparison{}).check(reflect.ValueOf(&value).Elem(), reflect.ValueOf(&back).Elem()); err != nil {
 			t.Fatal(err)
+		}
+	})
+}
+
+// The fast path may accept only what the slow one would, and must make the same of it.
+func FuzzFastPath(f *testing.F) {
+	type (
+		Fee   fee
+		state struct {
+			Fee
+			Bytes []byte
+			Wait  time.Duration `json:"wait-for,omitzero"`
+			At    *time.Time
+			More  map[string][]state
+			Small uint8
+		}
+	)
+	fast := schemaOf(reflect.TypeFor[state]())
+	if !fast.plain() {
+		f.Fatalf("it has the traits %+v", fast.traits)
+	}
+	slow := *fast
+	slow.irregular = true
+	f.Add(`{"Cents":1,"note":"\u00e9","Bytes":"AQI=","wait-for":5,"At":"2000-01-01T00:00:00+01:00","More":{"k":[{"Small":255}]}}`)
+	f.Add(`{"Cents":-0,"cents":2,"Bytes":[1],"waitfor":1e3,"More":{"k":[]},"Small":null}`)
+	f.Fuzz(func(t *testing.T, data string) {
+		var got, want state
+		if !jsontext.Value(data).IsValid() { // nothing that we store has a name twice
+			return
+		}
+		gotErr, wantErr := fast.decode([]byte(data), &got, stored), slow.decode([]byte(data), &want, stored)
+		if (gotErr == nil) != (wantErr == nil) || gotErr == nil && !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v; want %+v, %v", got, gotErr, want, wantErr)
 		}
 	})
 }
