@@ -140,3 +140,15 @@ func TestCommandsOnARealCluster(t *testing.T) {
 		expect(t, step.line, step.code, step.pattern)
 	}
 }
+
+func TestStatusTellsOfAStalledShard(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Cluster{
+			Standing: api.Standing{Node: "n1", InMajority: true}, Initialized: true,
+			Nodes: []api.Node{{Name: "n1", State: api.NodeAlive, Stalled: 1}}, Shards: api.ShardCounts{Total: 8, Stalled: 1},
+		})
+	}))
+	defer node.Close()
+	expect(t, "status --url "+node.URL, exitOK, "partly stalled.*Stalled: +1 shard.*n1 +alive, stalled")
+	expect(t, "status --check --url "+node.URL, exitFailed, "partly stalled")
+}

@@ -60,6 +60,8 @@ func health(cluster api.Cluster) string {
 		return "not yet served by this node"
 	case cluster.Shards.Unavailable > 0:
 		return "partly unavailable"
+	case cluster.Shards.Stalled > 0:
+		return "partly stalled"
 	case cluster.Shards.UnderReplicated > 0 || alive(cluster) < len(cluster.Nodes):
 		return "serving, but degraded"
 	default:
@@ -88,6 +90,9 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 		row(w, "Version:", cluster.Version)
 		row(w, "Shards:", fmt.Sprintf("%d (%d unavailable, %d under-replicated)", shards.Total, shards.Unavailable, shards.UnderReplicated))
 	}
+	if cluster.Shards.Stalled > 0 {
+		row(w, "Stalled:", count(cluster.Shards.Stalled, "shard")+", with work that does not commit; see `keelhaul doctor`")
+	}
 	if cluster.Shards.Moving > 0 {
 		row(w, "Moving:", count(cluster.Shards.Moving, "shard"))
 	}
@@ -100,6 +105,9 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	for _, n := range cluster.Nodes {
 		if n.Behind {
 			n.State += ", behind"
+		}
+		if n.Stalled > 0 {
+			n.State += ", stalled"
 		}
 		if n.Heat > 0 {
 			n.State += ", hot"

@@ -22,6 +22,15 @@ groups:
           summary: Some actors cannot be reached from any node.
           description: Start the nodes that are down, or mend the network. `keelhaul doctor` names them.
 
+      # Only the node that has the work can see this, so any node's word counts.
+      - alert: KeelhaulShardsStalled
+        expr: max by (job) (keelhaul_cluster_shard_conditions{condition="stalled"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Shards have work, and commit nothing.
+          description: '`keelhaul doctor` names them, and their nodes.'
+
       - alert: KeelhaulNoNodeAnswers
         expr: max by (job) (up) == 0 and on (job) max_over_time(keelhaul_node_ready[1d]) >= 0
         for: 1m

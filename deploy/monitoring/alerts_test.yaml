@@ -25,6 +25,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: 'keelhaul_cluster_shard_conditions{condition="stalled",job="ill",instance="n1"}', values: "1x40"}
+      - {series: 'keelhaul_cluster_shard_conditions{condition="stalled",job="ill",instance="cut-off"}', values: "0x40"}
+      - {series: 'keelhaul_cluster_shard_conditions{condition="stalled",job="well",instance="n1"}', values: "0x39 1"}
+    promql_expr_test:
+      - expr: count by (job, alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{job="ill",alertname="KeelhaulShardsStalled"}', value: 1}]
+
+  - interval: 1m
+    input_series:
       - {series: 'up{job="ill",instance="n1"}', values: "0x40"}
       - {series: 'keelhaul_node_ready{job="ill",instance="n1"}', values: "1"}
       - {series: 'up{job="well",instance="n1"}', values: "1x40"}

@@ -65,6 +65,8 @@ type Node struct {
 	Speaks uint32 `json:"speaks,omitempty"`
 	// Behind is set from when it drops out until its replicas have caught up. Its shards count as under-replicated.
 	Behind bool `json:"behind,omitempty"`
+	// Stalled counts the shards that have had work on it for 15 s, and have committed nothing.
+	Stalled int `json:"stalled,omitempty"`
 	// Directory says whether it also keeps a replica of the directory.
 	Directory bool `json:"directory"`
 }
@@ -76,6 +78,8 @@ type ShardCounts struct {
 	UnderReplicated int `json:"under_replicated"`
 	Moving          int `json:"moving"`
 	Lost            int `json:"lost"` // have lost most of their disks, and refuse until recovered
+	// Stalled adds up the nodes' counts, so a shard that is passed between them may count for each.
+	Stalled int `json:"stalled"`
 }
 
 // Placement says where a shard lives, by node names.

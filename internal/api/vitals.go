@@ -24,6 +24,8 @@ type Report struct {
 	// ClockMs is the least by which its clock is ahead of the asking node's.
 	ClockMs int64    `json:"clock_ms"`
 	Hosting []Hosted `json:"hosting"`
+	// Stalled lists the shards that have work on this node and commit nothing. 0 is the directory.
+	Stalled []ident.Shard `json:"stalled,omitempty"`
 
 	Actors      int64 `json:"actors"` // in memory
 	Parked      int64 `json:"parked"`

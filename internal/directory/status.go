@@ -88,7 +88,7 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 	for _, m := range t.Members {
 		node := nodeStatus(m, api.NodeAlive)
 		if seen, alive := view.Member(m.ID); alive {
-			node.Speaks, node.Behind = seen.Version, seen.Behind
+			node.Speaks, node.Behind, node.Stalled = seen.Version, seen.Behind, int(seen.Stalled)
 		}
 		if !view.Alive(m.ID) {
 			node.State = api.NodeDead
@@ -128,6 +128,9 @@ func countShards(t *placement.Table, view *membership.View, inMajority bool) api
 		if s.Target != nil || s.SplitTo != 0 {
 			counts.Moving++
 		}
+	}
+	for _, m := range view.Members() {
+		counts.Stalled = min(counts.Stalled+int(m.Stalled), counts.Total)
 	}
 	// Zero tells an operator that the next node may go down, so it must wait for
 	// the directory's own group too.
@@ -225,7 +228,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(shardsDesc, prometheus.GaugeValue, float64(shards.Total))
 	for condition, n := range map[string]int{
 		"unavailable": shards.Unavailable, "under_replicated": shards.UnderReplicated,
-		"moving": shards.Moving, "lost": shards.Lost,
+		"moving": shards.Moving, "lost": shards.Lost, "stalled": shards.Stalled,
 	} {
 		out <- prometheus.MustNewConstMetric(troubleDesc, prometheus.GaugeValue, float64(n), condition)
 	}

@@ -82,6 +82,7 @@ func (a *activation) takeOff(bytes int, id string) *flight {
 	a.shard.mu.Lock()
 	defer a.shard.mu.Unlock()
 	a.last = f
+	a.shard.appends.unsaved.Add(1)
 	a.unsaved++
 	a.unsavedBytes += bytes
 	a.recall(id)
@@ -91,6 +92,7 @@ func (a *activation) takeOff(bytes int, id string) *flight {
 // land notes the fate of a turn, and passes it on to those who depend on it.
 func (a *activation) land(f *flight, err error) {
 	a.shard.mu.Lock()
+	a.shard.appends.settle(err)
 	a.unsaved--
 	a.unsavedBytes -= f.bytes
 	a.lost = a.lost || err != nil

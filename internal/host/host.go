@@ -84,6 +84,7 @@ type Host struct {
 	workers   workers
 	hung      hung
 	heat      heat
+	progress  sync.Map // of *progress, by ident.Shard
 
 	mu     sync.Mutex
 	closed bool

@@ -25,6 +25,7 @@ type shard struct {
 	parking *parking
 	bells   bells
 	turns   atomic.Uint64 // committed
+	appends *progress
 
 	mu        sync.Mutex // guards the activations too
 	over      bool
@@ -34,7 +35,7 @@ type shard struct {
 }
 
 func newShard(h *Host, session *journal.Session) *shard {
-	sh := &shard{Host: h, session: session, actors: map[ident.Actor]*activation{}}
+	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
 	sh.relay, sh.timers = newRelay(sh), newTimers(sh, journal.Timers)
 	sh.calls = &calls{shard: sh, callers: map[journal.Agenda]*caller{}}
 	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), suspects: map[suspect]strikes{}}

@@ -208,6 +208,9 @@ func (m *Membership) SetWilling(willing bool) {
 // SetBehind tells every node whether this one has yet to catch up.
 func (m *Membership) SetBehind(behind bool) { m.edit(func(p *profile) { p.Behind = behind }) }
 
+// SetStalled tells every node how many shards are stalled on this one.
+func (m *Membership) SetStalled(shards int) { m.edit(func(p *profile) { p.Stalled = uint32(shards) }) }
+
 // edit changes this node's profile: in its own view at once, and then in the others'.
 func (m *Membership) edit(change func(*profile)) {
 	m.mu.Lock()

@@ -18,6 +18,7 @@ type Member struct {
 	Cluster ident.Cluster // zero until it founds or joins one
 	Willing bool          // it wants to host shards
 	Behind  bool          // it has been away, and its replicas have not all caught up
+	Stalled uint32        // how many shards have work on it and commit nothing
 	Version uint32        // the newest cluster version that it speaks
 }
 

@@ -46,8 +46,9 @@ type life struct {
 	backups   *backups
 	api       *gateway.Gateway
 
-	wired   atomic.Bool    // gossip may call into the other parts
-	resting sync.WaitGroup // for rest, which a stalled disk can hold up, so only end waits for it
+	wired  atomic.Bool    // gossip may call into the other parts
+	chores sync.WaitGroup // which a stalled disk can hold up, so only end waits for them
+	stalls stalls
 	condition
 }
 
@@ -136,7 +137,8 @@ func (l *life) live(ctx context.Context) error {
 		defer close(checked)
 		l.witness.Check(living)
 	}()
-	l.resting.Go(func() { l.rest(living) })
+	l.chores.Go(func() { l.rest(living) })
+	l.chores.Go(func() { l.watchShards(living) })
 	l.supervise(ctx, checked)
 	stop()
 	<-checked
@@ -166,7 +168,7 @@ func (l *life) end() error {
 		l.monitor.Close()
 		l.tracer.Close()
 		l.backups.cuts.Close()
-		l.resting.Wait()
+		l.chores.Wait()
 		gossip.Wait()
 		ended <- l.disk.Close()
 	}()

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -214,6 +215,18 @@ func (s *Store) Leading() (n int) {
 		}
 	}
 	return n
+}
+
+// Progress tells how far each replica has applied its log, and whether it is a leader
+// with something left to do: an entry to commit and apply, or a [Lead] to begin.
+func (s *Store) Progress(tell func(shard ident.Shard, applied uint64, waiting bool)) {
+	for _, g := range s.all() {
+		g.mu.Lock()
+		applied := g.applied.Index
+		waiting := g.role == raft.StateLeader && (applied < g.entries.last || g.lead == nil && g.fit())
+		g.mu.Unlock()
+		tell(g.shard, applied, waiting)
+	}
 }
 
 // Status is how a replica stands.

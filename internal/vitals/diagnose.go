@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/placement"
 )
 
 // Thresholds. Those for disks are also in deploy/monitoring/alerts.yaml.
@@ -100,8 +102,24 @@ func (d *diagnosis) shards() {
 		d.add("under_replicated", api.Warning, nil, fmt.Sprintf("A replica is missing for %d of %d shards.", c.Shards.UnderReplicated, c.Shards.Total),
 			"Stop no other node now. A node that is back catches up by itself. Replicas are rebuilt after --repair-after, if there is a node to take them.")
 	}
+	d.stalls()
 	d.about("diverged", api.Critical, d.reporting(func(r *api.Report) bool { return r.Divergences > 0 }),
 		"Replicas that should be equal were found to differ, by %s.", "Keep the data folders and the logs, which name the shard and the other node. Suspect hardware first, then report a bug.")
+}
+
+func (d *diagnosis) stalls() {
+	var shards []ident.Shard
+	for _, r := range d.Reports {
+		shards = append(shards, r.Stalled...)
+	}
+	slices.Sort(shards)
+	var names []string
+	for _, id := range slices.Compact(shards) {
+		names = append(names, (&placement.Shard{ID: id}).String())
+	}
+	d.about("stalled", api.Critical, d.reporting(func(r *api.Report) bool { return len(r.Stalled) > 0 }),
+		"Work has waited for 15 s, and nothing has committed, in "+list(names)+", on %s.",
+		"Mend any other finding first. Then check that large packets pass between the replicas, and restart that node. If the stall comes back, keep the logs and report a bug.")
 }
 
 func (d *diagnosis) nodes() {

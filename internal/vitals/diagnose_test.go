@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/vitals"
 )
 
@@ -41,6 +42,7 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"machines":          func(v *api.Vitals, _ n3) { v.Cluster.Nodes[0].Machine = "n1" },
 		"keys insecure":     func(v *api.Vitals, _ n3) { v.Reports["n1"].Keys = "" },
 		"diverged versions": func(_ *api.Vitals, r n3) { r.Version, r.Divergences = "v2", 1 },
+		"stalled":           func(_ *api.Vitals, r n3) { r.Stalled = []ident.Shard{ident.Directory, 1} },
 		"not_ready":         func(_ *api.Vitals, r n3) { r.Waiting = "its disk is 100% stalled" },
 		"disk_low":          func(_ *api.Vitals, r n3) { r.DiskFree = 9 },
 		"disk_slow":         func(_ *api.Vitals, r n3) { r.Load.SyncDuration.P50Ms = 150 },

@@ -44,6 +44,8 @@ type Node struct {
 	Config  node.Config
 	FS      vfs.FS
 	Mapped  memmap.Machine
+	// Tune, unless nil, may change the node's world at each start.
+	Tune func(*env.Env)
 
 	cluster *Cluster
 	stop    context.CancelFunc
@@ -122,6 +124,9 @@ func (n *Node) Start() {
 	config := n.Config
 	config.Env = env.System(slog.New(slog.NewTextHandler(n.cluster.t.Output(), nil)).With("on", config.Name))
 	config.Env.Net, config.Env.FS, config.Env.Map = n.cluster.Net.Host(n.IP), n.FS, n.Mapped.Process()
+	if n.Tune != nil {
+		n.Tune(&config.Env)
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	exited, err := make(chan struct{}), new(error)
 	n.stop, n.exited, n.err = stop, exited, err

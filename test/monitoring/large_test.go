@@ -23,7 +23,7 @@ import (
 const largeNodes, largeShards = 300, 2048
 
 // largeCluster plays 300 nodes in three zones, of which the first few are down.
-type largeCluster struct{ down, moving, split atomic.Int32 }
+type largeCluster struct{ down, moving, split, stalled atomic.Int32 }
 
 func (c *largeCluster) Vitals(context.Context) (*api.Vitals, error) {
 	down, r := int(c.down.Load()), rand.New(rand.NewPCG(1, 1))
@@ -52,6 +52,10 @@ func (c *largeCluster) Vitals(context.Context) (*api.Vitals, error) {
 		}
 		if i < int(c.moving.Load()) {
 			s.Target = []string{name(297), s.Replicas[1], s.Replicas[2]}
+		}
+		if i < int(c.stalled.Load()) {
+			v.Cluster.Shards.Stalled++
+			v.Reports[s.Host].Stalled = append(v.Reports[s.Host].Stalled, s.Shard)
 		}
 		if i < int(c.split.Load()) {
 			left := s
@@ -96,6 +100,12 @@ func TestConsoleAt300Nodes(t *testing.T) {
 	c.moving.Store(0)
 	c.split.Store(5)
 	b.sees(".event", "5 shards split", "Every shard is available")
+	c.stalled.Store(2)
+	b.sees(".event", "2 shards stalled")
+	b.sees(".finding.critical", "nothing has committed, in shard 1, shard 2")
+	b.counts(".pips .stalled", 2)
+	c.stalled.Store(0)
+	b.sees(".event", "No shard is stalled")
 	b.do(chromedp.EmulateViewport(400, 800))
 	b.show("300-phone")
 }

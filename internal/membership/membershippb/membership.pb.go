@@ -38,7 +38,9 @@ type Profile struct {
 	// The member has not yet been willing in this life.
 	Starting bool `protobuf:"varint,10,opt,name=starting,proto3" json:"starting,omitempty"`
 	// The member has been away, and its replicas have not all caught up.
-	Behind        bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
+	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
+	// How many shards have work on the member, and commit nothing.
+	Stalled       uint32 `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *Profile) GetBehind() bool {
 		return x.Behind
 	}
 	return false
+}
+
+func (x *Profile) GetStalled() uint32 {
+	if x != nil {
+		return x.Stalled
+	}
+	return 0
 }
 
 // Beat is a packet of the majority lease. An exchange has three: a question
@@ -290,7 +299,7 @@ var File_internal_membership_membershippb_membership_proto protoreflect.FileDesc
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\x87\x02\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xa1\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -303,7 +312,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x04left\x18\t \x01(\bR\x04left\x12\x1a\n" +
 	"\bstarting\x18\n" +
 	" \x01(\bR\bstarting\x12\x16\n" +
-	"\x06behind\x18\v \x01(\bR\x06behind\"\xf2\x01\n" +
+	"\x06behind\x18\v \x01(\bR\x06behind\x12\x18\n" +
+	"\astalled\x18\f \x01(\rR\astalled\"\xf2\x01\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +

@@ -50,6 +50,11 @@ func (m *Profile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Stalled != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Stalled))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Behind {
 		i--
 		if m.Behind {
@@ -285,6 +290,9 @@ func (m *Profile) SizeVT() (n int) {
 	}
 	if m.Behind {
 		n += 2
+	}
+	if m.Stalled != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Stalled))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -634,6 +642,25 @@ func (m *Profile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Behind = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			m.Stalled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stalled |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1265,6 +1292,25 @@ func (m *Profile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Behind = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Stalled", wireType)
+			}
+			m.Stalled = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Stalled |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

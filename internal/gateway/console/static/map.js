@@ -6,7 +6,7 @@ import {byName, bytes, count, fill, h, meter, nodeNames, number, panel, refill, 
 const maxPips = 96, arcMs = 8000;
 const maxArcs = 24; // more would hide the map, and its colours tell that story anyway
 
-const legend = {whole: 'Whole', short: 'Lacks a replica', moving: 'Moving', hostless: 'No host'};
+const legend = {whole: 'Whole', short: 'Lacks a replica', moving: 'Moving', hostless: 'No host', stalled: 'Stalled'};
 const trouble = {dead: 'down', silent: 'no answer', waiting: 'not ready', joining: 'joining', draining: 'draining'};
 
 export function clusterMap() {

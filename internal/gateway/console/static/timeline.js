@@ -52,6 +52,9 @@ export class Timeline {
     if (!then.unavailable !== !now.unavailable) {
       tell(...now.unavailable ? ['critical', `${count(now.unavailable, 'shard')} unavailable`] : ['good', 'Every shard is available']);
     }
+    if (!then.stalled !== !now.stalled) {
+      tell(...now.stalled ? ['critical', `${count(now.stalled, 'shard')} stalled`] : ['good', 'No shard is stalled']);
+    }
     if (then.under_replicated && !now.under_replicated) tell('good', 'Every shard has all its replicas');
     this.events.splice(maxEvents);
   }
@@ -64,8 +67,9 @@ function assess(v) {
     n.condition = n.state !== 'alive' ? n.state : !report ? 'silent' : report.waiting ? 'waiting' : 'alive';
   }
   const present = new Set(v.cluster.nodes.filter(n => n.condition !== 'dead' && n.condition !== 'silent').map(n => n.name));
+  const stalled = new Set(Object.values(v.reports).flatMap(report => report.stalled ?? []));
   for (const s of v.shards) {
     s.missing = s.replicas.some(name => !present.has(name));
-    s.condition = !s.host ? 'hostless' : s.target || s.splitting ? 'moving' : s.missing ? 'short' : 'whole';
+    s.condition = stalled.has(s.shard) ? 'stalled' : !s.host ? 'hostless' : s.target || s.splitting ? 'moving' : s.missing ? 'short' : 'whole';
   }
 }
