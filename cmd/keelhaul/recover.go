@@ -84,6 +84,8 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 			keeps := fmt.Sprintf("its log up to entry %d", s.LastEntry)
 			if s.Empty {
 				keeps = "NOTHING: all its actors start afresh"
+			} else if s.SplitFrom != 0 {
+				keeps = fmt.Sprintf("shard %d's log up to entry %d, and NOTHING since it was split from that", s.SplitFrom, s.LastEntry)
 			}
 			row(w, s.Shard, strings.Join(s.Lost, ", "), s.Keeper, keeps)
 		}

@@ -41,4 +41,6 @@ type ShardRecovery struct {
 	Keeper    string      `json:"keeper"`     // the node with the most advanced replica left
 	LastEntry uint64      `json:"last_entry"` // in that replica's log
 	Empty     bool        `json:"empty"`      // no replica is left: all its actors start afresh
+	// SplitFrom, unless zero, is the shard of that replica, which missed a split and has this one's rows too.
+	SplitFrom ident.Shard `json:"split_from,omitempty"`
 }

@@ -328,6 +328,9 @@ func (n *testNode) whole(version uint64) error {
 			return fmt.Errorf("holds %+v, but the table has %+v", r, *s)
 		}
 	}
+	if remnants, err := n.store.Remnants(); len(remnants) > 0 || err != nil {
+		return fmt.Errorf("holds the remnants %+v, %v", remnants, err)
+	}
 	for _, s := range n.c.marked {
 		_, closer, err := n.Disk.DB.Get(markKey(s))
 		if err == nil {

@@ -83,7 +83,11 @@ func (d *Directory) holdings() (holdings []*pb.Holding, err error) {
 	if !d.Disk.Trusted() {
 		return nil, api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; if it is the newest that is left, run `keelhaul vouch` against it first")
 	}
-	for _, r := range d.store.Replicas() {
+	remnants, err := d.store.Remnants()
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range append(d.store.Replicas(), remnants...) {
 		holdings = append(holdings, &pb.Holding{Report: encodeReport(reportOf(r.Descriptor)), LastTerm: r.LastTerm, LastIndex: r.LastIndex})
 	}
 	return holdings, nil
@@ -101,6 +105,10 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 		shard := api.ShardRecovery{Shard: r.Shard, Lost: names(t, r.Lost), Keeper: t.Member(r.Keeper).Name, Empty: r.From == nil}
 		if r.From != nil {
 			shard.LastEntry = r.From.LastIndex
+			if r.From.Shard != r.Shard {
+				shard.SplitFrom = r.From.Shard
+				fmt.Fprint(digest, shard.SplitFrom)
+			}
 		}
 		plan.Shards = append(plan.Shards, shard)
 	}
@@ -123,7 +131,8 @@ func amend(t *placement.Table, u *pb.Update) (placement.Rows, error) {
 }
 
 // takeOver restarts, with this node as the only voter, each group of which a
-// recovery made it the keeper.
+// recovery made it the keeper. They come in order of range, so a replica that missed
+// a split is narrowed before its upper half looks for the remnant.
 func (d *Directory) takeOver(t *placement.Table, held map[ident.Shard]placement.Report) {
 	for row := range t.Groups {
 		if !row.Recovering || row.Replicas[0] != d.Self.ID || held[row.ID].Epoch >= row.Epoch {

@@ -84,6 +84,7 @@ func (d *Directory) tidy() {
 				held[r.Descriptor.Shard] = reportOf(r.Descriptor)
 			}
 			d.dropLeftovers(t, held)
+			d.dropRemnants(t)
 			d.takeOver(t, held)
 		}
 		if !pause(d.ctx, tidyEvery, changed, nil) {
@@ -93,17 +94,36 @@ func (d *Directory) tidy() {
 }
 
 // dropLeftovers deletes replicas that their groups have dismissed, perhaps while
-// this node was away. Only a row at rest proves that: while it has a Target the
-// group may have learners that the row does not list, and a learner that lost its
-// log behind its leader's back could be promoted on the strength of it.
+// this node was away.
 func (d *Directory) dropLeftovers(t *placement.Table, held map[ident.Shard]placement.Report) {
 	for id, replica := range held {
-		row := t.Shard(id)
-		if row == nil || row.Target != nil || row.Recovering || row.Involves(d.Self.ID) || replica.Compare(row) >= 0 {
-			continue
-		}
-		if err := d.store.Drop(id, row.Generation); err != nil {
-			d.Env.Log.Warn("could not delete a replica that has moved away", "shard", id, "error", err)
+		if row := t.Shard(id); row != nil && d.dismissed(row, replica) {
+			if err := d.store.Drop(id, row.Range, row.Generation); err != nil {
+				d.Env.Log.Warn("could not delete a replica that has moved away", "shard", id, "error", err)
+			}
 		}
 	}
+}
+
+// dropRemnants does the same for rows whose split this node missed.
+func (d *Directory) dropRemnants(t *placement.Table) {
+	remnants, _ := d.store.Remnants() // an error has failed the disk
+	for _, r := range remnants {
+		for _, row := range t.Within(r.Range) {
+			if !d.dismissed(row, reportOf(r.Descriptor)) {
+				continue
+			}
+			if err := d.store.DropRemnants(row.Range); err != nil {
+				d.Env.Log.Warn("could not delete the rows of a shard that has moved away", "shard", row.ID, "error", err)
+			}
+		}
+	}
+}
+
+// dismissed reports whether a group has gone on without what this node holds of it. Only
+// a row at rest proves that: while it has a Target the group may have learners that the
+// row does not list, and a learner that lost its log behind its leader's back could be
+// promoted on the strength of it.
+func (d *Directory) dismissed(row *placement.Shard, held placement.Report) bool {
+	return row.Target == nil && !row.Recovering && !row.Involves(d.Self.ID) && held.Compare(row) < 0
 }

@@ -8,6 +8,7 @@ const (
 	KindTableCopy = 0x02 // this node's copy of the directory's tables
 	KindReplica   = 0x03 // a replica's Raft state
 	KindLog       = 0x04 // a replica's Raft log
+	KindRemnant   = 0x08 // what a replica that missed a split had of the upper half
 
 	// Rows that are replicated.
 	KindDirectory = 0x10

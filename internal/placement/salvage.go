@@ -12,7 +12,7 @@ import (
 // can have reached unseen, so that whatever is left of them counts as old.
 const generationLeap = 1 << 20
 
-// A Holding is one replica that a survivor has, and how far its log reaches.
+// A Holding is one replica that a survivor has, or the remnant of one, and how far its log reaches.
 type Holding struct {
 	Report
 	LastTerm, LastIndex uint64
@@ -34,22 +34,31 @@ type Rescue struct {
 	Shard  ident.Shard
 	Lost   []ident.Node // its voters that are gone
 	Keeper ident.Node
-	From   *Holding // the keeper's replica; nil if none survives, and the group starts empty
+	// From is the keeper's replica; nil if none survives, and the group starts empty.
+	// It is of another shard if it missed the split that made this one.
+	From *Holding
 }
 
 // Salvage plans a recovery on the assumption that every member which is not among
 // the survivors is gone for good. The directory restarts on coordinator if need be.
 func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.Node) Salvage {
 	survives := func(n ident.Node) bool { _, ok := survivors[n]; return ok && t.Seated(n) }
-	best := make(map[ident.Shard]Rescue)
-	for _, n := range slices.Sorted(maps.Keys(survivors)) {
+	nodes := slices.Sorted(maps.Keys(survivors))
+	for _, n := range nodes {
 		for _, h := range survivors[n] {
 			// The directory may have been unable to record the groups' last changes.
 			if rows := t.Absorb(h.Report); len(rows) > 0 {
 				t = t.With(t.Version, Rows{Shards: rows}.Stamped(t.Version+1))
 			}
-			if b := best[h.Shard].From; survives(n) && (b == nil || h.ahead(b)) {
-				best[h.Shard] = Rescue{Keeper: n, From: &h}
+		}
+	}
+	best := make(map[ident.Shard]Rescue)
+	for _, n := range nodes {
+		for _, h := range survivors[n] {
+			for _, s := range t.heirs(h.Report) {
+				if b := best[s.ID].From; survives(n) && (b == nil || h.ahead(b)) {
+					best[s.ID] = Rescue{Keeper: n, From: &h}
+				}
 			}
 		}
 	}
@@ -79,6 +88,15 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 	return plan
 }
 
+// heirs lists the groups that could restart from what a survivor holds. There are several
+// if it missed a split, and its own is not among them if it has only the upper half left.
+func (t *Table) heirs(r Report) (heirs []*Shard) {
+	if own := t.Shard(r.Shard); own != nil && own.Range.Start == r.Range.Start {
+		heirs, r.Range.Start = append(heirs, own), own.Range.End
+	}
+	return append(heirs, t.Within(r.Range)...)
+}
+
 // toGiveUp lists the silent members that voted in a group which is now lost. The
 // other silent ones keep their seats, unless they would deny the survivors a majority.
 func (t *Table) toGiveUp(survives func(ident.Node) bool) []Member {
@@ -98,7 +116,11 @@ func (t *Table) toGiveUp(survives func(ident.Node) bool) []Member {
 	return slices.DeleteFunc(silent, blameless)
 }
 
-// ahead compares logs as a Raft election does.
+// ahead orders two holdings of the same slices. The logs of one shard compare as in a Raft
+// election. Those of two do not, but the shard that was split off has the later generations.
 func (h *Holding) ahead(o *Holding) bool {
+	if h.Shard != o.Shard {
+		return cmp.Or(cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Generation, o.Generation)) > 0
+	}
 	return cmp.Or(cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.LastTerm, o.LastTerm), cmp.Compare(h.LastIndex, o.LastIndex)) > 0
 }

@@ -163,6 +163,15 @@ func (t *Table) Locate(slice ident.Slice) *Shard {
 	return &t.Shards[sort.Search(len(t.Shards), func(i int) bool { return slice < t.Shards[i].Range.End })]
 }
 
+// Within lists the shards that have all their slices in r.
+func (t *Table) Within(r ident.Range) (shards []*Shard) {
+	first := sort.Search(len(t.Shards), func(i int) bool { return r.Start <= t.Shards[i].Range.Start })
+	for i := first; i < len(t.Shards) && t.Shards[i].Range.End <= r.End; i++ {
+		shards = append(shards, &t.Shards[i])
+	}
+	return shards
+}
+
 // Shard finds a shard, or the directory's own group. It is nil if there is none.
 func (t *Table) Shard(id ident.Shard) *Shard { return t.shards[id] }
 

@@ -14,6 +14,7 @@ type Machine interface {
 	Spans(Descriptor) []Span
 	// Apply runs one committed command, and its result goes to the proposer. To
 	// reject a command is a result; an error takes the disk out of service.
+	// What concerns slices outside the descriptor's range must have no effect.
 	Apply(tx *Tx, command []byte) (result any, err error)
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
@@ -16,9 +18,9 @@ var errRemoved = errors.New("removed from its group")
 
 var errNotStarted = errors.New("this node's disk is not verified yet")
 
-// Drop deletes this node's replica of a shard, given that the shard's
-// descriptor of that generation has none here. A newer replica is left alone.
-func (s *Store) Drop(shard ident.Shard, generation uint64) error {
+// Drop deletes this node's replica of a shard, given that the shard's descriptor
+// of that range and generation has none here. A newer replica is left alone.
+func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error {
 	return s.rebuild(func() error {
 		g := s.group(shard)
 		if g == nil || g.status().Generation >= generation {
@@ -28,7 +30,12 @@ func (s *Store) Drop(shard ident.Shard, generation uint64) error {
 		b := s.Disk.DB.NewBatch()
 		defer b.Close()
 		clearSpans(b, Span{rowKey(shard, 0), rowKey(shard, rowTombstone)}, logSpan(shard))
-		clearSpans(b, g.machine.Spans(g.desc)...)
+		own := g.desc
+		own.Range.End = min(own.Range.End, r.End)
+		clearSpans(b, g.machine.Spans(own)...)
+		if err := g.leaveRemnant(b, r.End); err != nil {
+			return s.fatal(err)
+		}
 		// A snapshot still on its way must not bring the replica back without its vote.
 		put(b, rowKey(shard, rowTombstone), &pb.Tombstone{Epoch: g.epoch, Replica: g.id})
 		return s.fatal(s.Disk.Sync(b))
@@ -36,7 +43,7 @@ func (s *Store) Drop(shard ident.Shard, generation uint64) error {
 }
 
 // Recover makes this node the only voter of a shard that has lost its majority
-// for good, with whatever its replica holds, or with nothing if it has none.
+// for good, with whatever its replica or a remnant holds, or else with nothing.
 // Turns that only the lost replicas had are gone, so only an operator may ask.
 func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epoch uint32) error {
 	return s.rebuild(func() (err error) {
@@ -49,21 +56,23 @@ func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epo
 		}
 		b := s.Disk.DB.NewBatch()
 		defer b.Close()
-		rows := newborn(Descriptor{Shard: shard, Range: r, NextReplica: 1}, nil)
+		var rows saved
 		if g != nil {
 			s.shut(g)
-			if rows, err = load(s.Disk.DB, shard); err != nil {
-				return s.fatal(err)
-			}
+			rows, err = load(s.Disk.DB, shard)
 			rows.desc.Range.End = min(rows.desc.Range.End, r.End)
-		} else if other := s.overlapping(rows.desc); other != nil {
+			err = errors.Join(err, g.leaveRemnant(b, r.End))
+		} else if other := s.overlapping(Descriptor{Shard: shard, Range: r}); other != nil {
 			return fmt.Errorf("shard %d on this node still covers slices of shard %d", other.shard, shard)
 		} else {
-			clearSpans(b, s.machine(shard).Spans(rows.desc)...)
+			rows, err = s.salvage(b, Descriptor{Shard: shard, Range: r, NextReplica: 1})
+		}
+		if err != nil {
+			return s.fatal(err)
 		}
 
-		// Alone, it elects itself and commits its whole log. Changes of
-		// membership in there no longer fit the descriptor, and do nothing.
+		// Alone, it elects itself and commits its whole log. Splits and changes
+		// of membership in there no longer fit the descriptor, and do nothing.
 		d := &rows.desc
 		d.Generation, d.Epoch = max(generation, d.Generation+1), epoch
 		d.Replicas = []Replica{{ID: d.NextReplica, Node: s.self}}
@@ -75,6 +84,19 @@ func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epo
 		s.Env.Log.Warn("shard recovered by force; turns may be lost", "shard", shard, "epoch", epoch)
 		return s.fatal(s.open(shard))
 	})
+}
+
+// salvage makes a replica of d from a remnant that has all its slices, or else an empty one.
+func (s *Store) salvage(b *pebble.Batch, d Descriptor) (saved, error) {
+	remnants, err := s.remnants(d.Range)
+	for _, r := range remnants {
+		if had := r.cede(b, d.Range); had.Range == d.Range {
+			d.Generation = had.Generation
+			return r.revive(b, d), err
+		}
+	}
+	clearSpans(b, s.machine(d.Shard).Spans(d)...)
+	return newborn(d, nil), err
 }
 
 // overlapping finds a replica of another shard that covers some of d's slices.

@@ -128,11 +128,13 @@ func (s *Store) install(rows saved, stage *staging) error {
 		if self, _ := d.on(s.self); old.id == self.ID && old.epoch == d.Epoch && old.hard.term >= rows.hard.Term {
 			rows.hard.Term, rows.hard.Vote = old.hard.term, old.hard.vote // the same member must not vote twice in a term
 		}
-		if split := old.desc; split.Range.End > d.Range.End {
-			// Slices that were split off meanwhile come with snapshots of their own.
-			split.Range.Start = d.Range.End
-			clearSpans(after, old.machine.Spans(split)...)
+		// Slices that were split off meanwhile come with snapshots of their own, if they can.
+		if err := old.leaveRemnant(after, d.Range.End); err != nil {
+			return s.fatal(err)
 		}
+	}
+	if err := s.dropRemnants(d.Range); err != nil {
+		return s.fatal(err)
 	}
 	if err := stage.commit(rows, after); err != nil {
 		return s.fatal(err)

@@ -233,8 +233,8 @@ func TestShardMovesAwayAndBack(t *testing.T) {
 		w.set(l, 1, []byte("there"))
 		w.converge(there...)
 
-		w.Must(there[0].Store.Drop(rig.Shard, 2)) // old news
-		w.Must(here[0].Store.Drop(rig.Shard, l.Descriptor().Generation))
+		w.Must(there[0].Store.Drop(rig.Shard, l.Descriptor().Range, 2)) // old news
+		w.Must(here[0].Store.Drop(rig.Shard, l.Descriptor().Range, l.Descriptor().Generation))
 		if len(w.rows(here[0])) != 0 || len(here[0].Store.Replicas()) != 0 || len(there[0].Store.Replicas()) != 1 {
 			t.Fatal("Drop kept an old replica, or took a current one")
 		}
@@ -307,6 +307,30 @@ func TestRecoverKeepsWhatTheSurvivorHas(t *testing.T) {
 	})
 }
 
+// The survivor led when it was cut off, so its last entry is in its log and nowhere else.
+func TestRecoverFromARemnantKeepsTheUnappliedEntries(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		const middle, upper = ident.Slices / 2, rig.Shard + 1
+		survivor := w.Nodes[0]
+		l := w.Prefer(survivor, rig.Shard)
+		w.set(l, middle, []byte("applied"))
+		w.Isolate(survivor)
+		if _, err := l.Commit(t.Context(), append(cellKey(middle+1), "unapplied"...)); err == nil {
+			t.Fatal("a minority committed")
+		}
+		w.want[string(cellKey(middle+1))] = "unapplied"
+
+		w.Must(survivor.Store.Drop(rig.Shard, ident.Range{End: middle}, 10))
+		survivor.Crash()
+		survivor.Restart()
+		w.Must(survivor.Store.Recover(upper, ident.Range{Start: middle, End: ident.Slices}, 10, 1))
+		w.converge(survivor)
+		if left, err := survivor.Store.Remnants(); len(left) > 0 || err != nil {
+			t.Errorf("remnants are left: %+v, %v", left, err)
+		}
+	})
+}
+
 func TestOldDiskIsCaughtByItsLeader(t *testing.T) {
 	inWorld(t, three, func(t *testing.T, w *world) {
 		l, n := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
@@ -360,7 +384,7 @@ func TestVoterThatMissedASplitCanStillVote(t *testing.T) {
 		w.Must(l.Split(t.Context(), middle, upper))
 		w.set(w.Prefer(first, upper), middle, []byte("kept"))
 		w.reshape(first, second)
-		w.Must(sleeper.Store.Drop(rig.Shard, w.Prefer(first, rig.Shard).Descriptor().Generation))
+		w.Must(sleeper.Store.Drop(rig.Shard, ident.Range{End: middle}, w.Prefer(first, rig.Shard).Descriptor().Generation))
 
 		first.Crash()
 		w.Net.Heal()

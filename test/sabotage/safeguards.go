@@ -296,6 +296,13 @@ var safeguards = []safeguard{
 		unseen: "the witnesses come first",
 	},
 	{
+		name: "a missed split leaves a remnant",
+		file: "internal/replication/remnant.go",
+		find: "start >= g.desc.Range.End", put: "BROKEN || start >= g.desc.Range.End",
+		pkg: "internal/directory", test: "TestRecoverFromASurvivorThatMissedSplits",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "a call's stable key",
 		file: "internal/host/calls.go",
 		find: "app.ExchangeOf(f.Name)",

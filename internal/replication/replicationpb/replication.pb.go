@@ -415,6 +415,67 @@ func (x *Entry) GetData() []byte {
 	return nil
 }
 
+// Remnant describes rows that a replica left behind, having missed their split.
+type Remnant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"` // the replica's, but for the range
+	Applied       *Mark                  `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Unapplied     []*Entry               `protobuf:"bytes,3,rep,name=unapplied,proto3" json:"unapplied,omitempty"` // the rest of its log, which may have been acknowledged
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remnant) Reset() {
+	*x = Remnant{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remnant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remnant) ProtoMessage() {}
+
+func (x *Remnant) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
+func (*Remnant) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Remnant) GetDesc() *Descriptor {
+	if x != nil {
+		return x.Desc
+	}
+	return nil
+}
+
+func (x *Remnant) GetApplied() *Mark {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
+func (x *Remnant) GetUnapplied() []*Entry {
+	if x != nil {
+		return x.Unapplied
+	}
+	return nil
+}
+
 // Command is the data of a normal entry.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -430,7 +491,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +503,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +516,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -525,7 +586,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +598,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +611,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -584,7 +645,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -596,7 +657,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -609,7 +670,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Check) GetFrom() []byte {
@@ -655,7 +716,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +728,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +741,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Message) GetShard() uint32 {
@@ -848,7 +909,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +921,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +934,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Offer) GetDesc() *Descriptor {
@@ -900,7 +961,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +973,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +986,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Verdict) GetRefusal() string {
@@ -953,7 +1014,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1026,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1039,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Chunk) GetKeys() [][]byte {
@@ -1014,7 +1075,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1087,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1100,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -1105,7 +1166,11 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x97\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xb0\x01\n" +
+	"\aRemnant\x124\n" +
+	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
+	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\x129\n" +
+	"\tunapplied\x18\x03 \x03(\v2\x1b.keelhaul.replication.EntryR\tunapplied\"\x97\x01\n" +
 	"\aCommand\x12\x1a\n" +
 	"\amachine\x18\x01 \x01(\fH\x00R\amachine\x123\n" +
 	"\x05split\x18\x02 \x01(\v2\x1b.keelhaul.replication.SplitH\x00R\x05split\x123\n" +
@@ -1173,7 +1238,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil), // 0: keelhaul.replication.Descriptor
 	(*Replica)(nil),    // 1: keelhaul.replication.Replica
@@ -1181,27 +1246,31 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Mark)(nil),       // 3: keelhaul.replication.Mark
 	(*Tombstone)(nil),  // 4: keelhaul.replication.Tombstone
 	(*Entry)(nil),      // 5: keelhaul.replication.Entry
-	(*Command)(nil),    // 6: keelhaul.replication.Command
-	(*Split)(nil),      // 7: keelhaul.replication.Split
-	(*Check)(nil),      // 8: keelhaul.replication.Check
-	(*Message)(nil),    // 9: keelhaul.replication.Message
-	(*Offer)(nil),      // 10: keelhaul.replication.Offer
-	(*Verdict)(nil),    // 11: keelhaul.replication.Verdict
-	(*Chunk)(nil),      // 12: keelhaul.replication.Chunk
-	(*Checksum)(nil),   // 13: keelhaul.replication.Checksum
+	(*Remnant)(nil),    // 6: keelhaul.replication.Remnant
+	(*Command)(nil),    // 7: keelhaul.replication.Command
+	(*Split)(nil),      // 8: keelhaul.replication.Split
+	(*Check)(nil),      // 9: keelhaul.replication.Check
+	(*Message)(nil),    // 10: keelhaul.replication.Message
+	(*Offer)(nil),      // 11: keelhaul.replication.Offer
+	(*Verdict)(nil),    // 12: keelhaul.replication.Verdict
+	(*Chunk)(nil),      // 13: keelhaul.replication.Chunk
+	(*Checksum)(nil),   // 14: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1, // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
-	7, // 1: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
-	8, // 2: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
-	5, // 3: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
-	0, // 4: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
-	3, // 5: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0, // 1: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
+	3, // 2: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
+	5, // 3: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
+	8, // 4: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
+	9, // 5: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
+	5, // 6: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
+	0, // 7: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
+	3, // 8: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1209,7 +1278,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 	if File_internal_replication_replicationpb_replication_proto != nil {
 		return
 	}
-	file_internal_replication_replicationpb_replication_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_replication_replicationpb_replication_proto_msgTypes[7].OneofWrappers = []any{
 		(*Command_Machine)(nil),
 		(*Command_Split)(nil),
 		(*Command_Check)(nil),
@@ -1220,7 +1289,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,128 @@
+package replication
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+)
+
+// A replica that misses a split still has the rows of both halves. When it is then
+// narrowed or dropped, the upper half's rows become a remnant. They are out of date, and
+// take no part in any group. But that half may yet lose its other replicas, and then
+// they are all that a forced recovery has to start from.
+//
+// A remnant is the machine's rows, left in place, and one row that describes them. It
+// overlaps no replica and no other remnant. It goes when a snapshot or a recovery takes
+// its slices, or when the directory says that they are no longer this node's concern.
+type remnant struct{ *pb.Remnant }
+
+func remnantKey(start ident.Slice) []byte {
+	return binary.BigEndian.AppendUint16([]byte{disk.KindRemnant}, uint16(start))
+}
+
+// leaveRemnant keeps a stopped replica's slices from start onwards, if it has any.
+func (g *group) leaveRemnant(b *pebble.Batch, start ident.Slice) error {
+	if start >= g.desc.Range.End {
+		return nil
+	}
+	r := remnant{&pb.Remnant{Desc: g.desc.proto(), Applied: g.applied}}
+	err := g.entries.read(g.applied.Index+1, g.entries.last+1, func(e *raftpb.Entry) bool {
+		r.Unapplied = append(r.Unapplied, wireEntry(e))
+		return true
+	})
+	r.save(b, ident.Range{Start: start, End: g.desc.Range.End})
+	return err
+}
+
+func (r remnant) descriptor() Descriptor { return descriptorOf(r.Desc) }
+
+// save writes the remnant as covering part, unless that is empty.
+func (r remnant) save(b *pebble.Batch, part ident.Range) {
+	if part.Start < part.End {
+		d := r.descriptor()
+		d.Range = part
+		put(b, remnantKey(part.Start), &pb.Remnant{Desc: d.proto(), Applied: r.Applied, Unapplied: r.Unapplied})
+	}
+}
+
+// lastEntry is how far the replica's log reached.
+func (r remnant) lastEntry() entryID {
+	if n := len(r.Unapplied); n > 0 {
+		return entryID{r.Unapplied[n-1].Index, r.Unapplied[n-1].Term}
+	}
+	return entryID{r.Applied.Index, r.Applied.Term}
+}
+
+// revive adds to b the log of a replica of d that goes on from the remnant, and returns its
+// other rows. The log has entries for the other half too, which the machine skips.
+func (r remnant) revive(b *pebble.Batch, d Descriptor) saved {
+	for _, e := range r.Unapplied {
+		put(b, logKey(d.Shard, e.Index), e)
+	}
+	rows := at(d, r.Applied)
+	rows.hard.Term = r.lastEntry().term
+	return rows
+}
+
+// remnants lists those that overlap a range.
+func (s *Store) remnants(within ident.Range) (found []remnant, err error) {
+	var bad error
+	err = scan(s.Disk.DB, []Span{{remnantKey(0), remnantKey(within.End)}}, nil, func(key, value []byte) bool {
+		r := remnant{new(pb.Remnant)}
+		if r.UnmarshalVT(value) != nil || r.Applied == nil {
+			bad = fmt.Errorf("%w: row %x", disk.ErrCorrupt, key)
+		} else if r.descriptor().Range.Overlaps(within) {
+			found = append(found, r)
+		}
+		return bad == nil
+	})
+	return found, cmp.Or(err, bad)
+}
+
+// Remnants describes the rows that are left of missed splits. Each has the descriptor
+// and the last entry of the replica that it was part of, but its own Range.
+func (s *Store) Remnants() ([]Status, error) {
+	remnants, err := s.remnants(ident.Range{End: ident.Slices})
+	var list []Status
+	for _, r := range remnants {
+		last := r.lastEntry()
+		list = append(list, Status{Descriptor: r.descriptor(), LastIndex: last.index, LastTerm: last.term})
+	}
+	return list, s.fatal(err)
+}
+
+// DropRemnants deletes whatever remnants have of a range.
+func (s *Store) DropRemnants(within ident.Range) error {
+	return s.rebuild(func() error { return s.fatal(s.dropRemnants(within)) })
+}
+
+func (s *Store) dropRemnants(within ident.Range) error {
+	remnants, err := s.remnants(within)
+	if err != nil || len(remnants) == 0 {
+		return err
+	}
+	b := s.Disk.DB.NewBatch()
+	defer b.Close()
+	for _, r := range remnants {
+		clearSpans(b, s.Actors.Spans(r.cede(b, within))...)
+	}
+	return s.Disk.Sync(b)
+}
+
+// cede takes a range out of the remnant, and describes the rows that it had there.
+func (r remnant) cede(b *pebble.Batch, part ident.Range) Descriptor {
+	d := r.descriptor()
+	whole := d.Range
+	d.Range = ident.Range{Start: max(whole.Start, part.Start), End: min(whole.End, part.End)}
+	_ = b.Delete(remnantKey(whole.Start), nil)
+	r.save(b, ident.Range{Start: whole.Start, End: d.Range.Start})
+	r.save(b, ident.Range{Start: d.Range.End, End: whole.End})
+	return d
+}
