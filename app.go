@@ -31,7 +31,8 @@ type App struct {
 	// Flags, if set, are added to "serve", and to "dev", which passes them on.
 	Flags *flag.FlagSet
 	// Setup, if set, runs in each node's process once the flags are parsed. It
-	// may change the node, which starts next.
+	// may change the node, which starts next. It also runs in a node's sandbox, if that
+	// ever needs one, and should then open no port: see [Sandboxed].
 	Setup func(*Node) error
 }
 

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -22,10 +23,18 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/internal/program"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // Main runs the command line of a program with these actor types, and exits.
 func Main(types ...actor.Definition) { App{Types: types}.Main() }
+
+// Sandboxed reports whether this process is no node, but a sandbox that one has started
+// for suspect handlers and providers: see [Node.Isolate]. It must not take the node's
+// ports or files, or start work of its own.
+func Sandboxed() bool { return sandboxed }
+
+var sandboxed = sandbox.IsChild()
 
 // Node is one member of a cluster. Its fields are the flags of "serve".
 type Node struct {
@@ -81,6 +90,14 @@ type Node struct {
 	OTLP        string
 	TraceSample float64
 
+	// Isolate lets the node start this program again, with the same arguments, as a sandbox
+	// for code that is suspected of having crashed it. In that process Run serves the node's
+	// calls and then exits. So whatever the program does before Run must be harmless to do
+	// twice, or be left out if [Sandboxed]. [Main] and [App] set it.
+	//
+	// Without it, a message that was running at three deaths is taken to be their cause.
+	Isolate bool
+
 	// Log defaults to [slog.Default].
 	Log *slog.Logger
 
@@ -90,7 +107,8 @@ type Node struct {
 }
 
 // Run runs the node until ctx ends; it then hands its actors to other nodes and
-// returns nil. It returns an error if the node cannot start, or its disk fails.
+// returns nil. It returns an error if the node cannot start, if its disk fails, or if
+// handlers in endless loops have taken its processors.
 //
 // A node never founds a cluster by itself: "keelhaul init" does that, once.
 func (n Node) Run(ctx context.Context) error {
@@ -125,8 +143,16 @@ func (n Node) Run(ctx context.Context) error {
 	if n.Log == nil {
 		n.Log = slog.Default()
 	}
+	e := env.System(n.Log.With("node", n.Name))
+	if Sandboxed() {
+		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, sandboxMemory(n.Memory))
+	}
+	var launch sandbox.Launch
+	if n.Isolate {
+		launch = sandbox.Self
+	}
 	return node.Run(ctx, node.Config{
-		Env: env.System(n.Log.With("node", n.Name)), Types: types, Services: services,
+		Env: e, Types: types, Services: services, Sandbox: launch, Cores: runtime.GOMAXPROCS(0),
 		Name: n.Name, Data: n.Data, Machine: n.Machine, Zone: n.Zone,
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,

@@ -37,6 +37,14 @@ func limitMemory(budget int64) {
 	}
 }
 
+// sandboxMemory is the heap at which a sandbox is out of memory. It holds no caches, only
+// what the application's code allocates.
+func sandboxMemory(budget int64) int64 { return max(budget/4, 128<<20) }
+
+// maxStack ends a runaway recursion well before Go's own limit of 1 GB, which is more than
+// many nodes have. The deepest JSON that can be decoded needs about a tenth of it.
+const maxStack = 128 << 20
+
 // headroom is the part of a budget that the collector is not told about. Garbage
 // fills whatever limit Go is given, and that limit leaves out the program's own
 // code, and is overrun by what a burst allocates while a collection is under way.

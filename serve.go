@@ -2,6 +2,7 @@ package keelhaul
 
 import (
 	"context"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func (a App) serveCommand() *cobra.Command {
-	n := Node{Types: a.Types, Memory: defaultMemory()}
+	n := Node{Types: a.Types, Memory: defaultMemory(), Isolate: true}
 	var logs logFlags
 	cmd := &cobra.Command{
 		Use:   "serve --name NAME --data DIR --listen IP:PORT --http IP:PORT --join IP:PORT,... --keys DIR",
@@ -24,7 +25,9 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
-			dev.OnOrphaned(cancel)
+			if !Sandboxed() {
+				dev.OnOrphaned(cancel)
+			}
 			n.Log = logs.logger()
 			if a.Setup != nil {
 				if err := a.Setup(&n); err != nil {
@@ -32,6 +35,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 				}
 			}
 			limitMemory(n.Memory)
+			debug.SetMaxStack(maxStack)
 			n.resting, n.processors = returnMemory, ownProcessors()
 			return n.Run(ctx)
 		},

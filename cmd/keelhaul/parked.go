@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -122,6 +123,11 @@ func (c *cli) parkedShow() *cobra.Command {
 				row(w, "Parked", stuckTime(m))
 				row(w, "Tries", fmt.Sprintf("%d, the last on %s", m.Tries, m.Node))
 				row(w, "Reason", printable(m.Reason))
+				label := "Crash"
+				for line := range strings.Lines(m.Crash) {
+					row(w, label, printable(strings.ReplaceAll(strings.TrimRight(line, "\n"), "\t", "    ")))
+					label = ""
+				}
 			})
 		},
 	}
@@ -139,7 +145,7 @@ func (c *cli) unparkCommand(verb, short, done string) *cobra.Command {
 			}
 			return c.print(turn, func(w io.Writer) {
 				if turn.Position == 0 {
-					fmt.Fprintln(w, "The message was an answer whose asker has timed out, and is dropped.")
+					fmt.Fprintln(w, "The message needed no turn: it was a call, which now has its result, or an answer whose asker has timed out.")
 				} else {
 					fmt.Fprintf(w, done+"\n", turn.Position)
 				}

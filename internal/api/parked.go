@@ -22,6 +22,7 @@ type Stuck struct {
 	// Lists leave these out.
 	Body   json.RawMessage `json:"body,omitempty"`
 	Result *Resumed        `json:"result,omitempty"`
+	Crash  string          `json:"crash,omitempty"` // what a process printed when this message crashed it
 }
 
 // StuckList is a page of GET /v1/parked or GET /v1/refused. It covers some of the
@@ -41,7 +42,8 @@ type Unpark struct {
 }
 
 // Unparked answers it with the turn that the message has now had. An answer whose
-// asker has timed out meanwhile has none, and is just dropped.
+// asker has timed out meanwhile has none, and is just dropped. Nor has a call: it now
+// has its result, and its sequel follows.
 type Unparked struct {
 	Position ident.Position `json:"position,omitempty"`
 	Token    ident.Token    `json:"token,omitempty"`

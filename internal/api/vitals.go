@@ -36,7 +36,16 @@ type Report struct {
 	DiskFree    int64 `json:"disk_free_bytes"`
 	DiskSize    int64 `json:"disk_size_bytes"`
 
+	Crashes []Crash `json:"crashes,omitempty"` // of the last hour
+
 	Load Load `json:"load"`
+}
+
+// Crash is a piece of the application that has crashed a sandbox.
+type Crash struct {
+	Code   string `json:"code"`
+	Actor  string `json:"actor"` // of the latest
+	Reason string `json:"reason"`
 }
 
 // Hosted is a shard that a node runs.

@@ -2,13 +2,14 @@ package host
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/quarantine"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // Actors returns a page of a type's actors, which ends no later than the shard
@@ -49,21 +50,16 @@ func (h *Host) Items(ctx context.Context, a ident.Actor, collection, after strin
 	} else if typ == nil || typ.Collections[collection] == nil {
 		return api.Items{}, h.errOutdated(a, fmt.Errorf("it has no collection %q: %w", collection, app.ErrNewer))
 	}
-	if err := viewItems(typ, collection, page.Items); errors.Is(err, app.ErrNewer) {
-		return api.Items{}, h.errOutdated(a, err)
-	} else if err != nil {
-		return api.Items{}, api.Errorf(api.CodeHandlerFailed, "the items of %s cannot be shown: %v", a, err)
+	call := &quarantine.Call{
+		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.ViewItems, Name: typ.Name, Part: collection}, Input: app.Input{Actor: a}},
+		Number: uint64(page.Position),
 	}
-	return page, nil
-}
-
-// viewItems replaces stored values with what a handler would get for them.
-func viewItems(typ *app.Type, collection string, items []api.Item) (err error) {
-	defer guard(&err)
-	for i := range items {
-		if items[i].Value, err = typ.ViewItem(collection, items[i].Value); err != nil {
-			return fmt.Errorf("under the key %q: %w", items[i].Key, err)
-		}
+	for _, item := range page.Items {
+		call.Items = append(call.Items, app.Row{Name: item.Key, Value: item.Value})
 	}
-	return nil
+	shown, err := h.view(call, "items")
+	for i, value := range shown.Items {
+		page.Items[i].Value = value
+	}
+	return page, err
 }

@@ -1,8 +1,6 @@
 package host
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -12,6 +10,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/quarantine"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // failurePause keeps a failed attempt's slot taken. A service that fails at once
@@ -20,18 +21,19 @@ const failurePause = 100 * time.Millisecond
 
 // service is an [app.Service] with the node's limit on it.
 type service struct {
-	*app.Service
-	slots chan struct{}
+	*app.Service // nil if the program lacks it
+	slots        chan struct{}
 }
 
 func newService(s *app.Service) service { return service{s, make(chan struct{}, s.Concurrency)} }
 
-// absent stands in for a service that the program lacks. Its calls wait for a
-// program that has it.
-func absent(name journal.Agenda) service {
-	return newService(&app.Service{Concurrency: 1, Timeout: time.Second, Try: func(context.Context, string, []byte) (app.Result, error) {
-		return app.Result{}, fmt.Errorf("this program does not provide the service %q: add it to the node's Services", name)
-	}})
+// service finds one by name. The calls of one that the program lacks fail, and so wait
+// for a program that has it.
+func (h *Host) service(name string) service {
+	if s, ok := h.services[name]; ok {
+		return s
+	}
+	return service{slots: make(chan struct{}, 1)}
 }
 
 // calls makes a shard's calls to the outside.
@@ -84,11 +86,7 @@ func (c *calls) callerOf(name journal.Agenda) *caller {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.callers != nil && c.callers[name] == nil {
-		s, ok := c.services[string(name)]
-		if !ok {
-			s = absent(name)
-		}
-		fresh := &caller{timers: newTimers(c.shard, name), service: s}
+		fresh := &caller{timers: newTimers(c.shard, name), service: c.service(string(name))}
 		c.callers[name] = fresh
 		c.running.Go(func() { fresh.watch(fresh.begin) })
 	}
@@ -114,9 +112,9 @@ func (c *caller) begin(f journal.Firing) {
 		end()
 		return
 	}
-	// Nobody waits for this goroutine, since application code may never return.
+	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
-		found := c.try(f, call)
+		found := c.try(c.service, f.Actor, f.Name, call, false)
 		c.accept(f.Actor, timerLimits, &job{timer: f.Name, attempt: found, done: func(_ api.Ack, err error) {
 			end()
 			if err != nil {
@@ -128,33 +126,32 @@ func (c *caller) begin(f journal.Firing) {
 
 // awaits reports whether a timer is a call whose next attempt is the one due then.
 func awaits(call *pb.Timer, dueMs int64) bool {
-	return call != nil && call.Result == nil && call.DueMs == dueMs
+	return call != nil && call.Result == nil && !call.Parked && call.DueMs == dueMs
 }
 
-func (c *caller) try(f journal.Firing, call *pb.Timer) *attempt {
-	found, key := &attempt{dueMs: f.DueMs}, app.ExchangeOf(f.Name)
-	endSpan := c.traceAttempt(f, call)
-	func() {
-		ctx, cancel := context.WithTimeout(c.session.Context(), c.service.Timeout)
-		defer cancel()
-		defer guard(&found.err)
-		found.result, found.err = c.service.Try(ctx, key, call.Request)
-	}()
+// try makes an attempt at the call that a timer holds. The caller has one of the service's slots.
+func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer, crashed bool) *attempt {
+	ctx, found, key := sh.session.Context(), &attempt{dueMs: call.DueMs}, app.ExchangeOf(timer)
+	endSpan := sh.traceAttempt(actor, call)
+	if s.Service == nil {
+		found.err = fmt.Errorf("this program does not provide the service %q: add it to the node's Services", call.Service)
+	} else {
+		// A provider that ignores its context is abandoned, or it would keep the slot for ever.
+		var r sandbox.Return
+		r, found.err = sh.Quarantine.Await(ctx, &quarantine.Call{
+			Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.Provider, Name: call.Service}, Input: app.Input{Actor: actor, Body: call.Request}, Key: key},
+			Source: key, Crashed: crashed,
+		}, s.Timeout+sh.TurnTimeout)
+		found.result = r.Result
+	}
 	endSpan(found)
-	c.metrics.attempts.WithLabelValues(call.Service, endings[found.result.Ending]).Inc()
-	if found.err != nil && c.session.Context().Err() == nil {
-		c.callComplaint.Do(func() {
-			why := found.err.Error() // a provider words its errors for the log
-			if _, ok := errors.AsType[*panicked](found.err); ok {
-				why = discreet(found.err)
-			}
-			c.Env.Log.Warn("a call failed, and will be tried again",
-				"service", call.Service, "actor", f.Actor.String(), "key", key, "attempt", call.Attempts+1, "err", why)
+	sh.metrics.attempts.WithLabelValues(call.Service, endings[found.result.Ending]).Inc()
+	if found.err != nil && ctx.Err() == nil {
+		sh.callComplaint.Do(func() {
+			sh.Env.Log.Warn("a call failed, and will be tried again",
+				"service", call.Service, "actor", actor.String(), "key", key, "attempt", call.Attempts+1, "err", asFailure(found.err).ForLog)
 		})
-		select {
-		case <-time.After(failurePause):
-		case <-c.session.Context().Done():
-		}
+		wake.After(ctx, failurePause)
 	}
 	return found
 }
@@ -163,16 +160,34 @@ var endings = map[app.Ending]string{0: "failed", app.Replied: "replied", app.Ref
 
 // noteAttempt journals what an attempt found.
 func (a *activation) noteAttempt(j *job) error {
-	sh, found := a.shard, j.attempt
 	call, err := a.journal.Timer(j.timer)
-	if err != nil {
+	switch {
+	case err != nil:
 		return err
-	}
-	if !awaits(call, found.dueMs) {
+	case !awaits(call, j.attempt.dueMs):
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return nil
+	case sandbox.Is(j.attempt.err, sandbox.Crashed):
+		j.message, j.body, j.setAt = call.Message, call.Request, ident.Position(call.SetAt)
+		j.exchange, j.service = app.ExchangeOf(j.timer), call.Service
+		return j.providerFailed(j.attempt.err)
 	}
+	return a.reschedule(j, call, j.attempt)
+}
+
+// providerFailed is the failure by which a call is parked, or stays so.
+func (j *job) providerFailed(err error) error {
+	if failure := asFailure(err); failure.Kind == sandbox.Crashed {
+		j.crash = failure.Stack
+	}
+	return api.Errorf(api.CodeHandlerFailed, "the provider of %s failed, and the call has no result: %v", j.service, err)
+}
+
+// reschedule journals a call's result, or else the time of its next attempt.
+func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
+	sh := a.shard
 	call.Attempts++
+	call.Parked = false
 	if found.err == nil {
 		call.DueMs, call.Request = 0, nil // due by any clock
 		call.Result = &pb.Result{Ending: uint32(found.result.Ending), Data: found.result.Data}
@@ -183,4 +198,26 @@ func (a *activation) noteAttempt(j *job) error {
 		sh.calls.expect(journal.AgendaOf(call), a.actor.Slice(), call.DueMs)
 		sh.answer(j, api.Ack{}, nil)
 	})
+}
+
+// retryCall makes an attempt at a call that is parked. The actor waits for it, so that
+// an operator hears the outcome, and the call stays parked until it has a result.
+func (a *activation) retryCall(j *job) error {
+	sh := a.shard
+	call, err := a.journal.Timer(j.timer)
+	if err != nil {
+		return err
+	}
+	s := sh.service(call.Service)
+	select {
+	case s.slots <- struct{}{}:
+		defer func() { <-s.slots }()
+	case <-time.After(sh.TurnTimeout):
+		return api.Errorf(api.CodeOverloaded, "the service %s has as many attempts under way as it may; retry shortly", call.Service)
+	}
+	found := sh.try(s, a.actor, j.timer, call, true)
+	if found.err != nil {
+		return j.providerFailed(found.err)
+	}
+	return a.reschedule(j, call, found)
 }

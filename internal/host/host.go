@@ -30,6 +30,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/quarantine"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 	"github.com/keelhaul/keelhaul/internal/tracing"
 )
 
@@ -44,12 +46,14 @@ var (
 
 // Config is what a [Host] needs.
 type Config struct {
-	Env       env.Env
-	Name      string
-	Types     app.Registry
-	Services  app.Services
-	DB        pebble.Reader
-	Retention func() time.Duration
+	Env      env.Env
+	Name     string
+	Types    app.Registry
+	Services app.Services
+	// Quarantine runs their code. By default it has no sandbox, and remembers no death.
+	Quarantine *quarantine.Quarantine
+	DB         pebble.Reader
+	Retention  func() time.Duration
 	// ClusterVersion is the newest that every member is known to speak.
 	ClusterVersion func() uint32
 	Deliver        DeliverFunc
@@ -102,6 +106,9 @@ func New(c Config) *Host {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, 128<<20)
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
+	if c.Quarantine == nil {
+		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: sandbox.Program{Types: c.Types, Services: c.Services}})
+	}
 	h := &Host{
 		Config: c, services: map[string]service{},
 		loading: make(chan struct{}, maxLoading), slowLanes: make(chan struct{}, maxSlow),

@@ -1,12 +1,16 @@
 package host
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/quarantine"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 	"github.com/keelhaul/keelhaul/internal/tracing"
 )
 
@@ -43,9 +47,10 @@ type job struct {
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
 
-	slow   bool  // its handler overran, now or on an earlier try
-	cost   int64 // what it was admitted at
-	crowds bool  // it is counted in [Host.crowding] too
+	crash  string // how its handler crashed a sandbox, if it did
+	slow   bool   // its handler overran, now or on an earlier try
+	cost   int64  // what it was admitted at
+	crowds bool   // it is counted in [Host.crowding] too
 	done   func(api.Ack, error)
 }
 
@@ -54,6 +59,14 @@ type job struct {
 const jobOverhead = 1 << 10
 
 func (j *job) fingerprint() uint64 { return journal.Fingerprint(j.message, j.body) }
+
+// call is the job as a call into the application.
+func (j *job) call(code sandbox.Code, in app.Input) quarantine.Call {
+	return quarantine.Call{
+		Call:   sandbox.Call{Code: code, Input: in},
+		Source: cmp.Or(j.id, j.from, j.timer), Number: max(j.number, uint64(j.setAt)), Crashed: j.parked.GetCrash() != "",
+	}
+}
 
 // record is the job as history will show it.
 func (j *job) record(now time.Time) *pb.Record {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -22,6 +24,7 @@ import (
 // overruns or is missing. A full mailbox or a lost shard never reaches a handler.
 // And the count lives in one session's memory, so a failover starts it again.
 // A starved machine can make a sound handler overrun, so overruns are tolerated for longer.
+// A crash has been repeated already, in a sandbox of its own, and parks at once.
 const (
 	parkStrikes   = 5
 	parkSlowAfter = 2 * time.Minute // from the first strike, in place of ParkAfter
@@ -119,7 +122,7 @@ func (a *activation) turnAway(j *job, why error) {
 		p = &pb.Stuck{Record: j.record(sh.Env.Now()), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt))}
 		id := journal.ParkedID(j.from, j.timer, p.Number)
 		var out bool
-		if p.Tries, out = sh.parking.strike(suspect{a.actor, j.from, j.timer, p.Number}, j.slow); !out {
+		if p.Tries, out = sh.parking.strike(suspect{a.actor, j.from, j.timer, p.Number}, j.slow); !out && j.crash == "" {
 			sh.answer(j, api.Ack{}, why)
 			return
 		}
@@ -127,7 +130,7 @@ func (a *activation) turnAway(j *job, why error) {
 	} else {
 		p.Tries++
 	}
-	p.Record.Node, p.Record.Reason = sh.Name, failure.Detail
+	p.Record.Node, p.Record.Reason, p.Crash = sh.Name, failure.Detail, cmp.Or(j.crash, p.Crash)
 	if a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, why) }) != nil {
 		sh.answer(j, api.Ack{}, ErrNotHost)
 	}
@@ -157,7 +160,12 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 			return false, err
 		}
 	}
-	if !j.order.skip {
+	switch call := j.service != "" && j.result == nil; {
+	case call && !j.order.skip:
+		return false, a.retryCall(j)
+	case call: // its sequel is skipped, which never had an answer
+		j.result = &pb.Result{Ending: uint32(app.TimedOut)}
+	case !j.order.skip:
 		return true, nil
 	}
 	skipped := j.record(a.shard.Env.Now())

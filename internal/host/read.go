@@ -11,6 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/quarantine"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // Read returns an actor's state, with every turn committed before the call. It
@@ -27,21 +29,35 @@ func (h *Host) Read(ctx context.Context, a ident.Actor) (api.State, error) {
 	if err != nil {
 		return api.State{}, readError(err)
 	}
-	shown, err := view(typ, state)
-	if errors.Is(err, app.ErrNewer) {
-		return api.State{}, h.errOutdated(a, err)
-	} else if err != nil {
-		return api.State{}, api.Errorf(api.CodeHandlerFailed, "the state of %s cannot be shown: %v", a, err)
-	}
-	return api.State{Position: position, State: shown}, nil
+	shown, err := h.view(&quarantine.Call{
+		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: typ.Name}, Input: app.Input{Actor: a, State: state}},
+		Number: uint64(position),
+	}, "state")
+	return api.State{Position: position, State: shown.Output.Reply}, err
 }
 
-func view(typ *app.Type, state app.State) (shown []byte, err error) {
-	defer guard(&err)
-	if shown, err = typ.View(state); len(shown) > limits.Answer { // a binary form can be far smaller
-		return nil, fmt.Errorf("it is %d bytes as JSON, over the limit of %d: move what grows into an actor.Collection", len(shown), limits.Answer)
+// view has the application turn something of an actor's into JSON for a reader.
+func (h *Host) view(c *quarantine.Call, what string) (sandbox.Return, error) {
+	shown, err := h.Quarantine.Await(h.quit, c, h.TurnTimeout)
+	size := len(shown.Output.Reply)
+	for _, item := range shown.Items {
+		size += len(item)
 	}
-	return shown, err
+	if size > limits.Answer { // a binary form can be far smaller
+		err = fmt.Errorf("it is %d bytes as JSON, over the limit of %d: move what grows into an actor.Collection", size, limits.Answer)
+	}
+	code := api.CodeHandlerFailed
+	switch {
+	case err == nil:
+		return shown, nil
+	case h.quit.Err() != nil:
+		return sandbox.Return{}, ErrNotHost
+	case sandbox.Is(err, sandbox.NewerState):
+		return sandbox.Return{}, h.errOutdated(c.Input.Actor, err)
+	case sandbox.Is(err, sandbox.Overran): // as it may on a starved machine
+		code = api.CodeUnavailable
+	}
+	return sandbox.Return{}, api.Errorf(code, "the %s of %s cannot be shown: %v", what, c.Input.Actor, err)
 }
 
 var outcomes = map[pb.Outcome]api.Outcome{

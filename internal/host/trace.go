@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/tracing"
 )
@@ -36,13 +36,13 @@ func failureOf(err error) string {
 }
 
 // traceAttempt begins the span of one try at a call, and returns what ends it.
-func (c *caller) traceAttempt(f journal.Firing, call *pb.Timer) (end func(*attempt)) {
-	span := c.Tracer.Continue(call.Trace, tracing.Client)
+func (sh *shard) traceAttempt(actor ident.Actor, call *pb.Timer) (end func(*attempt)) {
+	span := sh.Tracer.Continue(call.Trace, tracing.Client)
 	if span == nil {
 		return func(*attempt) {}
 	}
 	span.Name("call", call.Service)
-	span.Text("keelhaul.actor", f.Actor.String())
+	span.Text("keelhaul.actor", actor.String())
 	span.Number("keelhaul.attempt", uint64(call.Attempts)+1)
 	return func(found *attempt) {
 		if found.err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // take gives a job its turn, if it is owed one, and sees that it is answered.
@@ -39,7 +40,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if handler == nil {
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	}
-	out, err := w.run(a, j, handler, app.Input{
+	out, err := w.run(a, j, app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: a.shard.Env.Rand,
 	})
@@ -60,13 +61,14 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 
 // objection says why a handler's run, which ended with err, cannot be a turn.
 func (a *activation) objection(j *job, out *app.Output, err error) error {
-	_, bad := errors.AsType[*app.BadMessage](err)
 	switch {
-	case bad && j.id != "":
+	case sandbox.Is(err, sandbox.BadMessage) && j.id != "":
 		return api.Errorf(api.CodeInvalid, "the body does not fit message %q: %v", j.message, err)
 	case err == errOverran || errors.Is(err, journal.ErrEnded):
 		return err
-	case errors.Is(err, app.ErrNewer) && j.id != "":
+	case err != nil && a.shard.session.Context().Err() != nil: // which may be why it failed
+		return journal.ErrEnded
+	case sandbox.Is(err, sandbox.NewerState) && j.id != "":
 		return a.shard.errOutdated(a.actor, err)
 	case err != nil:
 		return a.failed(j, err)
@@ -148,14 +150,26 @@ func (a *activation) release(j *job, t *journal.Turn) {
 func (a *activation) failed(j *job, err error) error {
 	sh := a.shard
 	sh.metrics.failures.Inc()
+	failure := asFailure(err)
+	if failure.Kind == sandbox.Crashed {
+		j.crash = failure.Stack
+	}
 	sh.complaint.Do(func() {
-		attrs := []any{"actor", a.actor.String(), "message", j.message, "err", discreet(err)}
-		if p, ok := errors.AsType[*panicked](err); ok {
-			attrs = append(attrs, "stack", string(p.stack))
+		attrs := []any{"actor", a.actor.String(), "message", j.message, "err", failure.ForLog}
+		if failure.Stack != "" && j.crash == "" { // a crash may quote a message, and stays with the parked one
+			attrs = append(attrs, "stack", failure.Stack)
 		}
 		sh.Env.Log.Error("a handler failed", attrs...)
 	})
 	return api.Errorf(api.CodeHandlerFailed, "the handler of %q failed, and the message is not applied: %v", j.message, err)
+}
+
+// asFailure takes any other error for one of the runtime's own, which quote no message.
+func asFailure(err error) *sandbox.Failure {
+	if failure, ok := errors.AsType[*sandbox.Failure](err); ok {
+		return failure
+	}
+	return sandbox.Failuref(sandbox.Failed, "%v", err)
 }
 
 // cancelTimers completes the output of a turn that ends its actor.

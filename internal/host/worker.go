@@ -3,12 +3,13 @@ package host
 import (
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/quarantine"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // maxIdleWorkers are kept, because a new goroutine pays to grow its stack.
@@ -66,55 +67,64 @@ type worker struct {
 	// What is running, for the alarm.
 	activation *activation
 	job        *job
+	call       quarantine.Call
 }
 
 var errOverran = errors.New("the handler overran")
 
-// panicked is a handler's panic.
-type panicked struct {
-	value any
-	stack []byte
-}
-
-func (p *panicked) Error() string { return fmt.Sprintf("panic: %v", p.value) }
-
-// guard turns a panic in application code into an error. It must be deferred.
-func guard(err *error) {
-	if value := recover(); value != nil {
-		*err = &panicked{value, debug.Stack()}
-	}
-}
-
-func (w *worker) run(a *activation, j *job, h *app.Handler, in app.Input) (app.Output, error) {
-	sh := a.shard
+func (w *worker) run(a *activation, j *job, in app.Input) (out app.Output, err error) {
+	sh, ctx := a.shard, a.shard.session.Context()
 	if j.slow = sh.hung.bars(a.actor, j); j.slow {
 		return app.Output{}, errors.New("it is still running from an earlier try")
 	}
 	w.activation, w.job = a, j
+	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, in)
+	if r, diverted, err := sh.Quarantine.Divert(ctx, &w.call, sh.TurnTimeout); diverted {
+		j.slow = sandbox.Is(err, sandbox.Overran)
+		w.forget()
+		return r.Output, err
+	}
+
 	if w.alarm == nil {
 		w.alarm = time.AfterFunc(sh.TurnTimeout, w.overrun)
 	} else {
 		w.alarm.Reset(sh.TurnTimeout)
 	}
-	out, err := call(h, in)
-	if !w.alarm.Stop() {
-		sh.hung.count(a.actor, j, -1)
-		return app.Output{}, errOverran
-	}
-	w.activation, w.job = nil, nil
-	return out, err
+	returned := false
+	defer func() {
+		switch {
+		case !w.alarm.Stop():
+			w.countHung(-1)
+			out, err = app.Output{}, errOverran
+		case !returned: // nothing can stop runtime.Goexit
+			go w.replace(sandbox.ErrGoexit)
+		default:
+			w.forget()
+		}
+	}()
+	r, err := sh.Quarantine.Run(ctx, &w.call)
+	returned = true
+	return r.Output, err
 }
 
-func call(h *app.Handler, in app.Input) (out app.Output, err error) {
-	defer guard(&err)
-	return h.Run(in)
-}
+// forget keeps an idle worker from holding on to its last message.
+func (w *worker) forget() { *w = worker{alarm: w.alarm} }
 
 func (w *worker) overrun() {
+	w.job.slow = true
+	w.countHung(+1)
+	w.replace(fmt.Errorf("it ran for more than %v; a turn must not wait", w.activation.shard.TurnTimeout))
+}
+
+func (w *worker) countHung(delta int) {
+	a := w.activation
+	a.shard.hung.count(a.actor, w.job, delta)
+	a.shard.Quarantine.Abandon(&w.call, delta)
+}
+
+// replace fails the job, and carries on in place of the goroutine that was running it.
+func (w *worker) replace(why error) {
 	a, j := w.activation, w.job
-	sh := a.shard
-	j.slow = true
-	sh.hung.count(a.actor, j, +1)
-	a.turnAway(j, a.failed(j, fmt.Errorf("it ran for more than %v; a turn must not wait", sh.TurnTimeout)))
-	sh.workers.work(a)
+	a.turnAway(j, a.failed(j, why))
+	a.shard.workers.work(a)
 }

@@ -54,7 +54,7 @@ func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Curs
 			} else if !whole || item.Record == nil {
 				return malformed(it.Key())
 			}
-			item.Record.Body, item.Record.Result = nil, nil
+			item.Record.Body, item.Record.Result, item.Crash = nil, nil, ""
 			page = append(page, item)
 		}
 		return nil

@@ -8,7 +8,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// A parked message is mail or a timer that is not consumed, and tried only now and then.
+// A parked message is mail, a timer or a call that is not consumed, and tried only now and then.
 // Its own row says so: the count of mail from its sender, or the timer. Every
 // turn reads that row anyway, so actors with nothing parked pay nothing. A second
 // row has a copy of the message, for operators and retries. The two are written
@@ -36,7 +36,8 @@ func Park(p *pb.Stuck) Aside {
 		if timer != nil {
 			timer.Parked = true
 			d.put(kindTimer, string(p.Timer), timer)
-			d.write(kindDue, dueOrder(timer.DueMs), p.Timer, nil, true)
+			k, order := AgendaOf(timer).place(timer.DueMs)
+			d.write(k, order, p.Timer, nil, true)
 		}
 		return err
 	}

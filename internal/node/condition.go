@@ -105,6 +105,7 @@ func (s *supervisor) review() {
 	s.disk.Fail(table.CheckVersion(s.cfg.ClusterVersion)) // before the store meets an entry that it cannot apply
 	s.disk.SetAlone(len(table.Members) == 1)
 	if !s.active.Load() && s.disk.Trusted() && s.disk.Err() == nil {
+		s.warnPeers()
 		s.disk.Fail(s.store.Start())
 		s.active.Store(s.disk.Err() == nil)
 	}

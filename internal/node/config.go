@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/keys"
 	"github.com/keelhaul/keelhaul/internal/membership"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // Config describes a node. Errors name its fields by their flags.
@@ -24,6 +25,10 @@ type Config struct {
 	Env      env.Env
 	Types    app.Registry
 	Services app.Services
+	// Sandbox, if set, starts a child process that runs their code.
+	Sandbox sandbox.Launch
+	// Cores, unless zero, is how many endless loops in that code it takes to end the node.
+	Cores int
 
 	Name      string   // unique in the cluster
 	Data      string   // the data folder

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,8 +19,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/membership"
+	"github.com/keelhaul/keelhaul/internal/quarantine"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/router"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 	"github.com/keelhaul/keelhaul/internal/tracing"
 	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/internal/vitals"
@@ -33,18 +37,19 @@ type life struct {
 	cfg  Config
 	self membership.Member
 
-	disk      *disk.Disk
-	transport *transport.Transport
-	members   *membership.Membership
-	witness   *witness.Witness
-	store     *replication.Store
-	directory *directory.Directory
-	host      *host.Host
-	router    *router.Router
-	monitor   *vitals.Monitor
-	tracer    *tracing.Tracer // nil unless there is a collector
-	backups   *backups
-	api       *gateway.Gateway
+	disk       *disk.Disk
+	transport  *transport.Transport
+	members    *membership.Membership
+	witness    *witness.Witness
+	store      *replication.Store
+	directory  *directory.Directory
+	quarantine *quarantine.Quarantine
+	host       *host.Host
+	router     *router.Router
+	monitor    *vitals.Monitor
+	tracer     *tracing.Tracer // nil unless there is a collector
+	backups    *backups
+	api        *gateway.Gateway
 
 	wired  atomic.Bool    // gossip may call into the other parts
 	chores sync.WaitGroup // which a stalled disk can hold up, so only end waits for them
@@ -102,8 +107,12 @@ func begin(cfg Config) (*life, error) {
 		CacheBytes: int(cfg.tipMemory()), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery, Crowded: cfg.Crowded,
 	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
+	l.quarantine = quarantine.Open(quarantine.Config{
+		Env: e, Program: sandbox.Program{Types: cfg.Types, Services: cfg.Services}, File: e.FS.PathJoin(cfg.Data, "quarantine"), Launch: cfg.Sandbox,
+	})
+	l.quarantine.Listen(l.transport)
 	l.host = host.New(host.Config{
-		Env: e, Name: cfg.Name, Types: cfg.Types, Services: cfg.Services, DB: d.DB, Fail: d.Fail, Tracer: l.tracer,
+		Env: e, Name: cfg.Name, Types: cfg.Types, Services: cfg.Services, Quarantine: l.quarantine, DB: d.DB, Fail: d.Fail, Tracer: l.tracer,
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
@@ -129,7 +138,7 @@ func begin(cfg Config) (*life, error) {
 }
 
 // live returns nil once ctx has ended and the shards are handed over, and an
-// error as soon as the disk has failed.
+// error as soon as the disk has failed or the application has taken the processors.
 func (l *life) live(ctx context.Context) error {
 	living, stop := context.WithCancel(ctx)
 	checked := make(chan struct{})
@@ -139,13 +148,27 @@ func (l *life) live(ctx context.Context) error {
 	}()
 	l.chores.Go(func() { l.rest(living) })
 	l.chores.Go(func() { l.watchShards(living) })
-	l.supervise(ctx, checked)
+	spinning := make(chan error, 1)
+	go func() {
+		spinning <- l.quarantine.AwaitSpinning(living, l.cfg.Cores)
+		stop()
+	}()
+	l.supervise(living, checked)
 	stop()
 	<-checked
+	if err := <-spinning; err != nil {
+		l.warnPeers()
+		return err
+	}
 	if l.disk.Err() == nil {
 		l.leave()
 	}
 	return l.disk.Err()
+}
+
+// warnPeers tells the nodes that may host this one's actors which code is suspect.
+func (l *life) warnPeers() {
+	l.quarantine.Warn(l.transport, slices.Sorted(maps.Keys(l.directory.Table().ReplicaPeers(l.self.ID))))
 }
 
 // end stops the parts, those that use another before it.
@@ -165,6 +188,7 @@ func (l *life) end() error {
 		l.directory.Close()
 		l.store.Close()
 		l.host.Close()
+		l.quarantine.Close()
 		l.monitor.Close()
 		l.tracer.Close()
 		l.backups.cuts.Close()

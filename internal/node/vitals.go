@@ -36,7 +36,7 @@ func (l *life) newMonitor() *vitals.Monitor {
 		Env: cfg.Env, Transport: l.transport, Host: l.host, Types: types,
 		Status: view.Status, Table: l.directory.Table, Alive: l.alive,
 		Describe: func(r *api.Report) {
-			r.Version, r.Waiting, r.Stalled = cfg.Version, "", l.stalls.list()
+			r.Version, r.Waiting, r.Stalled, r.Crashes = cfg.Version, "", l.stalls.list(), l.quarantine.Crashes()
 			if err := view.Ready(); err != nil {
 				r.Waiting = err.Detail
 			}

@@ -130,6 +130,22 @@ func (s *Shard) Involves(n ident.Node) bool {
 	return slices.Contains(s.Replicas, n) || slices.Contains(s.Target, n)
 }
 
+// ReplicaPeers are the members with which a node shares a group, or is about to.
+func (t *Table) ReplicaPeers(n ident.Node) map[ident.Node]bool {
+	peers := map[ident.Node]bool{}
+	for s := range t.Groups {
+		if !s.Involves(n) {
+			continue
+		}
+		for _, id := range slices.Concat(s.Replicas, s.Target) {
+			if id != n && t.Seated(id) {
+				peers[id] = true
+			}
+		}
+	}
+	return peers
+}
+
 // Middle is where the shard would split.
 func (s *Shard) Middle() ident.Slice { return (s.Range.Start + s.Range.End) / 2 }
 

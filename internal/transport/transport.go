@@ -45,6 +45,7 @@ const (
 	_ // not in use
 	KindStats
 	KindDetour
+	KindQuarantine
 )
 
 // MaxPayload is the size of the largest post, call or answer.

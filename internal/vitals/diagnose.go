@@ -152,6 +152,7 @@ func (d *diagnosis) work() {
 		d.add("parked", api.Warning, nil, fmt.Sprintf("Parked after failing repeatedly: %s.", count(parked, "message")),
 			"Later mail from the same sender waits. See `keelhaul parked`; mend the handler and deploy, or skip the message.")
 	}
+	d.crashes()
 	d.about("mail_stuck", api.Warning, d.reporting(func(r *api.Report) bool { return r.StuckRoutes > 0 }),
 		"Mail between actors keeps failing to leave %s.", "Its receiver is unavailable, overloaded or has a message parked. It is kept, and goes when that ends.")
 	d.about("overloaded", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Shed > 0 }),
@@ -160,6 +161,20 @@ func (d *diagnosis) work() {
 		"Handlers panic, overrun or fail on %s.", `Search that node's log for "a handler failed".`)
 	d.about("calls", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.FailedCalls > 0 }),
 		"Calls to outside services fail on %s.", `They are repeated under the same keys. Search that node's log for "a call failed".`)
+}
+
+// crashes adds a finding for each piece of code that crashes, however many nodes have seen it.
+func (d *diagnosis) crashes() {
+	nodes, example := map[string][]string{}, map[string]api.Crash{}
+	for _, name := range d.reporting(func(*api.Report) bool { return true }) {
+		for _, c := range d.Reports[name].Crashes {
+			nodes[c.Code], example[c.Code] = append(nodes[c.Code], name), c
+		}
+	}
+	for _, code := range slices.Sorted(maps.Keys(nodes)) {
+		d.add("crash", api.Warning, nodes[code], fmt.Sprintf("On %s, %s failed for %q: %s.", list(nodes[code]), code, example[code].Actor, example[code].Reason),
+			"That code now runs in a child process, which is slower. `keelhaul parked show` has the crash of a parked message. Mend the code and deploy.")
+	}
 }
 
 func (d *diagnosis) setup() {

@@ -39,7 +39,7 @@ func (w *Witness) nextRound(t *placement.Table, alive map[ident.Node]string) []i
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	var near, up, absent []ident.Node
-	replicas := replicaPeers(t, w.evidence.self)
+	replicas := t.ReplicaPeers(w.evidence.self)
 	consider := func(id ident.Node, name string) {
 		p := w.evidence.peers[id]
 		if p == nil {

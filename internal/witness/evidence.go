@@ -74,7 +74,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 
 	// Replica peers saw its votes, so theirs are the marks that matter most.
 	var awaited []string
-	for id := range replicaPeers(t, e.self) {
+	for id := range t.ReplicaPeers(e.self) {
 		// Silence means that it is down once it has lasted, or if its replacement speaks.
 		p, name := e.peers[id], t.Member(id).Name
 		if p == nil || p.said == nil && (alive(id) || p.asked <= patience && !recorded[name]) {
@@ -85,22 +85,6 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		return "it shares shards with " + list(awaited) + ", which seem to be up but have not answered"
 	}
 	return ""
-}
-
-// replicaPeers are the members with which self shares a group, or is about to.
-func replicaPeers(t *placement.Table, self ident.Node) map[ident.Node]bool {
-	peers := map[ident.Node]bool{}
-	for s := range t.Groups {
-		if !s.Involves(self) {
-			continue
-		}
-		for _, id := range slices.Concat(s.Replicas, s.Target) {
-			if id != self && t.Seated(id) {
-				peers[id] = true
-			}
-		}
-	}
-	return peers
 }
 
 // needed reports whether a peer may yet need this disk as a witness. It does not

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/memmap"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
@@ -33,6 +35,8 @@ type Cluster struct {
 	Nodes  []*Node
 	Client *client.Client
 	HTTP   *http.Client
+	// Mortal gives the nodes that start from now on a sandbox, and lets [fatal.Die] kill them.
+	Mortal bool
 
 	t     *testing.T
 	types []actor.Definition
@@ -50,7 +54,8 @@ type Node struct {
 	cluster *Cluster
 	stop    context.CancelFunc
 	exited  chan struct{}
-	err     *error // of the latest process, once it has exited
+	died    *atomic.Bool // the latest process, by fatal.Die
+	err     *error       // of the latest process, once it has exited
 }
 
 // Run plays a story in a bubble. The cluster has no nodes yet.
@@ -111,6 +116,22 @@ func (c *Cluster) Found(nodes int, settings ...string) {
 	time.Sleep(5 * time.Second)
 }
 
+// Supervise passes that much time, and starts each node again within a second of its
+// death by [fatal.Die]. It returns how many there were.
+func (c *Cluster) Supervise(d time.Duration) (deaths int) {
+	for end := time.Now().Add(d); time.Now().Before(end); {
+		time.Sleep(time.Second)
+		for _, n := range c.Nodes {
+			if n.stop != nil && n.died.Load() {
+				deaths++
+				n.Kill()
+				n.Start()
+			}
+		}
+	}
+	return deaths
+}
+
 // Must ends the test at an error.
 func (c *Cluster) Must(err error) {
 	c.t.Helper()
@@ -130,6 +151,15 @@ func (n *Node) Start() {
 	ctx, stop := context.WithCancel(context.Background())
 	exited, err := make(chan struct{}), new(error)
 	n.stop, n.exited, n.err = stop, exited, err
+	died := new(atomic.Bool)
+	if n.died = died; n.cluster.Mortal {
+		fatal.Arm(&config, func() {
+			if ctx.Err() == nil && !died.Swap(true) {
+				n.Mapped.Kill()
+				n.cluster.Net.Crash(n.IP)
+			}
+		})
+	}
 	go func() {
 		defer close(exited)
 		*err = node.Run(ctx, config)

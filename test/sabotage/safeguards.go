@@ -141,7 +141,7 @@ var safeguards = []safeguard{
 	{
 		name: "size of a state's view",
 		file: "internal/host/read.go",
-		find: "len(shown) > limits.Answer", put: "!BROKEN && len(shown) > limits.Answer",
+		find: "size > limits.Answer", put: "!BROKEN && size > limits.Answer",
 		pkg: "test/sizes", test: "TestStateTooLargeToShowIsAnErrorOnEveryNode",
 		unseen: "the read fails either way",
 	},
@@ -305,9 +305,39 @@ var safeguards = []safeguard{
 	{
 		name: "a call's stable key",
 		file: "internal/host/calls.go",
-		find: "app.ExchangeOf(f.Name)",
-		put:  "app.ExchangeOf(f.Name); if BROKEN && call.Attempts > 0 { key = app.NewExchange(c.Env.Rand) }",
+		find: "app.ExchangeOf(timer)",
+		put:  "app.ExchangeOf(timer); if BROKEN && call.Attempts > 0 { key = app.NewExchange(sh.Env.Rand) }",
 		test: "TestCallKeepsItsKeyThroughFailuresAndHosts", seed: 1,
+	},
+	{
+		name: "record of running calls",
+		file: "internal/quarantine/quarantine.go",
+		find: "len(d.Calls) > 0", put: "!BROKEN && len(d.Calls) > 0",
+		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied",
+	},
+	{
+		name: "warning of peers after a death",
+		file: "internal/quarantine/peers.go",
+		find: "count == 0", put: "BROKEN || count == 0",
+		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied",
+	},
+	{
+		name: "probation of a handler",
+		file: "internal/quarantine/suspects.go",
+		find: "proven, abandoned >= isolateAbandoned, s.onProbation(id.code):", put: "!BROKEN && (proven || s.onProbation(id.code)), abandoned >= isolateAbandoned:",
+		pkg: "test/poison", test: "TestManyFatalTimersCostNoMoreDeathsThanOne",
+	},
+	{
+		name: "a crash is repeated alone",
+		file: "internal/sandbox/pool.go",
+		find: "if !Is(err, Crashed) {", put: "if BROKEN || !Is(err, Crashed) {",
+		pkg: "test/poison", test: "TestWhatRanBesideAFatalMessageIsNotParked",
+	},
+	{
+		name: "a parked crash stays isolated",
+		file: "internal/host/job.go",
+		find: `j.parked.GetCrash() != ""`, put: `!BROKEN && j.parked.GetCrash() != ""`,
+		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied",
 	},
 	{
 		name: "an answer ends its time-out",

@@ -1371,11 +1371,13 @@ func (x *Timer) GetResult() *Result {
 
 // Stuck is a parked message, or in brief a refused one.
 type Stuck struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Record        *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`  // with the reason
-	Timer         []byte                 `protobuf:"bytes,2,opt,name=timer,proto3" json:"timer,omitempty"`    // the name of the timer's row
-	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // the mail's, the position that set the timer, or that of the refusal
-	Tries         uint32                 `protobuf:"varint,4,opt,name=tries,proto3" json:"tries,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`  // with the reason
+	Timer  []byte                 `protobuf:"bytes,2,opt,name=timer,proto3" json:"timer,omitempty"`    // the name of the timer's row
+	Number uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // the mail's, the position that set the timer, or that of the refusal
+	Tries  uint32                 `protobuf:"varint,4,opt,name=tries,proto3" json:"tries,omitempty"`
+	// What a process printed when this message crashed it. It is retried only in a sandbox.
+	Crash         string `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1436,6 +1438,13 @@ func (x *Stuck) GetTries() uint32 {
 		return x.Tries
 	}
 	return 0
+}
+
+func (x *Stuck) GetCrash() string {
+	if x != nil {
+		return x.Crash
+	}
+	return ""
 }
 
 var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
@@ -1562,12 +1571,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\fR\arequest\x12\x1a\n" +
 	"\battempts\x18\n" +
 	" \x01(\rR\battempts\x120\n" +
-	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"}\n" +
+	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\x93\x01\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
-	"\x05tries\x18\x04 \x01(\rR\x05tries*0\n" +
+	"\x05tries\x18\x04 \x01(\rR\x05tries\x12\x14\n" +
+	"\x05crash\x18\x05 \x01(\tR\x05crash*0\n" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +

@@ -33,7 +33,7 @@ function cells(m) {
 function parkedRow(m) {
   const body = h('div'), outcome = h('p.outcome'), actions = h('td.actions');
   const complain = error => fill(outcome, h('span.bad', plain(error.message)));
-  const showBody = () => call(`/v1/parked/message?${new URLSearchParams({actor: m.actor, id: m.id})}`).then(whole => fill(body, json(whole.body)), complain);
+  const showBody = () => call(`/v1/parked/message?${new URLSearchParams({actor: m.actor, id: m.id})}`).then(whole => fill(body, json(whole.body), whole.crash && h('pre.crash', whole.crash)), complain);
   const act = (verb, done) => {
     fill(outcome, h('span.muted', 'Working…'));
     call(`/v1/parked/${verb}`, {actor: m.actor, id: m.id}).then(({position}) => {
@@ -45,6 +45,6 @@ function parkedRow(m) {
     h('button.retry', {click: () => act('retry', 'Taken')}, 'Retry'),
     h('button.skip', {click: () => confirm(`Skip this ${m.message} for good? It will never be applied.`) && act('skip', 'Skipped')}, 'Skip'));
   return h('tr', cells(m),
-    h('td.grow.wrap', plain(m.reason), h('details', {toggle: showBody}, h('summary.muted', `${count(m.tries ?? 0, 'attempt')}, the last on ${m.node}. Show the body`), body), outcome),
+    h('td.grow.wrap', plain(m.reason), h('details', {toggle: showBody}, h('summary.muted', `${count(m.tries ?? 0, 'attempt')}, the last on ${m.node}. Show the body and any crash`), body), outcome),
     actions);
 }

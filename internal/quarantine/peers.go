@@ -1,0 +1,58 @@
+package quarantine
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
+	"github.com/keelhaul/keelhaul/internal/transport"
+)
+
+// warnTimeout bounds the wait for a peer that neither answers nor refuses. If that one
+// goes on to host the culprit, the price is one more death.
+const warnTimeout = time.Second
+
+// Listen has peers' warnings taken in, and answered with what this node knows.
+func (q *Quarantine) Listen(t *transport.Transport) {
+	t.HandleCall(transport.KindQuarantine, func(_ ident.Node, history []byte, answer func([]byte)) {
+		q.merge(history)
+		answer(codec.Encode(q.history()))
+	})
+}
+
+// Warn exchanges histories with peers, if this node knows of a recent death. A node
+// calls it before it takes part in any election.
+func (q *Quarantine) Warn(t *transport.Transport, peers []ident.Node) {
+	history := q.history()
+	if count, _ := recent(history.Deaths, q.env.Now()); count == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), warnTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, peer := range peers {
+		calls.Go(func() {
+			if theirs, err := t.Call(ctx, peer, transport.KindQuarantine, codec.Encode(history)); err == nil {
+				q.merge(theirs)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// history returns a value that never changes.
+func (q *Quarantine) history() *pb.History {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.suspects.history
+}
+
+func (q *Quarantine) merge(encoded []byte) {
+	var theirs pb.History
+	if theirs.UnmarshalVT(encoded) == nil {
+		q.learn(theirs.Deaths...)
+	}
+}

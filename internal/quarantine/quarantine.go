@@ -1,0 +1,274 @@
+// Package quarantine keeps one bad message from killing node after node.
+//
+// Go cannot recover from a stack overflow, from running out of memory or from os.Exit.
+// The message that caused it is not consumed, so it would kill each of its shard's hosts
+// in turn, for ever. That is ended in three steps:
+//
+//  1. Every call into the application is noted in a mapped file while it runs
+//     (recorder.go). What a node finds there when it starts was running when it died.
+//  2. The node tells its replica peers before it votes (peers.go). Once a majority of a
+//     shard's replicas have died, no host can be elected until one is back, so every
+//     later host knows. That is two deaths with three replicas, and three with five.
+//  3. A suspect runs in a child process (package sandbox). If it ends that, it has failed
+//     like a handler that panics. If it does not, its turn counts as any other.
+//
+// So a death never convicts, and nobody has to tell os.Exit from SIGKILL, or the culprit
+// from what ran beside it. To be suspected costs an innocent message some milliseconds.
+package quarantine
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
+	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+// callID names a call, and is the same wherever and whenever that is repeated.
+type callID struct{ code, call uint64 }
+
+// Call is a call into the application.
+type Call struct {
+	sandbox.Call
+	// Source and Number tell it from the actor's other calls of the same code. For a turn
+	// they are a client's id, or a sender or a timer and the number that goes with it.
+	Source string
+	Number uint64
+	// Crashed says that the call is known to have ended a process.
+	Crashed bool
+}
+
+func (c *Call) id() callID {
+	var buffer [256]byte
+	b := appendText(appendText(append(buffer[:0], byte(c.Role)), c.Name), c.Part)
+	code := xxhash.Sum64(b)
+	b = binary.AppendUvarint(appendText(appendText(b, c.Input.Actor.Key), c.Source), c.Number)
+	return callID{code, max(xxhash.Sum64(b), 1)}
+}
+
+func appendText(b []byte, text string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(text))), text...)
+}
+
+// Config is what a [Quarantine] needs.
+type Config struct {
+	Env     env.Env
+	Program sandbox.Program
+	// File is the recorder's, which no other process may be using. Without one, or without
+	// Env.Map, the node learns nothing from its own death.
+	File string
+	// Launch starts a sandbox. If it is nil, calls run in the node until they are convicted.
+	Launch sandbox.Launch
+}
+
+// Quarantine is the one door to the application's code.
+type Quarantine struct {
+	env      env.Env
+	program  sandbox.Program
+	pool     *sandbox.Pool // nil if there is no sandbox
+	recorder recorder
+	overran  chan struct{} // a call has been abandoned
+
+	isolated, crashed prometheus.Counter
+	complaint         rate.Sometimes
+
+	wary     atomic.Bool // suspects.any, so that a node with no suspects takes no lock
+	mu       sync.Mutex
+	suspects *suspects
+	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
+}
+
+// crash is a call that has ended a sandbox of its own.
+type crash struct {
+	id      callID
+	actor   string
+	failure *sandbox.Failure
+	at      time.Time
+}
+
+// Open reads what the node's last process was running when it ended.
+func Open(c Config) *Quarantine {
+	metrics := promauto.With(c.Env.Metrics)
+	q := &Quarantine{
+		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{},
+		overran: make(chan struct{}, 1), complaint: rate.Sometimes{Interval: time.Minute},
+		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were made in a child process."}),
+		crashed:  metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_crashes_total", Help: "Those of them that crashed it."}),
+	}
+	if c.Launch != nil {
+		q.pool = sandbox.NewPool(c.Launch)
+	}
+	q.recorder = newRecorder(mapFile(c))
+	deaths := q.recorder.load().Deaths
+	if d := q.recorder.running(); len(d.Calls) > 0 {
+		d.Id, d.TimeMs = c.Env.Rand.Uint64(), c.Env.Now().UnixMilli()
+		deaths = append(deaths, d)
+		c.Env.Log.Warn("this node died while it ran the application's code; those calls are now suspects", "calls", len(d.Calls), "sandbox", q.pool != nil)
+	}
+	q.learn(deaths...)
+	q.recorder.clear()
+	return q
+}
+
+// mapFile never unmaps, since an abandoned call may return at any time and free its slot.
+func mapFile(c Config) []byte {
+	if c.File != "" && c.Env.Map != nil {
+		memory, _, err := c.Env.Map(c.File, fileBytes)
+		if err == nil {
+			return memory
+		}
+		c.Env.Log.Error("if a handler crashes this node, the node will not know which", "err", err)
+	}
+	return make([]byte, fileBytes)
+}
+
+// Close notes that the node has ended in good order.
+func (q *Quarantine) Close() {
+	q.recorder.clear()
+	if q.pool != nil {
+		q.pool.Close()
+	}
+}
+
+func (q *Quarantine) learn(deaths ...*pb.Death) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.suspects.learn(deaths, q.env.Now())
+	q.recorder.save(q.suspects.history)
+	q.wary.Store(q.suspects.any())
+}
+
+// Run makes a call in the node, on this goroutine, as [sandbox.Program.Run] does. It is
+// for a call that [Quarantine.Divert] has passed.
+func (q *Quarantine) Run(ctx context.Context, c *Call) (sandbox.Return, error) {
+	id := c.id()
+	defer q.recorder.enter(id).leave(id)
+	return q.program.Run(ctx, &c.Call)
+}
+
+// Abandon counts a call that has overrun in the node, or with -1 one that has returned after all.
+func (q *Quarantine) Abandon(c *Call, delta int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.suspects.abandon(c.id().code, delta); delta > 0 {
+		wake.Up(q.overran)
+	}
+	q.wary.Store(q.suspects.any())
+}
+
+// Divert deals with a call unless it may run in the node, and reports whether it has.
+// timeout is what the call would be allowed there. Besides the errors of
+// [Quarantine.Run], it can end with that of ctx.
+func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration) (r sandbox.Return, diverted bool, err error) {
+	if !c.Crashed && !q.wary.Load() {
+		return r, false, nil
+	}
+	id := c.id()
+	q.mu.Lock()
+	v, last := q.suspects.judge(id, q.env.Now()), q.crashes[c.Code]
+	q.mu.Unlock()
+	switch {
+	case c.Crashed:
+		v = convicted
+	case v == trusted:
+		return r, false, nil
+	case last.id == id && time.Since(last.at) < probation:
+		// Two crashes can take longer than a client waits. Its retry gets the answer at once.
+		return r, true, last.failure
+	}
+
+	err = errors.New("the program has not set Node.Isolate")
+	if q.pool != nil {
+		// A call that is eating memory is given the time to show it.
+		r, err = q.pool.Run(ctx, &c.Call, 2*timeout)
+		if !errors.Is(err, sandbox.ErrUnavailable) {
+			q.isolated.Inc()
+			if failure, ok := err.(*sandbox.Failure); ok && failure.Kind == sandbox.Crashed {
+				q.convict(c, failure)
+			}
+			return r, true, err
+		}
+	}
+	q.complaint.Do(func() { q.env.Log.Warn("suspect code cannot be run in a sandbox", "code", c.Code.String(), "err", err) })
+	if v == convicted {
+		return r, true, sandbox.Failuref(sandbox.Failed, "it has crashed or hung this program too often, and is not run for now, since %v", err)
+	}
+	return r, false, nil
+}
+
+func (q *Quarantine) convict(c *Call, failure *sandbox.Failure) {
+	id := c.id()
+	q.crashed.Inc()
+	q.prove(id)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.crashes[c.Code] = crash{id, c.Input.Actor.String(), failure, time.Now()}
+}
+
+// prove records that some code is deadly. The history keeps only the latest proof for each.
+func (q *Quarantine) prove(id callID) {
+	q.learn(&pb.Death{Id: id.code, TimeMs: q.env.Now().UnixMilli(), Proven: true, Codes: []uint64{id.code}, Calls: []uint64{id.call}})
+}
+
+// Await makes a call wherever it may run, and gives up on it after the timeout. It costs
+// a goroutine, which a turn avoids by using [Quarantine.Divert] and [Quarantine.Run] itself.
+func (q *Quarantine) Await(ctx context.Context, c *Call, timeout time.Duration) (sandbox.Return, error) {
+	if r, diverted, err := q.Divert(ctx, c, timeout); diverted {
+		return r, err
+	}
+	var (
+		r        sandbox.Return
+		err      error = sandbox.ErrGoexit // unless the call returns
+		returned       = make(chan struct{})
+	)
+	go func() {
+		defer close(returned)
+		ctx := ctx
+		if c.Role == sandbox.Provider {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, q.program.Services[c.Name].Timeout)
+			defer cancel()
+		}
+		r, err = q.Run(ctx, c)
+	}()
+	overrun := time.NewTimer(timeout)
+	defer overrun.Stop()
+	select {
+	case <-returned:
+		return r, err
+	case <-overrun.C:
+		q.Abandon(c, +1)
+		go func() {
+			<-returned
+			q.Abandon(c, -1)
+		}()
+		return sandbox.Return{}, sandbox.Failuref(sandbox.Overran, "it ran for more than %v", timeout)
+	}
+}
+
+// Crashes lists the code that this process has lately seen to crash a sandbox.
+func (q *Quarantine) Crashes() (crashes []api.Crash) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	maps.DeleteFunc(q.crashes, func(_ sandbox.Code, c crash) bool { return time.Since(c.at) > recently })
+	for code, c := range q.crashes {
+		crashes = append(crashes, api.Crash{Code: code.String(), Actor: c.actor, Reason: c.failure.ForLog})
+	}
+	slices.SortFunc(crashes, func(a, b api.Crash) int { return cmp.Compare(a.Code, b.Code) })
+	return crashes
+}

@@ -1,0 +1,118 @@
+package quarantine
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
+)
+
+var program = sandbox.Program{Types: app.Registry{"shipment": {Handlers: map[string]*app.Handler{
+	"carrier_event": {Run: func(app.Input) (app.Output, error) { return app.Output{}, nil }},
+}}}}
+
+func open(file string) *Quarantine {
+	return Open(Config{Env: env.System(slog.New(slog.DiscardHandler)), Program: program, File: file})
+}
+
+func call(number uint64) *Call {
+	return &Call{Source: "0123456789abcdef", Number: number, Call: sandbox.Call{
+		Code:  sandbox.Code{Role: sandbox.Handler, Name: "shipment", Part: "carrier_event"},
+		Input: app.Input{Actor: ident.Actor{Type: "shipment", Key: "MSKU1234567"}},
+	}}
+}
+
+func TestWithoutASandboxACallIsRefusedAfterThreeDeaths(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "quarantine")
+	for deaths := range 4 {
+		q := open(file)
+		if _, diverted, _ := q.Divert(t.Context(), call(2), time.Second); diverted {
+			t.Errorf("after %d deaths, another call was refused", deaths)
+		}
+		_, diverted, err := q.Divert(t.Context(), call(1), time.Second)
+		if diverted != (deaths == 3) || diverted && !strings.Contains(err.Error(), "Node.Isolate") {
+			t.Errorf("after %d deaths: %v, %v", deaths, diverted, err)
+		}
+		q.recorder.enter(call(1).id())
+	}
+}
+
+func TestAnOrderlyEndIsNoDeath(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "quarantine")
+	q := open(file)
+	q.recorder.enter(call(1).id())
+	q.Close()
+	if history := open(file).history(); len(history.Deaths) > 0 {
+		t.Error(history)
+	}
+}
+
+func TestTheHistoryKeepsTheNewestDeathsThatFit(t *testing.T) {
+	s, now := newSuspects(), time.Now()
+	for i := range int64(10) {
+		s.learn([]*pb.Death{{Id: uint64(i), TimeMs: i, Calls: make([]uint64, slotCount), Codes: make([]uint64, slotCount)}}, now)
+	}
+	r := newRecorder(make([]byte, fileBytes))
+	r.save(s.history)
+	if deaths := r.load().Deaths; len(deaths) != 2 || deaths[0].Id != 9 {
+		t.Errorf("%d deaths are left", len(deaths))
+	}
+	r.history[100]++
+	if deaths := r.load().Deaths; len(deaths) != 0 {
+		t.Errorf("%d deaths were read from a damaged file", len(deaths))
+	}
+}
+
+func TestSuspicionOfAWholeHandlerEnds(t *testing.T) {
+	s, now := newSuspects(), time.Now()
+	other := callID{code: 1, call: 99}
+	die := func(id uint64, proven bool) {
+		s.learn([]*pb.Death{{Id: id, TimeMs: now.UnixMilli(), Proven: proven, Codes: []uint64{1}, Calls: []uint64{id}}}, now)
+	}
+	want := func(when string, id callID, now time.Time, v verdict) {
+		t.Helper()
+		if got := s.judge(id, now); got != v {
+			t.Errorf("%s: verdict %d, want %d", when, got, v)
+		}
+	}
+	die(1, false)
+	want("after one death", other, now, trusted)
+	die(2, false)
+	want("after two", other, now, suspected)
+	s.onTrial[1] = now.Add(-2 * probation)
+	want("after probation", other, now, trusted)
+	die(3, true)
+	s.onTrial[1] = now.Add(-2 * probation)
+	want("after proof", other, now, suspected)
+	want("an hour after proof", other, now.Add(recently), trusted)
+	want("a call that was running", callID{1, 1}, now.Add(100*recently), suspected)
+}
+
+// BenchmarkTurn is what the quarantine adds to a turn, on a node that remembers no death and on one that does.
+func BenchmarkTurn(b *testing.B) {
+	for _, name := range []string{"calm", "wary"} {
+		b.Run(name, func(b *testing.B) {
+			q := open(filepath.Join(b.TempDir(), "quarantine"))
+			if name == "wary" {
+				q.prove(callID{1, 1})
+			}
+			var workers atomic.Uint64
+			b.RunParallel(func(pb *testing.PB) {
+				for c := call(workers.Add(1) << 32); pb.Next(); c.Number++ {
+					if _, diverted, _ := q.Divert(context.Background(), c, time.Second); !diverted {
+						_, _ = q.Run(context.Background(), c)
+					}
+				}
+			})
+		})
+	}
+}

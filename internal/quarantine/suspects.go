@@ -1,0 +1,137 @@
+package quarantine
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
+)
+
+const (
+	maxDeaths = 64
+	// recently is for how long a death says something about all calls of a piece of code.
+	// About the calls that were running, it does for as long as it is in the history.
+	recently = time.Hour
+	// probation is how long all calls of some code are isolated on suspicion alone, counted
+	// from the first. If the suspicion is right, the culprit is retried within that time.
+	probation = 10 * time.Second
+
+	// Abandoned calls cannot be stopped outside a sandbox. So once a piece of code has this
+	// many it is isolated, and if that is impossible, at the higher number it is not run.
+	isolateAbandoned, refuseAbandoned = 4, 1024
+	// refuseDeaths is how often a call may be running at a death before it is not run again,
+	// if it cannot be isolated.
+	refuseDeaths = 3
+)
+
+// verdict says where a call may run.
+type verdict uint8
+
+const (
+	trusted   verdict = iota // in the node
+	suspected                // in the sandbox, or in the node if there is none
+	convicted                // in the sandbox or not at all
+)
+
+// suspects is the policy: what follows from the deaths that a node knows of. It does no I/O.
+type suspects struct {
+	history   *pb.History
+	calls     map[uint64][]*pb.Death // the deaths at which each was running, newest first
+	codes     map[uint64][]*pb.Death
+	onTrial   map[uint64]time.Time // code on probation, and since when; zero before its first call
+	abandoned map[uint64]int       // by code
+}
+
+func newSuspects() *suspects {
+	return &suspects{history: new(pb.History), onTrial: map[uint64]time.Time{}, abandoned: map[uint64]int{}}
+}
+
+// learn adds to the history, and drops its oldest deaths if there are then too many.
+func (s *suspects) learn(news []*pb.Death, now time.Time) {
+	deaths := slices.Clone(s.history.Deaths)
+	var fresh []*pb.Death
+	for _, d := range news {
+		switch i := slices.IndexFunc(deaths, func(known *pb.Death) bool { return known.Id == d.Id }); {
+		case len(d.Calls) != len(d.Codes):
+		case i < 0:
+			deaths, fresh = append(deaths, d), append(fresh, d)
+		case d.TimeMs >= deaths[i].TimeMs:
+			deaths[i] = d
+		}
+	}
+	slices.SortStableFunc(deaths, func(a, b *pb.Death) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
+	s.history = &pb.History{Deaths: deaths[:min(len(deaths), maxDeaths)]}
+	for s.history.SizeVT() > historyBytes {
+		s.history.Deaths = s.history.Deaths[:len(s.history.Deaths)-1]
+	}
+
+	s.calls, s.codes = map[uint64][]*pb.Death{}, map[uint64][]*pb.Death{}
+	for _, d := range s.history.Deaths {
+		for i := range d.Calls {
+			s.calls[d.Calls[i]] = appendOnce(s.calls[d.Calls[i]], d)
+			s.codes[d.Codes[i]] = appendOnce(s.codes[d.Codes[i]], d)
+		}
+	}
+	// A bug seldom has one victim. If each of a thousand timers had to kill a node before
+	// it was suspected, the cluster would be down for hours.
+	for _, d := range fresh {
+		for _, code := range d.Codes {
+			if count, _ := recent(s.codes[code], now); count >= 2 {
+				s.onTrial[code] = time.Time{}
+			}
+		}
+	}
+}
+
+func appendOnce(deaths []*pb.Death, d *pb.Death) []*pb.Death {
+	if len(deaths) > 0 && deaths[len(deaths)-1] == d {
+		return deaths
+	}
+	return append(deaths, d)
+}
+
+// recent counts the deaths of the last hour, and says whether one of those is proven.
+func recent(deaths []*pb.Death, now time.Time) (count int, proven bool) {
+	for _, d := range deaths {
+		if now.Sub(time.UnixMilli(d.TimeMs)).Abs() < recently {
+			count, proven = count+1, proven || d.Proven
+		}
+	}
+	return count, proven
+}
+
+// judge is given the wall clock, by which deaths are dated. If that is wrong, only the
+// suspicion of a whole piece of code ends too soon.
+func (s *suspects) judge(id callID, now time.Time) verdict {
+	deaths, _ := recent(s.calls[id.call], now)
+	_, proven := recent(s.codes[id.code], now)
+	switch abandoned := s.abandoned[id.code]; {
+	case deaths >= refuseDeaths, abandoned >= refuseAbandoned:
+		return convicted
+	case s.calls[id.call] != nil, proven, abandoned >= isolateAbandoned, s.onProbation(id.code):
+		return suspected
+	}
+	return trusted
+}
+
+func (s *suspects) onProbation(code uint64) bool {
+	since, ok := s.onTrial[code]
+	switch {
+	case ok && since.IsZero():
+		s.onTrial[code] = time.Now()
+	case ok && time.Since(since) > probation:
+		delete(s.onTrial, code)
+		return false
+	}
+	return ok
+}
+
+func (s *suspects) abandon(code uint64, delta int) {
+	if s.abandoned[code] += delta; s.abandoned[code] == 0 {
+		delete(s.abandoned, code)
+	}
+}
+
+// any reports whether a call could be other than trusted.
+func (s *suspects) any() bool { return len(s.history.Deaths)+len(s.abandoned) > 0 }

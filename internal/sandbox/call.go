@@ -1,0 +1,189 @@
+// Package sandbox calls an application's code, in this process or in a child.
+//
+// A [Call] and its outcome are plain data. So nothing that the application made, not
+// even an error, is touched outside [Program.Run], which recovers from panics. And the
+// same call can be made in a child process, where a stack overflow, a runaway
+// allocation or os.Exit is one more way to fail, and an endless loop can be ended.
+// Package quarantine decides which calls need that.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
+
+// Role is one of the ways in which the runtime enters an application.
+type Role uint8
+
+// The roles.
+const (
+	Handler   Role = iota + 1 // takes a turn
+	View                      // shows a state to a reader
+	ViewItems                 // shows a page of a collection
+	Provider                  // makes an attempt at a service's call
+)
+
+// Code names a piece of an application.
+type Code struct {
+	Role Role
+	Name string // of the actor type, or of the service
+	Part string // a handler's message, or the collection
+}
+
+func (c Code) String() string {
+	switch c.Role {
+	case Handler:
+		return fmt.Sprintf("the handler of %s's %q", c.Name, c.Part)
+	case View:
+		return "the reading of " + c.Name + "'s state"
+	case ViewItems:
+		return fmt.Sprintf("the reading of %s's %q", c.Name, c.Part)
+	}
+	return "the provider of " + c.Name
+}
+
+// Call is one call of a piece of code.
+type Call struct {
+	Code
+	// Input is all that a handler gets. A view needs its State, and a provider its Body.
+	Input app.Input
+	Key   string    // a provider's idempotency key
+	Items []app.Row // to show, by their keys
+}
+
+// Return is what a call gave back. A view's JSON is in Output.Reply.
+type Return struct {
+	Output app.Output
+	Result app.Result // a provider's
+	Items  [][]byte   // as shown
+}
+
+// Program is an application's code.
+type Program struct {
+	Types    app.Registry
+	Services app.Services
+}
+
+// Run makes a call on this goroutine. The program must have the code that it names.
+// The error is an [*app.Refusal] or a [*Failure].
+func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			r, err = Return{}, panicked(value)
+		}
+	}()
+	switch c.Role {
+	case Handler:
+		r.Output, err = p.Types[c.Name].Handlers[c.Part].Run(c.Input)
+	case View:
+		r.Output.Reply, err = p.Types[c.Name].View(c.Input.State)
+	case ViewItems:
+		r.Items, err = viewItems(p.Types[c.Name], c.Part, c.Items)
+	case Provider:
+		r.Result, err = p.Services[c.Name].Try(ctx, c.Key, c.Input.Body)
+	}
+	if _, refused := err.(*app.Refusal); err == nil || refused {
+		return r, err
+	}
+	return Return{}, failureOf(err, c.Role)
+}
+
+func viewItems(typ *app.Type, collection string, items []app.Row) (shown [][]byte, err error) {
+	shown = make([][]byte, len(items))
+	for i, item := range items {
+		if shown[i], err = typ.ViewItem(collection, item.Value); err != nil {
+			return nil, fmt.Errorf("under the key %q: %w", item.Name, err)
+		}
+	}
+	return shown, nil
+}
+
+// Failure is a call that came to nothing.
+type Failure struct {
+	Kind Kind
+	// Text says what happened. It may quote a message or a state, so it is for the
+	// sender and the parked message. ForLog says it without them.
+	Text, ForLog string
+	// Stack is where a panic happened, or all that a crashed process printed.
+	Stack string
+}
+
+// Kind tells the failures that the runtime treats differently.
+type Kind uint8
+
+// The kinds of failure.
+const (
+	Failed     Kind = iota // it panicked, or returned an error
+	BadMessage             // the body does not fit the message's type
+	NewerState             // a later release of the program has written the state
+	Overran                // it did not return in time
+	Crashed                // it ended its process
+)
+
+func (f *Failure) Error() string { return f.Text }
+
+// Failuref is a failure in the runtime's own words, which are fit for the log.
+func Failuref(kind Kind, format string, args ...any) *Failure {
+	text := fmt.Sprintf(format, args...)
+	return &Failure{Kind: kind, Text: text, ForLog: text}
+}
+
+// Is reports whether err is a failure of that kind.
+func Is(err error, kind Kind) bool {
+	f, ok := errors.AsType[*Failure](err)
+	return ok && f.Kind == kind
+}
+
+// ErrGoexit is the failure of code that ended its goroutine.
+var ErrGoexit = Failuref(Failed, "it called runtime.Goexit")
+
+// brief bounds a text that the application made.
+func brief(text string) string { return limits.Cut(text, limits.Reason) }
+
+func panicked(value any) *Failure {
+	f := &Failure{Text: "panic: " + brief(describe(value)), ForLog: fmt.Sprintf("panic with a %T", value), Stack: string(debug.Stack())}
+	if _, fromGo := value.(runtime.Error); fromGo {
+		f.ForLog = f.Text
+	}
+	return f
+}
+
+// describe prints a panic's value. Package fmt survives a method that panics, but not
+// one that panics with a value whose method panics too.
+func describe(value any) (text string) {
+	defer func() {
+		if recover() != nil {
+			text = fmt.Sprintf("a %T that cannot be printed", value)
+		}
+	}()
+	return fmt.Sprint(value)
+}
+
+// failureOf copies what the runtime needs out of an error. That calls its methods.
+func failureOf(err error, role Role) *Failure {
+	if v := reflect.ValueOf(err); v.Kind() == reflect.Pointer && v.IsNil() {
+		return Failuref(Failed, "it returned a nil %T as its error, which to Go is not nil: return a plain nil", err)
+	}
+	text := err.Error()
+	f := &Failure{Text: brief(text), ForLog: brief(text)}
+	// A provider words its errors for the log. All others that wrap a cause have it from
+	// a decoder or from the application, so only its type is named.
+	if cause := errors.Unwrap(err); cause != nil && role != Provider {
+		ours, _, _ := strings.Cut(text, cause.Error())
+		f.ForLog = fmt.Sprintf("%sa %T", brief(ours), cause)
+	}
+	if _, bad := err.(*app.BadMessage); bad {
+		f.Kind = BadMessage
+	} else if errors.Is(err, app.ErrNewer) {
+		f.Kind = NewerState
+	}
+	return f
+}

@@ -1,0 +1,161 @@
+package sandbox
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+)
+
+// Launch starts a child, which must call [Serve].
+type Launch func() (Process, error)
+
+// Process is the parent's connection to a child.
+type Process interface {
+	io.ReadWriter
+	// Kill ends the child, and any read or write. It may be called more than once.
+	Kill()
+	// Wait says how the child ended, as a failure of the kind [Crashed].
+	Wait() *Failure
+}
+
+// ErrUnavailable means that no child could be started, so the call was not made.
+var ErrUnavailable = errors.New("no sandbox could be started")
+
+// startTimeout covers the application's own set-up, which the child repeats.
+const startTimeout = 20 * time.Second
+
+// child is one process and the calls that are under way in it.
+type child struct {
+	process  Process
+	requests chan *request
+	ready    chan struct{}
+	ended    chan struct{}
+	exit     *Failure // set before ended is closed
+
+	mu      sync.Mutex
+	numbers uint64
+	calls   map[uint64]chan *response
+}
+
+func start(launch Launch) (*child, error) {
+	process, err := launch()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	c := &child{
+		process: process, requests: make(chan *request), ready: make(chan struct{}), ended: make(chan struct{}),
+		calls: map[uint64]chan *response{},
+	}
+	go func() {
+		transmit(process, c.requests, c.ended)
+		process.Kill()
+	}()
+	go c.receive()
+	return c, nil
+}
+
+func (c *child) receive() {
+	decoder := gob.NewDecoder(c.process)
+	slowStart := time.AfterFunc(startTimeout, c.process.Kill)
+	err := decoder.Decode(new(response))
+	if slowStart.Stop(); err == nil {
+		close(c.ready)
+	}
+	for err == nil {
+		r := new(response)
+		if err = decoder.Decode(r); err == nil {
+			c.mu.Lock()
+			select {
+			case c.calls[r.Number] <- r:
+			default: // the caller has given up
+			}
+			c.mu.Unlock()
+		}
+	}
+	c.process.Kill()
+	c.exit = c.process.Wait()
+	close(c.ended)
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// run makes a call. If the child ends meanwhile, for whatever reason, the failure is [Crashed].
+func (c *child) run(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
+	select {
+	case <-c.ready:
+	case <-c.ended:
+		if !closed(c.ready) {
+			return Return{}, fmt.Errorf("%w: %s", ErrUnavailable, c.exit.Text)
+		}
+	case <-ctx.Done():
+		return Return{}, ctx.Err()
+	}
+	number, responses := c.register()
+	defer c.unregister(number)
+	overrun := time.NewTimer(timeout)
+	defer overrun.Stop()
+
+	in := &call.Input
+	next := &request{Number: number, Begin: &begin{call.Code, call.Key, call.Items, in.Actor, in.Position, in.Now, in.Body, in.Stored, in.State, in.Result}}
+	for requests := c.requests; ; {
+		select {
+		case requests <- next:
+			requests = nil
+		case r := <-responses:
+			switch {
+			case r.Scan != nil:
+				requests, next = c.requests, &request{Number: number, Page: read(in.Rows, r.Scan)}
+			case r.Refusal != nil:
+				return Return{}, r.Refusal
+			case r.Failure != nil:
+				return Return{}, r.Failure
+			default:
+				return r.Return, nil
+			}
+		case <-c.ended:
+			return Return{}, c.exit
+		case <-overrun.C:
+			return Return{}, Failuref(Overran, "it ran for more than %v in the sandbox", timeout)
+		case <-ctx.Done():
+			return Return{}, ctx.Err()
+		}
+	}
+}
+
+func (c *child) register() (number uint64, responses chan *response) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.numbers++
+	c.calls[c.numbers] = make(chan *response, 1)
+	return c.numbers, c.calls[c.numbers]
+}
+
+func (c *child) unregister(number uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.calls, number)
+}
+
+func read(rows app.Rows, s *scan) (p page) {
+	err := rows.Scan(s.From, s.To, func(r app.Row) bool {
+		p.Rows = append(p.Rows, r)
+		return len(p.Rows) < pageRows
+	})
+	if err != nil {
+		return page{Err: err.Error()}
+	}
+	return p
+}

@@ -1,0 +1,92 @@
+package sandbox
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+)
+
+var hoard [][]byte
+
+var program = Program{Types: app.Registry{"t": {Handlers: map[string]*app.Handler{
+	"echo": {Run: func(in app.Input) (app.Output, error) { return app.Output{Reply: in.Body, State: in.State}, nil }},
+	"hoard": {Run: func(app.Input) (app.Output, error) {
+		for {
+			hoard = append(hoard, make([]byte, 1<<20))
+			time.Sleep(time.Millisecond)
+		}
+	}},
+	"block": {Run: func(app.Input) (app.Output, error) { select {} }},
+}}}}
+
+func TestMain(m *testing.M) {
+	if IsChild() {
+		Main(program, rand.New(rand.NewPCG(1, 2)), 64<<20)
+	}
+	os.Exit(m.Run())
+}
+
+func handler(message string) *Call {
+	return &Call{Code: Code{Handler, "t", message}, Input: app.Input{Body: []byte(`{"code":"arrived"}`), State: app.State{Version: 1, Data: make([]byte, 200)}}}
+}
+
+func TestRunawayAllocationIsACrash(t *testing.T) {
+	pool := NewPool(Self)
+	defer pool.Close()
+	if _, err := pool.Run(t.Context(), handler("hoard"), time.Minute); !Is(err, Crashed) || !strings.Contains(err.Error(), "out of memory") {
+		t.Errorf("got %v", err)
+	}
+	if r, err := pool.Run(t.Context(), handler("echo"), time.Minute); err != nil || len(r.Output.State.Data) != 200 {
+		t.Errorf("the next call got %+v, %v", r, err)
+	}
+}
+
+func TestAChildIsKilledWhenItsCallOverruns(t *testing.T) {
+	pool := NewPool(Self)
+	s, err := pool.join()
+	if err != nil {
+		t.Fatal(err)
+	}
+	pool.leave(s, false)
+	if _, err := pool.Run(t.Context(), handler("block"), time.Millisecond); !Is(err, Overran) {
+		t.Errorf("got %v", err)
+	}
+	<-s.ended
+}
+
+// A field that is added to app.Input must be added to begin, or the sandbox would lose it.
+func TestAllOfAnInputTravels(t *testing.T) {
+	for f := range reflect.TypeFor[app.Input]().Fields() {
+		if _, ok := reflect.TypeFor[begin]().FieldByName(f.Name); !ok && f.Name != "Rows" && f.Name != "Rand" {
+			t.Errorf("begin lacks %s", f.Name)
+		}
+	}
+}
+
+func TestOnlyTheReportOfACrashIsKeptFromTheLog(t *testing.T) {
+	var log strings.Builder
+	last := relay(strings.NewReader("hello\npanic: secret\n"+strings.Repeat("goroutine\n", 10_000)), &log)
+	f := Crash("exit status 2", last)
+	if log.String() != "hello\n" || len(last) != maxLastWords || !strings.Contains(f.Text, "secret") || strings.Contains(f.ForLog, "secret") {
+		t.Errorf("logged %q and kept %d bytes: %q, %q", &log, len(last), f.Text, f.ForLog)
+	}
+}
+
+func BenchmarkSharedChild(b *testing.B) {
+	pool := NewPool(Self)
+	defer pool.Close()
+	b.SetParallelism(16)
+	b.RunParallel(func(pb *testing.PB) {
+		for call := handler("echo"); pb.Next(); {
+			if _, err := pool.Run(context.Background(), call, time.Minute); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,81 @@
+package sandbox
+
+import (
+	"bufio"
+	"encoding/gob"
+	"io"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// Parent and child are the same executable, so what they exchange is no format that
+// must stay compatible, and gob will do. The child begins with an empty response, to say
+// that it is ready. From then on each message bears the number of a call.
+
+// request goes to the child. It begins a call, or answers that call's scan.
+type request struct {
+	Number uint64
+	Begin  *begin
+	Page   page
+}
+
+// begin is a [Call] without the parts that cannot travel: the child makes its own
+// randomness, and asks for rows as it needs them.
+type begin struct {
+	Code     Code
+	Key      string
+	Items    []app.Row
+	Actor    ident.Actor
+	Position ident.Position
+	Now      time.Time
+	Body     []byte
+	Stored   bool
+	State    app.State
+	Result   app.Result
+}
+
+// response comes from the child. It asks for rows, or else ends a call.
+type response struct {
+	Number  uint64
+	Scan    *scan
+	Return  Return
+	Refusal *app.Refusal
+	Failure *Failure
+}
+
+// scan asks for up to pageRows of the actor's rows, from one name up to another.
+type scan struct{ From, To string }
+
+const pageRows = 64
+
+type page struct {
+	Rows []app.Row
+	Err  string
+}
+
+// transmit writes messages until done is closed or a write fails. Those that are
+// waiting share one write.
+func transmit[M any](w io.Writer, messages <-chan M, done <-chan struct{}) {
+	buffer := bufio.NewWriter(w)
+	encoder := gob.NewEncoder(buffer)
+	for {
+		var m M
+		select {
+		case m = <-messages:
+		default:
+			if buffer.Flush() != nil {
+				return
+			}
+			select {
+			case m = <-messages:
+			case <-done:
+				return
+			}
+		}
+		if encoder.Encode(m) != nil {
+			return
+		}
+	}
+}
