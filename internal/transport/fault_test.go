@@ -226,7 +226,7 @@ func TestGarbageIsRejectedWithAReason(t *testing.T) {
 func TestSlowStrangersLockNobodyOut(t *testing.T) {
 	withPair(t, func(t *testing.T, network *memnet.Net, a, b *testNode) {
 		var strangers []net.Conn
-		for range 3 * maxInLobby {
+		for range 3 * env.MaxLobby {
 			strangers = append(strangers, must(network.Host("10.0.0.9").Dial(context.Background(), b.ip+":7001")))
 		}
 		a.wantCall(t, 2, kindEcho)
@@ -239,7 +239,7 @@ func TestSlowStrangersLockNobodyOut(t *testing.T) {
 				}
 			}
 		}
-		if lines := strings.Count(b.logged(), "\n"); open > maxInLobby || lines != 1 {
+		if lines := strings.Count(b.logged(), "\n"); open > env.MaxLobby || lines != 1 {
 			t.Errorf("%d strangers are connected, and caused %d log lines", open, lines)
 		}
 	})

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/sealed"
+	"github.com/keelhaul/keelhaul/internal/env"
 )
 
 func (w *world) dialTLS(addr string) net.Conn {
@@ -23,7 +23,7 @@ func (w *world) dialTLS(addr string) net.Conn {
 }
 
 func TestSlowStrangersCrowdNobodyOut(t *testing.T) {
-	const crowd = sealed.LobbySize + 300
+	const crowd = env.MaxLobby + 300
 	run(t, true, func(w *world) {
 		outside := w.net.Host(strangerIP)
 		held := map[string]*atomic.Int32{gossipPort: {}, transportPort: {}, apiPort: {}}
@@ -45,7 +45,7 @@ func TestSlowStrangersCrowdNobodyOut(t *testing.T) {
 		}
 		time.Sleep(1500 * time.Millisecond)
 		for port, count := range held {
-			if count.Load() != sealed.LobbySize {
+			if count.Load() != env.MaxLobby {
 				w.Errorf("strangers hold %d connections to %s, want a full lobby and no more", count.Load(), port)
 			}
 		}
@@ -98,7 +98,7 @@ func TestSlowAndHugeRequests(t *testing.T) {
 func TestAClientsConnectionsAreBounded(t *testing.T) {
 	run(t, true, func(w *world) {
 		var open []net.Conn
-		for len(open) < 2*sealed.LobbySize {
+		for len(open) < 2*env.MaxLobby {
 			conn := w.dialTLS(w.nodes[0].ip + apiPort)
 			fmt.Fprintf(conn, "GET /healthz HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\n\r\n", w.admin.Token)
 			if _, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil {
@@ -106,7 +106,7 @@ func TestAClientsConnectionsAreBounded(t *testing.T) {
 			}
 			open = append(open, conn)
 		}
-		if len(open) <= sealed.LobbySize || len(open) == 2*sealed.LobbySize {
+		if len(open) <= env.MaxLobby || len(open) == 2*env.MaxLobby {
 			w.Errorf("a node with the least memory kept %d connections", len(open))
 		}
 		open[0].Close()
