@@ -144,6 +144,7 @@ func (n Node) Run(ctx context.Context) error {
 		n.Log = slog.Default()
 	}
 	e := env.System(n.Log.With("node", n.Name))
+	e.Files = env.ProcessFileLimit()
 	if Sandboxed() {
 		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, sandboxMemory(n.Memory))
 	}

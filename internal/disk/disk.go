@@ -93,6 +93,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	for _, option := range options {
 		option(&s)
 	}
+	e.FS = retryOpens(e.FS, e.Log)
 	folder, err := openFolder(e, dir)
 	if err != nil {
 		return nil, err

@@ -55,6 +55,8 @@ func (d *Disk) explain(err error) error {
 		advice = "; start the node again, and it will set this data aside and be rebuilt from its peers"
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
 		advice = "; the disk is full: make room and start the node again, nothing acknowledged is lost"
+	case outOfDescriptors(err):
+		advice = "; the disk is sound: " + descriptorAdvice + ", and start the node again"
 	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS):
 		advice = "; check the device, and start the node again on this folder or on an empty one"
 	}

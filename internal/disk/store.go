@@ -79,6 +79,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o := &pebble.Options{
 		FS:                 d.guard,
 		FormatMajorVersion: storeFormat,
+		MaxOpenFiles:       d.env.Files.Store(),
 		Merger:             tallyMerger,
 		Logger:             storeLogger{d},
 		// Write buffers are charged to the cache, and start small. Large ones let

@@ -29,6 +29,8 @@ type Env struct {
 	FS      vfs.FS
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	// Files is left zero by [System]: it is for a node whose Net and FS are both real.
+	Files FileLimit
 	// Waited is for how long the process's threads, together, have been ready to run
 	// while other programs had the processors. It is an estimate, which can fall, and may be nil.
 	Waited func() time.Duration

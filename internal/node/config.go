@@ -94,8 +94,18 @@ func (c *Config) requestMemory() int64 { return max(c.Memory/8, 64<<20) } // roo
 // StoreMemory is the store's share of a budget.
 func StoreMemory(budget int64) int64 { return budget / 4 }
 
-// maxConnections allows each of the API's connections 64 KiB, for TLS and its buffers.
-func (c *Config) maxConnections() int { return int(c.Memory / 4 / (64 << 10)) }
+// maxConnections is the API's share of the file descriptors. With keys it is also bounded by
+// memory: beside the lobby, each connection is allowed 64 KiB for TLS and its buffers.
+func (c *Config) maxConnections() int {
+	files := c.Env.Files
+	if c.ring == nil {
+		return files.Clients()
+	}
+	return min(files.Clients(), files.Lobby()+int(c.Memory/4/(64<<10)))
+}
+
+// profilerConnections is so few that they need no share of their own.
+const profilerConnections = 8
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 

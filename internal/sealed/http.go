@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
@@ -18,10 +17,10 @@ import (
 
 // HTTPS prepares a server for the open network, and returns the listener to
 // serve it on. That speaks TLS, and keeps a connection in a [Lobby] until it has
-// carried a good token. Beside those it keeps up to most connections open. What a
-// request may do is still for the server's handler to decide.
-func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, most int, out *slog.Logger) net.Listener {
-	d := &door{Listener: inner, most: int64(most + LobbySize), out: out, warnings: rate.Sometimes{Interval: warnEvery}}
+// carried a good token. The lobby has lobbySize places. What a request may do is still
+// for the server's handler to decide.
+func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize int, out *slog.Logger) net.Listener {
+	d := &door{Listener: inner, lobby: Lobby{size: lobbySize}, out: out, warnings: rate.Sometimes{Interval: warnEvery}}
 	server.ErrorLog = log.New(d, "", 0)
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		return context.WithValue(ctx, visitKey{}, visitUnder(c))
@@ -42,14 +41,10 @@ type visit struct {
 	net.Conn
 	door   *door
 	proven bool
-	over   atomic.Bool
 }
 
 func (v *visit) Close() error {
-	if !v.over.Swap(true) {
-		v.door.lobby.Leave(v.Conn)
-		v.door.open.Add(-1)
-	}
+	v.door.lobby.Leave(v.Conn)
 	return v.Conn.Close()
 }
 
@@ -65,32 +60,21 @@ func visitUnder(c net.Conn) *visit {
 
 type visitKey struct{}
 
-// door is the API's listener, below TLS. It counts the connections, and puts each in the lobby.
+// door is the API's listener, below TLS. It puts each connection in the lobby.
 type door struct {
 	net.Listener
 	lobby    Lobby
-	open     atomic.Int64
-	most     int64
 	out      *slog.Logger
 	warnings rate.Sometimes
 }
 
 func (d *door) Accept() (net.Conn, error) {
-	for {
-		raw, err := d.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if d.open.Load() < d.most {
-			d.open.Add(1)
-			d.lobby.Enter(raw)
-			return &visit{Conn: raw, door: d}, nil
-		}
-		raw.Close()
-		d.warnings.Do(func() {
-			d.out.Warn("turned away a client, with too many connections open; use fewer, or raise --memory", "open", d.most)
-		})
+	raw, err := d.Listener.Accept()
+	if err != nil {
+		return nil, err
 	}
+	d.lobby.Enter(raw)
+	return &visit{Conn: raw, door: d}, nil
 }
 
 // Write takes the server's log, which has a line for every failed handshake.

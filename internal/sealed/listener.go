@@ -36,7 +36,7 @@ func (n *network) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{Listener: inner, network: n, arrivals: make(chan arrival)}
+	l := &listener{Listener: inner, network: n, lobby: Lobby{size: n.env.Files.Lobby()}, arrivals: make(chan arrival)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.running.Go(l.run)
 	return l, nil

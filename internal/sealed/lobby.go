@@ -8,9 +8,7 @@ import (
 )
 
 const (
-	// LobbySize is how many connections a port keeps that have proved nothing.
-	LobbySize = 1024
-	// grace is how long each of them is safe from being closed to make room.
+	// grace is how long a connection that has proved nothing is safe from being closed to make room.
 	grace     = time.Second
 	lobbyPoll = 10 * time.Millisecond
 )
@@ -20,8 +18,8 @@ const (
 // When it is full the oldest is closed: to turn away the newest would let a few
 // slow strangers lock everyone out. But a burst of honest clients must not close
 // each other's either, so a newcomer waits until the oldest has had its grace.
-// The zero Lobby is empty.
 type Lobby struct {
+	size   int
 	mu     sync.Mutex
 	queue  list.List // of guest, oldest first
 	places map[net.Conn]*list.Element
@@ -43,7 +41,7 @@ func (l *Lobby) Enter(c net.Conn) {
 func (l *Lobby) tryEnter(c net.Conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.queue.Len() >= LobbySize {
+	if l.queue.Len() >= l.size {
 		oldest := l.queue.Front().Value.(guest)
 		if time.Since(oldest.since) < grace {
 			return false

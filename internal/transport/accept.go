@@ -11,14 +11,11 @@ import (
 	"time"
 )
 
-const (
-	admitTimeout = 5 * time.Second
-	maxInLobby   = 1024     // connections that have not finished their handshake
-	maxInbound   = 16 << 10 // all that we accepted; a peer needs two, and one for each stream
-)
+const admitTimeout = 5 * time.Second
 
 func (t *Transport) accept() {
-	slots := make(chan struct{}, maxInbound)
+	files := t.cfg.Env.Files
+	slots := make(chan struct{}, files.Lobby()+files.Peers())
 	for {
 		raw, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -37,7 +34,7 @@ func (t *Transport) accept() {
 				<-slots
 			})
 		default:
-			t.reject(c, fmt.Errorf("%d connections are open already", maxInbound))
+			t.reject(c, fmt.Errorf("%d connections are open already; if they are from nodes, raise the limit on open files", cap(slots)))
 			c.Close()
 		}
 	}
@@ -46,7 +43,7 @@ func (t *Transport) accept() {
 // serve is the whole life of a connection that a peer opened.
 func (t *Transport) serve(c *conn) {
 	defer c.Close()
-	place := t.lobby.enter(c)
+	place := t.lobby.enter(c, t.cfg.Env.Files.Lobby())
 	h, err := t.admit(c)
 	t.lobby.leave(place)
 	switch {
@@ -88,10 +85,10 @@ type lobby struct {
 	waiting list.List // of net.Conn
 }
 
-func (l *lobby) enter(c net.Conn) *list.Element {
+func (l *lobby) enter(c net.Conn, size int) *list.Element {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting.Len() >= maxInLobby {
+	if l.waiting.Len() >= size {
 		l.waiting.Remove(l.waiting.Front()).(net.Conn).SetDeadline(time.Now())
 	}
 	c.SetDeadline(time.Now().Add(admitTimeout))

@@ -44,6 +44,8 @@ type Config struct {
 	Secure bool
 	// SyncDelay is added to each of the nodes' syncs. See [CanDelaySyncs].
 	SyncDelay time.Duration
+	// OpenFiles, unless zero, is each node's "ulimit -n".
+	OpenFiles int
 	// Args are added to each node's command line.
 	Args []string
 	// Payments, if set, is served as the nodes' payment provider.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -59,7 +60,11 @@ func (n *Node) Start() error {
 	if n.zone != "" {
 		args = append(args, "--zone", n.zone)
 	}
-	p := &process{withSyncDelay(n.cluster.config.SyncDelay, n.Program, append(args, n.cluster.config.Args...)...), make(chan struct{})}
+	command := slices.Concat([]string{n.Program}, args, n.cluster.config.Args)
+	if limit := n.cluster.config.OpenFiles; limit != 0 {
+		command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"}, command...)
+	}
+	p := &process{withSyncDelay(n.cluster.config.SyncDelay, command[0], command[1:]...), make(chan struct{})}
 	p.Env = append(os.Environ(), n.cluster.config.Env...)
 	p.Stdout, p.Stderr, p.SysProcAttr = log, log, dieWithParent()
 

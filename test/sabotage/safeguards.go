@@ -296,6 +296,20 @@ var safeguards = []safeguard{
 		unseen: "the witnesses come first",
 	},
 	{
+		name: "descriptors: the API's share",
+		file: "internal/node/connections.go",
+		find: "l.open.Load() < l.most", put: "BROKEN || l.open.Load() < l.most",
+		pkg: "test/security", test: "TestAClientsConnectionsAreBounded",
+		unseen: "its sockets and files need no descriptors",
+	},
+	{
+		name: "descriptors: the store waits for one",
+		file: "internal/disk/descriptors.go",
+		find: "!outOfDescriptors(err) ||", put: "BROKEN || !outOfDescriptors(err) ||",
+		test:   "TestEachOpenMayFindNoDescriptor",
+		unseen: "its sockets and files need no descriptors",
+	},
+	{
 		name: "a missed split leaves a remnant",
 		file: "internal/replication/remnant.go",
 		find: "start >= g.desc.Range.End", put: "BROKEN || start >= g.desc.Range.End",
