@@ -185,7 +185,8 @@ func TestManyFatalTimersCostNoMoreDeathsThanOne(t *testing.T) {
 		for i := range 200 {
 			w.want(200, "")(w.send(fmt.Sprint("a", i), "1", Later{"timer", "die", 10*time.Second + time.Duration(i)*10*time.Millisecond}))
 		}
-		if deaths := w.Supervise(time.Minute); deaths > 3 || len(w.parked()) != 200 {
+		w.want(200, "")(w.send("late", "1", Later{"timer", "die", 45 * time.Second})) // when probation is over
+		if deaths := w.Supervise(time.Minute); deaths > 3 || len(w.parked()) != 201 {
 			t.Errorf("%d deaths, and %d parked", deaths, len(w.parked()))
 		}
 	})
