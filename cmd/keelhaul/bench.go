@@ -52,7 +52,12 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 	flags.IntVar(&config.Rate, "rate", 0, "events a second, over all parts (default: saturate)")
 	flags.DurationVar(&config.Duration, "duration", config.Duration, "the measured time")
 	flags.DurationVar(&config.Warmup, "warmup", config.Warmup, "load before the measured time")
-	flags.StringVar(&config.Via, "via", config.Via, "client (the Go client) or http (a request an event, to each --url in turn)")
+	flags.StringVar(&config.Via, "via", config.Via, "client (the Go client), http (a request an event, to each --url in turn), batch (of a hundred, likewise) or balancer (a request an event, to a random --url)")
+	flags.IntVar(&config.Connections, "connections", 0, "the most plain HTTP requests under way (default: --window)")
+	flags.BoolVar(&config.HangUp, "hang-up", false, "send no Keelhaul-Timeout-Ms, and close the connection after 2 s")
+	flags.BoolVar(&config.Flood, "flood", false, "keep to --rate whatever the cluster does, and give up what is unanswered at the end")
+	flags.BoolVar(&config.NoRetry, "no-retry", false, "in a --flood, give each plain HTTP request one attempt")
+	flags.BoolVar(&config.EveryFee, "every-fee", false, "afterwards, look up when each fee was charged")
 	flags.IntVar(&config.Window, "window", 0, "the most unanswered operations (default: to suit --rate and --via)")
 	flags.IntVar(&config.Keys, "keys", config.Keys, "active shipments, over all parts")
 	flags.StringVar(&config.Distribution, "distribution", config.Distribution, "of keys: zipf, uniform or hot")
@@ -103,6 +108,7 @@ func (c *cli) benchPreloadCommand() *cobra.Command {
 
 func (c *cli) benchMergeCommand() *cobra.Command {
 	var out string
+	var healed int64
 	cmd := &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Add up the results that the parts of a run wrote with --out",
@@ -123,9 +129,14 @@ func (c *cli) benchMergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if healed != 0 {
+				after := result.RecoveryFrom(time.Unix(healed, 0))
+				fmt.Fprintf(c.log, "After the heal: backlog_s=%.0f charged_s=%.0f slow_s=%.0f\n", after.Backlog.Seconds(), after.Charged.Seconds(), after.Slow.Seconds())
+			}
 			return c.report(result, out)
 		},
 	}
+	cmd.Flags().Int64Var(&healed, "healed", 0, "also say how long the run took to recover from this time, in Unix seconds")
 	cmd.Flags().StringVar(&out, "out", "", "also write the merged result to this file")
 	return cmd
 }
@@ -255,6 +266,9 @@ func describe(w bench.Workload) string {
 	return fmt.Sprintf("%s for %v: %s, %s, via %s", load, w.Duration, count(w.Keys, "key"), w.Distribution, w.Via)
 }
 
+// tally writes counts as key:count, in the order of the keys.
+func tally(counts map[int]int64) string { return strings.TrimPrefix(fmt.Sprint(counts), "map") }
+
 func writeResult(w io.Writer, r *bench.Result) {
 	fmt.Fprintf(w, "\n%s\n", describe(r.Workload))
 	if len(r.Covers) < r.Workload.Parts {
@@ -271,6 +285,9 @@ func writeResult(w io.Writer, r *bench.Result) {
 	}
 	fmt.Fprintf(w, "  Checked:  %d events, %d duplicates, %d reads and %d actors' totals; %d wrong\n",
 		r.Counts.AllEvents, r.Counts.Duplicates, r.Counts.Reads, r.ActorsChecked, r.Wrong)
+	if a := r.Attempts; a != nil {
+		fmt.Fprintf(w, "  Attempts: %v by status, where 0 is no answer; %d late; Retry-After %v\n", tally(a.ByStatus), a.Late, tally(a.RetryAfter))
+	}
 	row(w, "  (ms)", "P50", "P99", "P99.9", "LONGEST", "COUNT")
 	for _, line := range []struct {
 		name string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -58,7 +59,7 @@ Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 	cmd.Flags().StringVar(&site.Data, "data", "", "the folder for the nodes' data and logs (default: --out)")
 	cmd.Flags().StringVar(&site.Program, "program", "", "the parcelwise program (default: the one beside this program)")
 	cmd.Flags().BoolVar(&site.Insecure, "insecure", false, "run the nodes without keys, and so without TLS")
-	cmd.AddCommand(c.drillPlanCommand(&site.Seed), c.drillObserveCommand(&config))
+	cmd.AddCommand(c.drillPlanCommand(&site.Seed), c.drillObserveCommand(&config), c.drillFloodCommand(&config.Dir))
 	return cmd
 }
 
@@ -105,6 +106,48 @@ ready, and more for a large crowd or many timers.`,
 	return cmd
 }
 
+func (c *cli) drillFloodCommand(dir *string) *cobra.Command {
+	var f drill.Flood
+	cmd := &cobra.Command{
+		Use:   "flood ROUTE",
+		Short: "Offer three nodes of a core each far more than they can take, beside a light caller",
+		Long: `Flood measures what three nodes can take by a route, and offers them a multiple of
+that. A light caller sends 50 events a second throughout, under a token of its own
+or through a node that the flood leaves alone. The last line has every figure.
+It needs Linux with taskset, and is best with eight idle cores.
+
+Routes: ` + strings.Join(drill.Routes(), ", ") + ".",
+		Example: "  keelhaul drill flood http\n  keelhaul drill flood batch --no-retry --through 2 --cores 8,9,10,11,12,13,14,15",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			f.Route, f.Dir, f.Progress = args[0], *dir, c.log
+			if f.Program, err = findParcelwise(f.Program); err != nil {
+				return err
+			}
+			if f.Tool, err = os.Executable(); err != nil {
+				return err
+			}
+			outcome, err := f.Play(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return c.reportDrill(outcome)
+		},
+	}
+	flags := cmd.Flags()
+	flags.IntSliceVar(&f.Cores, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "one for each node, one for the light caller, and the rest for the flood")
+	flags.IntVar(&f.Through, "through", 3, "how many nodes the flood is sent to; with 2, the light caller has the third, and the flood's token")
+	flags.Float64Var(&f.Times, "times", 3, "the flood, as a multiple of saturation")
+	flags.DurationVar(&f.For, "for", 10*time.Second, "how long the flood lasts")
+	flags.BoolVar(&f.NoRetry, "no-retry", false, "the flood's callers neither wait nor try again")
+	flags.BoolVar(&f.HangUp, "hang-up", false, "they send no Keelhaul-Timeout-Ms, and close the connection after 2 s")
+	flags.IntVar(&f.Connections, "connections", 4096, "the most requests that they have under way")
+	flags.IntVar(&f.MemoryMiB, "memory-mib", 1024, "each node's --memory")
+	flags.StringArrayVar(&f.Args, "node-arg", nil, "one more argument for each node")
+	flags.StringVar(&f.Program, "program", "", "the parcelwise program (default: the one beside this program)")
+	return cmd
+}
+
 func (c *cli) reportDrill(o *drill.Outcome) error {
 	err := c.print(o, func(w io.Writer) {
 		fmt.Fprintf(w, "\n%s: %s, %s\n", o.Scenario, count(o.Nodes, "node"), count(o.Shards, "shard"))
@@ -126,6 +169,9 @@ func (c *cli) reportDrill(o *drill.Outcome) error {
 			if names := byResult[result]; names != nil {
 				fmt.Fprintf(w, "  history, %s: %s\n", result, strings.Join(names, ", "))
 			}
+		}
+		if o.Figures != "" {
+			fmt.Fprintln(w, o.Figures)
 		}
 	})
 	return errors.Join(err, o.Err(drill.Promise, drill.Target))

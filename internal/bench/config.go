@@ -36,8 +36,10 @@ const (
 
 // How events travel.
 const (
-	ViaClient = "client" // the Go client, which batches and keeps order
-	ViaHTTP   = "http"   // one request an event, to each given node in turn
+	ViaClient   = "client"   // the Go client, which batches and keeps order
+	ViaHTTP     = "http"     // one request an event, to each given node in turn
+	ViaBatch    = "batch"    // the same, with up to a hundred events a request
+	ViaBalancer = "balancer" // one request an event, to a random node, even one that has just failed
 )
 
 // Workload is what the parts of one run must agree on.
@@ -54,6 +56,17 @@ type Workload struct {
 	Duration time.Duration `json:"duration_ns"`
 	Via      string        `json:"via"`
 	Mix      Mix           `json:"mix"`
+	// Connections is the most plain HTTP requests that each part has under way.
+	Connections int `json:"connections,omitempty"`
+	// HangUp has plain HTTP callers send no Keelhaul-Timeout-Ms, and close the connection when their time is up.
+	HangUp bool `json:"hang_up,omitempty"`
+	// Flood is for a rate that the cluster cannot take. What finds the window full is
+	// not sent, and what is unanswered at the end is given up, so that the load ends sharply.
+	Flood bool `json:"flood,omitempty"`
+	// NoRetry gives each of a flood's plain HTTP requests one attempt.
+	NoRetry bool `json:"no_retry,omitempty"`
+	// EveryFee looks up when each fee was charged, for [Second.Charges].
+	EveryFee bool `json:"every_fee,omitempty"`
 	// NoteBytes pads each message.
 	NoteBytes int `json:"note_bytes"`
 
@@ -73,6 +86,7 @@ type Workload struct {
 
 // Mix weighs the kinds of event against each other. Duplicates and reads come on
 // top, so many for every hundred events, and do not count towards the rate.
+// In a mix of nothing but reads, those count as events.
 type Mix struct {
 	Carrier   int `json:"carrier"`
 	Fee       int `json:"fee"`
@@ -83,6 +97,8 @@ type Mix struct {
 }
 
 func (m Mix) events() int { return m.Carrier + m.Fee + m.Payment + m.Deadline }
+
+func (m Mix) onlyReads() bool { return m.Read > 0 && m == Mix{Read: m.Read} }
 
 // Default is the standard workload. Figures from different versions compare only
 // for as long as it stays the same.
@@ -113,6 +129,10 @@ type Config struct {
 	// ended, before what is still missing counts as wrong. The default is a minute.
 	Patience time.Duration
 	Progress io.Writer
+	// Enough, when it is closed, ends a load at a fixed rate before its time.
+	Enough <-chan struct{}
+	// Answered, unless nil, hears of every event's answer, on any goroutine.
+	Answered func(due time.Time)
 
 	// Tests set these, to run under virtual time.
 	transport http.RoundTripper
@@ -128,6 +148,7 @@ func (c *Config) Complete() error {
 	c.Part = cmp.Or(c.Part, 1)
 	c.Patience = cmp.Or(c.Patience, time.Minute)
 	c.Window = cmp.Or(c.Window, c.defaultWindow())
+	c.Connections = cmp.Or(c.Connections, c.Window)
 	if c.Distribution == Hot {
 		c.Keys = c.Parts
 	}
@@ -144,15 +165,21 @@ func (c *Config) Complete() error {
 		return fmt.Errorf("there is no part %d of %d", c.Part, c.Parts)
 	case len(c.Run) > 64 || strings.ContainsFunc(c.Run, func(r rune) bool { return r <= ' ' || r > '~' || r == '"' || r == '\\' }):
 		return errors.New("--run must be at most 64 ASCII characters, without spaces, quotes or backslashes")
-	case c.Via != ViaClient && c.Via != ViaHTTP:
-		return fmt.Errorf("--via must be %s or %s", ViaClient, ViaHTTP)
+	case c.Via != ViaClient && c.Via != ViaHTTP && c.Via != ViaBatch && c.Via != ViaBalancer:
+		return fmt.Errorf("--via must be %s, %s, %s or %s", ViaClient, ViaHTTP, ViaBatch, ViaBalancer)
+	case c.Flood && c.Rate == 0 || c.NoRetry && !c.Flood:
+		return errors.New("--flood needs a --rate, and --no-retry needs --flood")
+	case c.Flood && c.EveryFee:
+		return errors.New("--every-fee needs every answer, and --flood gives some up")
+	case c.Via == ViaClient && (c.NoRetry || c.HangUp):
+		return errors.New("--no-retry and --hang-up are for plain HTTP; give another --via")
 	case c.Distribution != Zipf && c.Distribution != Uniform && c.Distribution != Hot:
 		return fmt.Errorf("--distribution must be %s, %s or %s", Zipf, Uniform, Hot)
 	case c.Duration <= 0 || c.Keys < c.Parts:
 		return errors.New("a run needs a --duration, and --keys for every part")
-	case min(c.Rate, c.Window, c.NoteBytes, c.MaxKeyRate, c.Stored) < 0 || min(c.Warmup, c.Patience) < 0:
+	case min(c.Rate, c.Window, c.Connections, c.NoteBytes, c.MaxKeyRate, c.Stored) < 0 || min(c.Warmup, c.Patience) < 0:
 		return errors.New("rates, counts and times must not be negative")
-	case m.events() == 0 || min(m.Carrier, m.Fee, m.Payment, m.Deadline, m.Duplicate, m.Read) < 0 || max(m.Duplicate, m.Read) > 100:
+	case m.events() == 0 && !m.onlyReads() || min(m.Carrier, m.Fee, m.Payment, m.Deadline, m.Duplicate, m.Read) < 0 || max(m.Duplicate, m.Read) > 100:
 		return errors.New("--mix needs some kind of event, no negative weight, and duplicates and reads of at most 100")
 	case c.MaxKeyRate > 0 && (c.Rate == 0 || c.MaxKeyRate*c.Keys < c.Rate):
 		return errors.New("--max-key-rate needs a --rate, and enough --keys to carry it")
@@ -163,10 +190,11 @@ func (c *Config) Complete() error {
 }
 
 func (w Workload) defaultWindow() int {
+	single := w.Via == ViaHTTP || w.Via == ViaBalancer
 	switch {
-	case w.Via == ViaHTTP && w.Rate == 0:
+	case single && w.Rate == 0:
 		return 256
-	case w.Via == ViaHTTP:
+	case single:
 		return 4096 // each is a connection
 	case w.Rate == 0:
 		return 8192

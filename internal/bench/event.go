@@ -35,6 +35,7 @@ type event struct {
 	number   int32 // which of that shipment's events it is, in sending order
 	status   uint8 // index into statusCodes, for a carrier event
 	cents    int64
+	due      time.Time // if the run times every fee
 }
 
 func (r *run) shipmentKey(i int) string { return r.prefix + strconv.Itoa(i) }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"slices"
@@ -15,6 +16,12 @@ const (
 	sampledTurns    = 20_000 // of any one actor
 )
 
+// fee is a shipment's nth, as a charge names it.
+type fee struct {
+	Shipment string
+	Number   int64
+}
+
 // sampleLateness reads the histories of some accounts and their shipments, after
 // the load so as not to disturb it. It returns the time from a fee's turn to its
 // charge's, and from a deadline to its timer's turn. Both are by the hosts' own
@@ -22,10 +29,6 @@ const (
 func (r *run) sampleLateness(ctx context.Context) (feeToCharge, timers *Histogram) {
 	ctx, cancel := context.WithTimeout(ctx, r.Patience)
 	defer cancel()
-	type fee struct {
-		Shipment string
-		Number   int64
-	}
 	var mu sync.Mutex
 	levied := map[fee]int64{}
 	feeToCharge, timers = newHistogram(), newHistogram()
@@ -73,6 +76,40 @@ func (r *run) sampleLateness(ctx context.Context) (feeToCharge, timers *Histogra
 		}
 	})
 	return feeToCharge, timers
+}
+
+// timeCharges finds the charge of every acknowledged fee in its account's history.
+func (r *run) timeCharges(ctx context.Context) {
+	dues := make([]map[fee]time.Time, len(r.ledger.accounts))
+	for i := range dues {
+		dues[i] = map[fee]time.Time{}
+	}
+	for shipment, levies := range r.ledger.levies {
+		slices.SortFunc(levies, func(a, b levy) int { return cmp.Compare(a.event, b.event) })
+		for i, levy := range levies {
+			dues[r.ledger.accountOf(shipment)][fee{r.shipmentKey(shipment), int64(i + 1)}] = levy.due
+		}
+	}
+	inParallel(len(dues), func(i int) {
+		if len(dues[i]) == 0 {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, r.Patience)
+		defer cancel()
+		for turn, err := range r.cluster.History(ctx, accountType, r.accountKey(i), 1) {
+			var charge fee
+			if err != nil || json.Unmarshal(turn.Body, &charge) != nil {
+				break
+			}
+			if due, ok := dues[i][charge]; ok {
+				r.meter.charge(due, time.UnixMilli(turn.TimeMs))
+				delete(dues[i], charge)
+			}
+		}
+		if len(dues[i]) > 0 {
+			r.ledger.fail("the history of account %s shows no charge for %d acknowledged fees", r.accountKey(i), len(dues[i]))
+		}
+	})
 }
 
 // history returns an actor's first turns, or none if the first has expired.

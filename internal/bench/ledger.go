@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/keelhaul/keelhaul/client"
 )
@@ -59,6 +60,12 @@ type answered struct {
 	ack client.Ack
 }
 
+// levy is an acknowledged fee: which of its shipment's events it became, and when it was due to be sent.
+type levy struct {
+	event int32
+	due   time.Time
+}
+
 // ledger checks each answer against all that was sent and answered before, and
 // adds up what the final states must be.
 type ledger struct {
@@ -67,8 +74,9 @@ type ledger struct {
 	mu        sync.Mutex
 	shipments []shipment
 	accounts  []accountState
-	recent    []answered // a ring
-	total     int        // events that have gone into recent
+	levies    map[int][]levy // by shipment, if the run times every fee
+	recent    []answered     // a ring
+	total     int            // events that have gone into recent
 	wrong     int64
 	examples  []string
 }
@@ -78,6 +86,7 @@ func newLedger(shipments int, ordered bool) *ledger {
 		ordered:   ordered,
 		shipments: make([]shipment, shipments),
 		accounts:  make([]accountState, (shipments+shipmentsPerAccount-1)/shipmentsPerAccount),
+		levies:    map[int][]levy{},
 		recent:    make([]answered, recentEvents),
 	}
 }
@@ -98,7 +107,7 @@ func (l *ledger) sending(e *event) (least int32) {
 	return s.seen + 1
 }
 
-// unsent takes back the latest call of sending.
+// unsent takes back a call of sending. In an ordered ledger that must be the latest.
 func (l *ledger) unsent(e *event) {
 	if e.shipment != cold {
 		l.mu.Lock()
@@ -135,6 +144,9 @@ func (l *ledger) acknowledged(e *event, least int32, ack client.Ack) {
 			s.statusAt, s.status = n, e.status
 		}
 	case customsFee:
+		if !e.due.IsZero() {
+			l.levies[e.shipment] = append(l.levies[e.shipment], levy{n, e.due})
+		}
 		s.fees++
 		s.feesCents += e.cents
 		account := &l.accounts[l.accountOf(e.shipment)]
@@ -201,6 +213,20 @@ func (l *ledger) read(shipment int, key string, least int32, got shipmentState) 
 		return
 	}
 	s.seen = max(s.seen, int32(got.Events))
+}
+
+// settle checks the final state of a shipment of which a flood gave up some events,
+// and has its account expect the fees among those that were applied.
+func (l *ledger) settle(shipment int, key string, got shipmentState) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	s := &l.shipments[shipment]
+	if got.Events < int64(max(s.acked, s.seen)) || got.Events > int64(s.sent) || got.Fees < int64(s.fees) || got.FeesCents < s.feesCents || got.PaidCents < s.paid {
+		l.note("shipment %s ended as %s; it was sent %d events, and had acknowledged %s", key, asJSON(got), s.sent, asJSON(s.want()))
+	}
+	account := &l.accounts[l.accountOf(shipment)]
+	account.Charges += got.Fees - int64(s.fees)
+	account.ChargedCents += got.FeesCents - s.feesCents
 }
 
 // fail records something wrong.

@@ -52,9 +52,27 @@ func (m *meter) event(due time.Time) {
 	if m.measures(now) {
 		m.counts.Events++
 	}
-	if since := now.Sub(m.zero); since >= 0 {
-		m.timeline = extend(m.timeline, int(since/time.Second)+1)
-		m.timeline[since/time.Second].Latency.record(wait)
+	if second := m.second(now); second != nil {
+		second.Latency.record(wait)
+	}
+}
+
+// second returns the part of the timeline that t is in, or nil for the warm-up.
+func (m *meter) second(t time.Time) *Second {
+	since := t.Sub(m.zero)
+	if since < 0 {
+		return nil
+	}
+	m.timeline = extend(m.timeline, int(since/time.Second)+1)
+	return &m.timeline[since/time.Second]
+}
+
+// charge records when a fee was charged that had been due to be sent at the given time.
+func (m *meter) charge(due, charged time.Time) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if second := m.second(charged); second != nil {
+		second.Charges.record(charged.Sub(due))
 	}
 }
 
@@ -64,6 +82,9 @@ func (m *meter) read(due time.Time) {
 	m.counts.Reads++
 	if m.measures(due) {
 		m.reads.record(time.Since(due))
+	}
+	if second := m.second(time.Now()); second != nil {
+		second.Reads.record(time.Since(due))
 	}
 }
 

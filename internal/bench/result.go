@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Result is the outcome of one or more parts of a run.
@@ -33,6 +34,7 @@ type Result struct {
 	// window was full, it is the load's own fault.
 	Departure *Histogram `json:"departure"`
 	Timeline  []Second   `json:"timeline"`
+	Attempts  *Attempts  `json:"attempts,omitempty"`
 }
 
 // Counts are the operations of a run. All but Events include the warm-up.
@@ -51,12 +53,44 @@ type Counts struct {
 type Second struct {
 	Second  int        `json:"second"`
 	Latency *Histogram `json:"latency"`
+	Reads   *Histogram `json:"reads"`
+	// Charges are the fees that were charged in it, by the hosts' clocks, each timed from
+	// when it was due to be sent. It is empty without [Workload.EveryFee].
+	Charges *Histogram `json:"charges"`
+}
+
+// Recovery is how a run went after a given moment, in whole seconds, rounded up.
+type Recovery struct {
+	// Backlog is when the last event or read that was due before it was answered,
+	// and Charged when the last such fee was charged.
+	Backlog, Charged time.Duration
+	// Slow is when the last second ended in which one in a hundred had waited for over a second.
+	Slow time.Duration
+}
+
+// RecoveryFrom measures from t.
+func (r *Result) RecoveryFrom(t time.Time) (recovery Recovery) {
+	for i, second := range r.Timeline {
+		begin := time.UnixMilli(r.StartMs).Add(time.Duration(i) * time.Second).Sub(t)
+		end := max(0, begin+time.Second)
+		mayBeOwed := func(h *Histogram) bool { return h.Count() > 0 && h.Ms(100) > float64(begin.Milliseconds()) }
+		if mayBeOwed(second.Latency) || mayBeOwed(second.Reads) {
+			recovery.Backlog = end
+		}
+		if mayBeOwed(second.Charges) {
+			recovery.Charged = end
+		}
+		if max(second.Latency.Ms(99), second.Reads.Ms(99), second.Charges.Ms(99)) > 1000 {
+			recovery.Slow = end
+		}
+	}
+	return recovery
 }
 
 // extend makes a timeline at least n seconds long.
 func extend(timeline []Second, n int) []Second {
 	for len(timeline) < n {
-		timeline = append(timeline, Second{len(timeline), newHistogram()})
+		timeline = append(timeline, Second{len(timeline), newHistogram(), newHistogram(), newHistogram()})
 	}
 	return timeline
 }
@@ -113,7 +147,12 @@ func (r *Result) add(p *Result) {
 	r.TimerLateness = merged(r.TimerLateness, p.TimerLateness)
 	r.Timeline = extend(r.Timeline, len(p.Timeline))
 	for i, second := range p.Timeline {
-		r.Timeline[i].Latency = merged(r.Timeline[i].Latency, second.Latency)
+		sum := &r.Timeline[i]
+		sum.Latency, sum.Reads, sum.Charges = merged(sum.Latency, second.Latency), merged(sum.Reads, second.Reads), merged(sum.Charges, second.Charges)
+	}
+	if p.Attempts != nil {
+		r.Attempts = cmp.Or(r.Attempts, newAttempts())
+		r.Attempts.add(p.Attempts)
 	}
 }
 

@@ -14,13 +14,17 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
 	// catchUp is how long after its end a run that fell behind may go on sending.
 	catchUp = 5 * time.Second
-	// maxReads bounds the connections that reads take during a stall.
+	// floodRest is how long after a flood the totals are read. By then nothing that
+	// was given up can still be applied, and the cluster's recovery has been undisturbed.
+	floodRest = api.DefaultTimeout + 2*time.Second
+	// maxReads bounds the connections that the Go client's reads take during a stall.
 	maxReads = 2048
 	// readyTimeout is how long a cluster has to answer at all before a run.
 	readyTimeout = 15 * time.Second
@@ -66,20 +70,17 @@ func open(ctx context.Context, config Config) (*run, error) {
 		r.http = config.Credentials.Client(transport)
 	}
 	var err error
-	r.cluster, err = client.New(client.Config{
-		URLs:            config.URLs,
-		TLS:             config.Credentials.TLS,
-		Token:           config.Credentials.Token,
-		Dial:            config.Dial,
-		Transport:       config.transport,
-		MaxPendingBytes: r.pendingBytes(),
-	})
-	if err != nil {
+	if r.cluster, err = r.newClient(); err != nil {
 		return nil, err
 	}
 	r.driver = r.cluster
-	if r.Via == ViaHTTP {
-		r.driver = newHTTPDriver(r.URLs, r.http.Transport)
+	if r.Via != ViaClient {
+		r.driver = newHTTPDriver(r.Workload, r.URLs, r.http.Transport)
+	} else if r.Flood { // which closes its driver before the totals are read
+		if r.driver, err = r.newClient(); err != nil {
+			r.cluster.Close()
+			return nil, err
+		}
 	}
 
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
@@ -95,6 +96,17 @@ func open(ctx context.Context, config Config) (*run, error) {
 		return nil, err
 	}
 	return r, nil
+}
+
+func (r *run) newClient() (*client.Client, error) {
+	return client.New(client.Config{
+		URLs:            r.URLs,
+		TLS:             r.Credentials.TLS,
+		Token:           r.Credentials.Token,
+		Dial:            r.Dial,
+		Transport:       r.transport,
+		MaxPendingBytes: r.pendingBytes(),
+	})
 }
 
 // pendingBytes sizes the client's budget. When saturating, the window alone sets
@@ -142,11 +154,20 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	var observers sync.WaitGroup
 	watching, stopWatching := context.WithCancel(ctx)
 	observers.Go(func() { r.showProgress(watching, start) })
-	observers.Go(func() { cpu = r.measureCPU(ctx, nodes) })
-	r.generate(ctx, start)
+	if r.Enough == nil { // or there is no telling when to look
+		observers.Go(func() { cpu = r.measureCPU(ctx, nodes) })
+	}
+	if r.Flood {
+		r.flood(ctx, start)
+	} else {
+		r.generate(ctx, start)
+	}
 	unanswered := r.window.drain(ctx, r.Patience)
 	stopWatching()
 	observers.Wait()
+	if r.Flood {
+		wake.After(ctx, time.Until(start.Add(r.Warmup+r.Duration+floodRest)))
+	}
 
 	result := &Result{Workload: r.Workload, Covers: []int{r.Part}, StartMs: r.meter.zero.UnixMilli(), CPU: cpu}
 	if unanswered > 0 {
@@ -156,11 +177,17 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		r.say("Checking the totals")
 		result.ActorsChecked = r.checkTotals(ctx)
 		result.FeeToCharge, result.TimerLateness = r.sampleLateness(ctx)
+		if r.EveryFee {
+			r.timeCharges(ctx)
+		}
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	r.meter.report(result)
+	if plain, ok := r.driver.(*httpDriver); ok {
+		result.Attempts = plain.attempts.Attempts
+	}
 	result.Wrong, result.Examples = r.ledger.wrong, r.ledger.examples
 	result.derive()
 	return result, nil
@@ -196,6 +223,11 @@ func (r *run) generate(ctx context.Context, start time.Time) {
 		for wait := time.Until(due); wait > 0 && ctx.Err() == nil; wait = time.Until(due) {
 			r.sleep(min(wait, 100*time.Millisecond))
 		}
+		select {
+		case <-r.Enough:
+			return
+		default:
+		}
 		if !r.window.acquire(ctx, end.Add(catchUp)) {
 			r.meter.unsent(events - i)
 			return
@@ -205,10 +237,51 @@ func (r *run) generate(ctx context.Context, start time.Time) {
 	}
 }
 
+// flood issues the load at its rate, waits for nothing, and gives up at the end.
+func (r *run) flood(ctx context.Context, start time.Time) {
+	end := start.Add(r.Warmup + r.Duration)
+	if blocking, ok := r.driver.(*client.Client); ok {
+		defer time.AfterFunc(time.Until(end), blocking.Close).Stop()
+	}
+	defer r.driver.Close()
+	gap := float64(time.Second) / (float64(r.Rate) * r.picker.share)
+	events := int64(float64(end.Sub(start))/gap + 0.5)
+	for i := range events {
+		due := start.Add(time.Duration(float64(i) * gap))
+		if wait := time.Until(due); wait > 0 {
+			r.sleep(wait)
+		}
+		if ctx.Err() != nil || time.Now().After(end) {
+			r.meter.unsent(events - i)
+			return
+		}
+		if !r.window.tryAcquire() {
+			r.meter.unsent(1)
+			continue
+		}
+		r.meter.departed(due)
+		r.issue(ctx, due, due.Add(time.Duration(gap)))
+	}
+}
+
 // issue sends an event, for which the caller has a place in the window, and
 // whatever rides along with it.
 func (r *run) issue(ctx context.Context, due, deadline time.Time) {
-	if !r.send(r.nextEvent(), func() { r.meter.event(due) }) {
+	answered := func() {
+		r.meter.event(due)
+		if r.Answered != nil {
+			r.Answered(due)
+		}
+	}
+	if r.Mix.onlyReads() {
+		r.read(r.picker.pick(r.random), answered)
+		return
+	}
+	e := r.nextEvent()
+	if r.EveryFee {
+		e.due = due
+	}
+	if !r.send(e, answered) {
 		r.meter.unsent(1)
 	}
 	if r.random.IntN(100) < r.Mix.Duplicate {
@@ -216,18 +289,18 @@ func (r *run) issue(ctx context.Context, due, deadline time.Time) {
 			r.repeat(first)
 		}
 	}
-	if r.random.IntN(100) < r.Mix.Read && r.reads.Load() < maxReads && r.window.acquire(ctx, deadline) {
-		r.read(r.picker.pick(r.random), due)
+	if r.random.IntN(100) < r.Mix.Read && (r.Via != ViaClient || r.reads.Load() < maxReads) && r.window.acquire(ctx, deadline) {
+		r.read(r.picker.pick(r.random), func() { r.meter.read(due) })
 	}
 }
 
 // send reports whether the driver took the event.
 func (r *run) send(e *event, acknowledged func()) bool {
 	least := r.ledger.sending(e)
-	took := r.submit(e.Message, func(ack client.Ack) {
+	took := r.offer(e.Message, func(ack client.Ack) {
 		acknowledged()
 		r.ledger.acknowledged(e, least, ack)
-	})
+	}, func() { r.ledger.unsent(e) })
 	if !took {
 		r.ledger.unsent(e)
 	}
@@ -246,11 +319,18 @@ func (r *run) repeat(first answered) {
 // submit hands a message to the driver, and frees its place in the window when it
 // is done with. No message of the load has a reason to fail.
 func (r *run) submit(m client.Message, acknowledged func(client.Ack)) bool {
+	return r.offer(m, acknowledged, func() {})
+}
+
+// offer is submit, for a caller that must know if the message is turned away for good.
+func (r *run) offer(m client.Message, acknowledged func(client.Ack), turnedAway func()) bool {
 	id, key := m.ID, m.Key
 	done := func(ack client.Ack, err error) {
 		if err == nil {
 			acknowledged(ack)
-		} else if !errors.Is(err, client.ErrBacklog) && !errors.Is(err, client.ErrClosed) {
+		} else if errors.Is(err, errTurnedAway) {
+			turnedAway()
+		} else if !ourChoice(err) {
 			r.ledger.fail("event %s to shipment %s failed: %v", id, key, err)
 		}
 		r.window.release()
@@ -262,7 +342,12 @@ func (r *run) submit(m client.Message, acknowledged func(client.Ack)) bool {
 	return err == nil
 }
 
-func (r *run) read(shipment int, due time.Time) {
+// ourChoice reports whether an operation failed because the load gave it up.
+func ourChoice(err error) bool {
+	return errors.Is(err, client.ErrBacklog) || errors.Is(err, client.ErrClosed) || errors.Is(err, errTurnedAway) || errors.Is(err, errUnknown)
+}
+
+func (r *run) read(shipment int, answered func()) {
 	key, least := r.shipmentKey(shipment), r.ledger.reading(shipment)
 	r.reads.Add(1)
 	r.readers.Go(func() {
@@ -270,9 +355,9 @@ func (r *run) read(shipment int, due time.Time) {
 		defer r.reads.Add(-1)
 		got, err := readState[shipmentState](context.Background(), r.driver, shipmentType, key)
 		if err == nil {
-			r.meter.read(due)
+			answered()
 			r.ledger.read(shipment, key, least, got)
-		} else if !errors.Is(err, client.ErrClosed) {
+		} else if !ourChoice(err) {
 			r.ledger.fail("a read of shipment %s failed: %v", key, err)
 		}
 	})

@@ -21,7 +21,7 @@ const (
 // only when it lasts. Too many of anything is wrong at once.
 func (r *run) checkTotals(ctx context.Context) int64 {
 	// A second firing would follow the first, so do not look before all are due.
-	if r.Mix.Deadline > 0 {
+	if r.Mix.Deadline > 0 && !r.Flood { // which has waited longer
 		wake.After(ctx, 2*deadlineLead)
 	}
 	// One watchdog for all: any state not seen before is progress.
@@ -34,6 +34,16 @@ func (r *run) checkTotals(ctx context.Context) int64 {
 	l := r.ledger
 	inParallel(len(l.shipments), func(i int) {
 		s, key := &l.shipments[i], r.shipmentKey(i)
+		if r.Flood && s.sent > s.acked {
+			if got, err := readState[shipmentState](ctx, r.cluster, shipmentType, key); err != nil {
+				l.fail("shipment %s could not be checked: %v", key, err)
+			} else {
+				watchdog.Reset(r.Patience)
+				l.settle(i, key, got)
+			}
+			checked.Add(1)
+			return
+		}
 		if s.acked == 0 {
 			return
 		}

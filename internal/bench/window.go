@@ -37,6 +37,17 @@ func (w *window) acquire(ctx context.Context, deadline time.Time) bool {
 	return true
 }
 
+// tryAcquire takes a place if one is free.
+func (w *window) tryAcquire() bool {
+	select {
+	case w.places <- struct{}{}:
+		w.used.Add(1)
+		return true
+	default:
+		return false
+	}
+}
+
 func (w *window) release() {
 	<-w.places
 	w.used.Add(-1)

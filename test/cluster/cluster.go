@@ -54,6 +54,8 @@ type Config struct {
 	Env []string
 	// Zone, unless nil, gives the zone of each node, counted from 0.
 	Zone func(index int) string
+	// Cores, unless nil, gives the cores that each node is kept to, as taskset lists them.
+	Cores func(index int) string
 }
 
 // Cluster is a running cluster.
@@ -162,6 +164,9 @@ func (c *Cluster) place() (*Node, error) {
 	n := &Node{Name: "n" + strconv.Itoa(number), Program: c.config.Program, cluster: c}
 	if c.config.Zone != nil {
 		n.zone = c.config.Zone(number - 1)
+	}
+	if c.config.Cores != nil {
+		n.Cores = c.config.Cores(number - 1)
 	}
 	n.disk = filepath.Join(c.config.Dir, n.Name)
 	n.Log = n.disk + ".log"

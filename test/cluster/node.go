@@ -20,6 +20,7 @@ type Node struct {
 	URL          string
 	Log          string // the file with the output of all its processes
 	Program      string // that the next Start runs
+	Cores        string // that it keeps the node to; empty for any
 
 	cluster   *Cluster
 	zone      string
@@ -61,6 +62,9 @@ func (n *Node) Start() error {
 		args = append(args, "--zone", n.zone)
 	}
 	command := slices.Concat([]string{n.Program}, args, n.cluster.config.Args)
+	if n.Cores != "" {
+		command = append([]string{"taskset", "-c", n.Cores}, command...)
+	}
 	if limit := n.cluster.config.OpenFiles; limit != 0 {
 		command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"}, command...)
 	}
@@ -99,6 +103,9 @@ func (n *Node) Running() bool {
 		return true
 	}
 }
+
+// PID is that of the latest process.
+func (n *Node) PID() int { return n.process.Process.Pid }
 
 // ExitCode is that of a node that is not running, or -1 if a signal ended it.
 func (n *Node) ExitCode() int { return n.process.ProcessState.ExitCode() }

@@ -21,6 +21,8 @@ type Outcome struct {
 	// Problem is a failure that no finding is about.
 	Problem  string   `json:"problem,omitempty"`
 	Timeline []Second `json:"timeline,omitempty"`
+	// Figures has a flood's findings as key=value pairs, for scripts.
+	Figures string `json:"figures,omitempty"`
 }
 
 // Bound says what a finding's limit is worth.
@@ -64,10 +66,12 @@ func (o *Outcome) Err(bounds ...Bound) error {
 	return nil
 }
 
-func (s *stage) find(f Finding) {
+func (o *Outcome) find(f Finding) {
 	f.Value = math.Round(f.Value*100) / 100
-	s.outcome.Findings = append(s.outcome.Findings, f)
+	o.Findings = append(o.Findings, f)
 }
+
+func (s *stage) find(f Finding) { s.outcome.find(f) }
 
 func (s *stage) count(bound Bound, name string, value, limit float64) {
 	s.find(Finding{name, value, "", bound, limit})

@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 const (
@@ -27,6 +29,9 @@ type probe struct {
 	due, answered time.Time
 }
 
+// tokens is the range of a shard's fencing tokens, which rise by one with each new host.
+type tokens struct{ least, most ident.Token }
+
 // sender times messages through a Go client of its own, and checks each reply:
 // its shipments are new and hear from nobody else, so the nth must count n events.
 type sender struct {
@@ -35,7 +40,8 @@ type sender struct {
 
 	mu      sync.Mutex
 	sent    map[string]int
-	probes  []probe // those that are answered
+	probes  []probe        // those that are answered
+	tokens  map[int]tokens // by shard
 	wrong   int
 	example error
 }
@@ -44,7 +50,7 @@ func (r *remote) newSender(urls []string, fates []fate) (*sender, error) {
 	c, err := client.New(client.Config{
 		URLs: urls, Dial: r.dial, TLS: r.credentials.TLS, Token: r.credentials.Token, MaxPendingBytes: pendingBytes,
 	})
-	return &sender{Client: c, fates: fates, sent: map[string]int{}}, err
+	return &sender{Client: c, fates: fates, sent: map[string]int{}, tokens: map[int]tokens{}}, err
 }
 
 // send does not wait for the answer. Only one goroutine may call it at a time.
@@ -61,7 +67,10 @@ func (s *sender) send(to spot, name string, body json.RawMessage, due time.Time)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.probes = append(s.probes, probe{s.fates[to.shard], due, answered})
-		if err != nil {
+		if err == nil {
+			seen := s.tokens[to.shard]
+			s.tokens[to.shard] = tokens{min(cmp.Or(seen.least, ack.Token), ack.Token), max(seen.most, ack.Token)}
+		} else {
 			if s.wrong++; s.example == nil {
 				s.example = fmt.Errorf("event %d of shipment %s: %w", n, to.key, err)
 			}
@@ -103,6 +112,14 @@ func (s *sender) drain(ctx context.Context) error {
 		return context.Cause(ctx)
 	}
 	return nil
+}
+
+// hostChanges counts those between each shard's first answer and its last.
+func (s *sender) hostChanges() (most, all int) {
+	for _, seen := range s.tokens {
+		most, all = max(most, int(seen.most-seen.least)), all+int(seen.most-seen.least)
+	}
+	return most, all
 }
 
 // probes is a selection of answered sends.
