@@ -33,10 +33,10 @@ var layers = [][]string{
 	{"internal/placement"},
 	{"internal/transport"},
 	{"internal/express", "internal/sandbox", "internal/sealed", "internal/tracing"},
-	{"internal/keys"},
+	{"internal/keys", "internal/admission"},
 	{"internal/schema"},
 	{"internal/api", "internal/app", "internal/env"},
-	{"internal/ident", "internal/codec", "internal/wake"},
+	{"internal/ident", "internal/window", "internal/codec", "internal/wake"},
 	{"internal/limits"},
 }
 

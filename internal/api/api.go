@@ -4,6 +4,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"time"
 
@@ -29,6 +30,30 @@ const (
 	HeaderTimeout = "Keelhaul-Timeout-Ms"
 )
 
+// HeaderQueue, on a response, is how long the request waited in admission queues, in
+// milliseconds. It is left out if that was less than one.
+const HeaderQueue = "Keelhaul-Queue-Ms"
+
+// Caller is whom a node is fair to. A token's batches count apart from its other requests,
+// so that a backlog does not delay the single sends beside it.
+type Caller struct {
+	Token string // its name
+	Batch bool
+}
+
+type callerKey struct{}
+
+// WithCaller returns a context for the reads of a caller.
+func WithCaller(ctx context.Context, c Caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
+}
+
+// CallerOf is the inverse of [WithCaller].
+func CallerOf(ctx context.Context) Caller {
+	c, _ := ctx.Value(callerKey{}).(Caller)
+	return c
+}
+
 // Send is one message from a client.
 type Send struct {
 	Type    string          `json:"type"`
@@ -39,8 +64,8 @@ type Send struct {
 	Body    json.RawMessage `json:"body"`
 	// Trace is the W3C traceparent that came with the send, if any.
 	Trace string `json:"traceparent,omitempty"`
-	// Patience, if set, is the longest wait for After. It is the gateway's to set.
-	Patience time.Duration `json:"-"`
+	// Caller is the gateway's to set.
+	Caller Caller `json:"-"`
 }
 
 // Actor is the send's target.

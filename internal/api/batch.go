@@ -1,6 +1,9 @@
 package api
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"time"
+)
 
 // Batch is many sends in one request.
 type Batch struct {
@@ -16,6 +19,8 @@ type BatchResults struct {
 type Result struct {
 	Ack Ack
 	Err *Error
+	// Waited is the time in the host's admission queue. It is no part of the JSON.
+	Waited time.Duration
 }
 
 // MarshalJSON writes whichever half of the result is set, with its status.

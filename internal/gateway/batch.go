@@ -20,7 +20,8 @@ func (g *Gateway) batch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := g.turnstile.enter(x, len(body)); err != nil {
+	x.caller.Batch = true
+	if err := g.admit(x, len(body)); err != nil {
 		return err
 	}
 	sends, results, err := parseBatch(body)
@@ -41,7 +42,7 @@ func (g *Gateway) batch(x *exchange) error {
 			sends[i], results[i].Err = nil, err
 		}
 	}
-	g.dispatch(x.timing, sends, results)
+	g.dispatch(x, sends, results)
 	g.metrics.countSends(results...)
 	x.write(http.StatusOK, typeJSON, encodeResults(results))
 	return nil

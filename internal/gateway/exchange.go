@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
@@ -31,9 +32,14 @@ type exchange struct {
 	r     *http.Request
 	start time.Time
 	timing
-	claim   claim
-	entered int64      // the work for which it passed the turnstile
-	grant   *api.Grant // nil without a good token
+	claim claim
+	grant *api.Grant // nil without a good token
+
+	caller   api.Caller
+	demand   *demand
+	admitted bool          // it has been through the admission queue
+	waited   time.Duration // there, and in the hosts'
+	shed     bool          // some or all of it was refused for overload
 
 	actor      ident.Actor // from the path, and not yet checked
 	message    string      // likewise
@@ -110,18 +116,18 @@ func (x *exchange) discardBody() {
 
 // workContext ends when the cluster should give up, or the client has left.
 func (x *exchange) workContext() (context.Context, context.CancelFunc) {
-	return context.WithDeadline(x.r.Context(), x.work)
+	return context.WithDeadline(api.WithCaller(x.r.Context(), x.caller), x.work)
 }
 
 // Shared header values save an allocation a response. The server only reads them.
 var (
 	typeJSON    = []string{"application/json"}
 	typeProblem = []string{"application/problem+json"}
-	oneSecond   = []string{"1"}
 )
 
 func (x *exchange) write(status int, contentType []string, body []byte) {
 	x.status = status
+	x.advise(x.shed || status == http.StatusTooManyRequests)
 	header := x.w.Header()
 	header["Content-Type"] = contentType
 	if x.unread {
@@ -181,13 +187,13 @@ func encodeProblem(e *api.Error) []byte {
 }
 
 // refusals are encoded once, since they are wanted most when there is least time.
-var refusals = map[*api.Error][]byte{errBusy: encodeProblem(errBusy), errOverloaded: encodeProblem(errOverloaded)}
+var refusals = map[*api.Error][]byte{
+	admission.ErrProcessors: encodeProblem(admission.ErrProcessors), admission.ErrWindow: encodeProblem(admission.ErrWindow),
+	errOverloaded: encodeProblem(errOverloaded),
+}
 
 func (x *exchange) fail(err error) {
 	e := problemOf(err)
-	if e.Code == api.CodeOverloaded {
-		x.w.Header()["Retry-After"] = oneSecond
-	}
 	body := refusals[e]
 	if body == nil {
 		body = encodeProblem(e)

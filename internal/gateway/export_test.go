@@ -26,9 +26,3 @@ func (g *Gateway) Routes(actorType, message, collection string) []string {
 	}
 	return all
 }
-
-// Starve gives the gateway the turnstile of two cores so busy that no round ever ends.
-func (g *Gateway) Starve() {
-	g.turnstile = &turnstile{perRound: 2 * workPerCore, free: 2 * freePerCore}
-	g.turnstile.turning.Store(true)
-}

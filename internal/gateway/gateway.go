@@ -8,7 +8,7 @@
 //     key and id, and a body in one normal form (see normalize).
 //   - It answers within the request's time-out, with 503 if need be (see timing).
 //   - Its memory is bounded, and what does not fit gets 429 (see budget).
-//   - It takes no more work than the node can do in time (see turnstile).
+//   - It takes no more work than the node can do in time (see admit).
 package gateway
 
 import (
@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/env"
@@ -60,18 +61,18 @@ type Config struct {
 	Keys Keys
 	// MemoryBudget bounds the bytes held for requests in flight; 256 MiB if zero.
 	MemoryBudget int64
-	// Debt, if set, is how far the store is behind with its own work; see [turnstile].
-	Debt func() int
+	// Queue is the node's admission queue, and Self its identity.
+	Queue *admission.Queue
+	Self  ident.Node
 }
 
 // Gateway is the API's handler.
 type Gateway struct {
 	Config
-	budget    budget
-	turnstile *turnstile
-	shedding  shedding
-	metrics   *metrics
-	routes    routes
+	budget  budget
+	demand  demand
+	metrics *metrics
+	routes  routes
 
 	pageFetches chan struct{} // a semaphore
 
@@ -81,8 +82,7 @@ type Gateway struct {
 // New returns a gateway. Give it, or its [Front], to the server directly: an
 // [http.ServeMux] between them would redirect the paths of keys such as "..".
 func New(c Config) *Gateway {
-	g := &Gateway{Config: c, turnstile: newTurnstile(c.Debt), pageFetches: make(chan struct{}, maxPageFetches)}
-	g.shedding.epoch = time.Now()
+	g := &Gateway{Config: c, pageFetches: make(chan struct{}, maxPageFetches)}
 	g.budget.limit = cmp.Or(c.MemoryBudget, defaultBudget)
 	g.watchers.limit, g.watchPages.limit = g.budget.limit/watchShare, g.budget.limit/watchShare
 	g.metrics = newMetrics(c.Env.Metrics, &g.budget)
@@ -93,9 +93,8 @@ func New(c Config) *Gateway {
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.serve(w, r, time.Now()) }
 
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time) {
-	x := &exchange{w: w, r: r, start: start, claim: claim{budget: &g.budget}}
+	x := &exchange{w: w, r: r, start: start, claim: claim{budget: &g.budget}, demand: &g.demand}
 	defer x.claim.release()
-	defer g.turnstile.leave(x)
 
 	route, err := g.receive(x)
 	if err == nil {
@@ -103,9 +102,6 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	}
 	if err != nil {
 		x.fail(err)
-	}
-	if x.status == http.StatusTooManyRequests && route.audience == senders {
-		g.shedding.note()
 	}
 	if !x.streaming { // how long a stream lasted is no latency
 		route.observe(x.status, time.Since(x.start))
@@ -119,6 +115,8 @@ func (g *Gateway) receive(x *exchange) (*route, error) {
 	err := x.begin()
 	if denied := g.authorize(x, route.audience); denied != nil {
 		return route, denied
+	} else if x.grant != nil {
+		x.caller.Token = x.grant.Name
 	}
 	return route, err
 }

@@ -124,7 +124,9 @@ func TestARetryLooksTheSameHoweverItIsWritten(t *testing.T) {
 		"type":"shipment","key":"\u00e9","message":"payment","id":"b","after":"a","traceparent":"`+trace+`"}]}`)
 
 	want := api.Send{Type: "shipment", Key: "é", Message: "payment", ID: "b", After: "a", Body: []byte(`{"cents":1,"note":"<é>"}`), Trace: trace}
-	if !reflect.DeepEqual(f.sends, []api.Send{want, want}) {
+	batched := want
+	batched.Caller.Batch = true
+	if !reflect.DeepEqual(f.sends, []api.Send{want, batched}) {
 		t.Errorf("handed on %+v, want %+v twice", f.sends, want)
 	}
 }

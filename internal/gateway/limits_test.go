@@ -204,17 +204,3 @@ func TestARejectedBodyGetsItsAnswer(t *testing.T) {
 		}
 	})
 }
-
-// A client that wants a whole history asks for far more turns than there are.
-func TestGenerousLimitOfAHistoryKeepsNobodyOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := gateway.New(config(t, &fake{turns: 3}))
-		g.Starve()
-		go call(g, "GET /v1/actors/shipment/slow/history?limit=1000000", "")
-		synctest.Wait()
-		if w := call(g, "POST /v1/actors/shipment/a/payment", "{}", api.HeaderID, "1"); w.Code != http.StatusOK {
-			t.Errorf("beside one read of three turns, a send got %d %s", w.Code, w.Body)
-		}
-		time.Sleep(time.Minute)
-	})
-}

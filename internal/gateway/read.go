@@ -27,7 +27,7 @@ func (g *Gateway) read(x *exchange) error {
 	if err := x.claim.grow(requestCost + sendCost); err != nil {
 		return err
 	}
-	if err := g.turnstile.enter(x, 0); err != nil {
+	if err := g.admit(x, 0); err != nil {
 		return err
 	}
 	ctx, cancel := x.workContext()
@@ -53,7 +53,7 @@ func (g *Gateway) history(x *exchange) error {
 		return err
 	}
 	// A limit says little of how many turns there are, so one page is all that counts.
-	if err := g.turnstile.enter(x, min(limit, api.MaxHistory)*turnCost); err != nil {
+	if err := g.admit(x, min(limit, api.MaxHistory)*turnCost); err != nil {
 		return err
 	}
 	ctx, cancel := x.workContext()

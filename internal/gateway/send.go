@@ -34,7 +34,7 @@ func (g *Gateway) sendOne(x *exchange) api.Result {
 		return api.Result{Err: err}
 	}
 	results := make([]api.Result, 1)
-	g.dispatch(x.timing, []*api.Send{s}, results)
+	g.dispatch(x, []*api.Send{s}, results)
 	return results[0]
 }
 
@@ -53,7 +53,7 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := g.turnstile.enter(x, len(body)); err != nil {
+	if err := g.admit(x, len(body)); err != nil {
 		return nil, err
 	}
 	s.Body, err = normalize(body)
@@ -62,7 +62,7 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 
 // dispatch hands on the sends, in order, and returns when each has a result or
 // it is time to answer. A nil send has its result already.
-func (g *Gateway) dispatch(t timing, sends []*api.Send, results []api.Result) {
+func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result) {
 	f := &flight{results: results, landed: make(chan struct{})}
 	for i, s := range sends {
 		if s != nil {
@@ -73,27 +73,25 @@ func (g *Gateway) dispatch(t timing, sends []*api.Send, results []api.Result) {
 	if f.missing == 0 {
 		return
 	}
-	patience := g.shedding.patience()
 	for i, s := range sends {
 		if s != nil {
-			s.Patience = patience
-			g.Actors.Send(s, t.work, func(r api.Result) { f.record(i, r) })
+			s.Caller = x.caller
+			g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
 		}
 	}
 
-	timer := time.NewTimer(time.Until(t.answer))
+	timer := time.NewTimer(time.Until(x.answer))
 	defer timer.Stop()
 	select {
 	case <-f.landed:
 	case <-timer.C:
 		f.abandon()
 	}
+	var atHosts time.Duration
 	for _, r := range results {
-		if r.Err != nil && r.Err.Code == api.CodeOverloaded {
-			g.shedding.note()
-			break
-		}
+		atHosts, x.shed = max(atHosts, r.Waited), x.shed || r.Err != nil && r.Err.Code == api.CodeOverloaded
 	}
+	x.waited += atHosts
 }
 
 // flight gathers the results of one request's sends, and wakes its goroutine

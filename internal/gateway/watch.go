@@ -140,7 +140,7 @@ func (w *watcher) await() ([]api.Turn, error) {
 	if err := w.authorize(w.x, typeReaders); err != nil {
 		return nil, err // the token has been revoked or narrowed since the stream began
 	}
-	ctx, cancel := context.WithTimeout(w.x.r.Context(), w.silence)
+	ctx, cancel := context.WithTimeout(api.WithCaller(w.x.r.Context(), w.x.caller), w.silence)
 	defer cancel()
 	if w.reached < w.next {
 		var err error

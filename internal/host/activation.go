@@ -25,10 +25,11 @@ type activation struct {
 	journal *journal.Actor
 
 	// Guarded by shard.mu.
-	running    bool
-	mailbox    []*job
-	postponed  map[string][]*job // by the id that they wait for
-	nPostponed int
+	running      bool
+	mailbox      []*job
+	mailboxBytes int
+	postponed    map[string][]*job // by the id that they wait for
+	nPostponed   int
 
 	unsaved      int // turns appended and not yet settled
 	unsavedBytes int
@@ -58,6 +59,14 @@ func (a *activation) review() {
 	}
 }
 
+// post adds jobs to the mailbox. The caller holds the lock.
+func (a *activation) post(jobs []*job) {
+	for _, j := range jobs {
+		a.mailboxBytes += j.cost
+	}
+	a.mailbox = append(a.mailbox, jobs...)
+}
+
 func (a *activation) runnable() bool {
 	return len(a.mailbox) > 0 && a.unsaved < maxPipeline && a.unsavedBytes < maxPipelineBytes
 }
@@ -73,6 +82,7 @@ func (a *activation) next() *job {
 	}
 	j := a.mailbox[0]
 	a.mailbox[0], a.mailbox = nil, a.mailbox[1:]
+	a.mailboxBytes -= j.cost
 	return j
 }
 

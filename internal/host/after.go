@@ -5,18 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
-)
-
-// Postponed jobs have limits of their own. If they could fill a mailbox, they would
-// keep out the very message that they wait for.
-const (
-	maxPostponed      = 4096
-	maxPostponedBytes = 24 << 20
 )
 
 // postpone sets a client's message aside until the one that it comes after has had
 // its turn, or its time is up. It holds up nothing else meanwhile.
+//
+// The node's postponed jobs count as one holder of its memory, and not as part of their
+// mailboxes, where they would keep out the very messages that they wait for.
 func (a *activation) postpone(j *job) error {
 	sh := a.shard
 	sh.mu.Lock()
@@ -24,20 +21,15 @@ func (a *activation) postpone(j *job) error {
 	switch {
 	case sh.over:
 		return ErrNotHost
-	case a.nPostponed >= maxPostponed || sh.postponed.Load() > maxPostponedBytes:
-		return errActorBusy
+	case !sh.Memory.Fits(admission.Client, int(sh.postponed.Load())+a.nPostponed*jobOverhead, 0):
+		return sh.shed()
 	case a.postponed == nil:
 		a.postponed = map[string][]*job{}
 	}
 	a.postponed[j.after] = append(a.postponed[j.after], j)
 	a.nPostponed++
-	sh.postponed.Add(j.cost)
-	wait := time.Until(j.deadline)
-	if j.patience > 0 {
-		wait = min(wait, j.patience)
-	}
-	until := time.Now().Add(wait)
-	j.expiry = time.AfterFunc(wait/2, func() { a.giveUp(j, until) })
+	sh.postponed.Add(int64(j.cost))
+	j.expiry = time.AfterFunc(time.Until(j.deadline)/2, func() { a.giveUp(j) })
 	return nil
 }
 
@@ -45,7 +37,7 @@ func (a *activation) postpone(j *job) error {
 // predecessor is missing is to read the actor, and a host that was replaced would say
 // it of a message that its successor has applied. Most waits are over long before
 // this, and cost no round trip.
-func (a *activation) giveUp(j *job, until time.Time) {
+func (a *activation) giveUp(j *job) {
 	sh := a.shard
 	ctx, cancel := context.WithDeadline(context.Background(), j.deadline)
 	defer cancel()
@@ -56,7 +48,7 @@ func (a *activation) giveUp(j *job, until time.Time) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if slices.Contains(a.postponed[j.after], j) {
-		j.expiry = time.AfterFunc(time.Until(until), func() {
+		j.expiry = time.AfterFunc(time.Until(j.deadline), func() {
 			if a.expire(j) {
 				sh.answer(j, api.Ack{}, err)
 			}
@@ -99,11 +91,11 @@ func (a *activation) recall(id string) {
 		j.expiry.Stop()
 		a.forget(j)
 	}
-	a.mailbox = append(a.mailbox, jobs...)
+	a.post(jobs)
 }
 
 func (a *activation) forget(j *job) {
-	a.shard.postponed.Add(-j.cost)
+	a.shard.postponed.Add(-int64(j.cost))
 	if a.nPostponed--; a.nPostponed == 0 {
 		a.postponed = nil
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -115,7 +116,7 @@ func (c *caller) begin(f journal.Firing) {
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
 		found := c.try(c.service, f.Actor, f.Name, call, false)
-		c.accept(f.Actor, timerLimits, &job{timer: f.Name, attempt: found, done: func(_ api.Ack, err error) {
+		c.accept(f.Actor, admission.Promised, &job{timer: f.Name, attempt: found, done: func(_ api.Ack, err error) {
 			end()
 			if err != nil {
 				c.fail(f)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -68,5 +69,5 @@ func (h *Host) Receive(d *Delivery, done func(Receipt, error)) {
 			}
 		}
 	}
-	sh.accept(d.To, mailLimits, jobs...)
+	sh.accept(d.To, admission.Promised, jobs...)
 }

@@ -2,24 +2,17 @@ package host
 
 import (
 	"sync"
-	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
-const (
-	// maxPrompt actors of a shard have timers firing at once.
-	maxPrompt = 256
-	// One that takes longer than promptTime is slow, or has many. It gives up its place
-	// among those, for one of the node's maxSlow.
-	promptTime = 100 * time.Millisecond
-	maxSlow    = 8192
-	// sharedFirings are divided among the node's actors that have timers firing.
-	sharedFirings = 4096
-)
+// sharedFirings is how many timers are divided among the actors that have some firing. By
+// [fairShare] they may come to six times that, which is still a fifth of the memory.
+func (h *Host) sharedFirings() int { return int(h.Memory.Limit() / jobOverhead / 32) }
 
 // fairShare is how much one of several claimants may have under way: one, so that
 // none waits for another, and an equal part of a pool. What was taken while there
@@ -34,7 +27,7 @@ func fairShare(pool, claimants int) int { return 1 + min(pool/max(claimants, 1),
 // reads them again for itself, at its own pace. What waits stays on the disk.
 type firing struct {
 	*timers
-	prompt     chan struct{}
+	scan       admission.Puller
 	catchingUp sync.WaitGroup
 
 	mu    sync.Mutex
@@ -43,10 +36,8 @@ type firing struct {
 
 // lane is an actor that has timers firing.
 type lane struct {
-	actor    ident.Actor
-	place    chan struct{} // where it is counted: prompt, or the host's slowLanes
-	demotion *time.Timer
-	out      int // timers in its mailbox, or being saved
+	actor ident.Actor
+	out   int // timers in its mailbox, or being saved
 
 	// While it is catching up, it fires its own timers and the scan fires none.
 	room     chan struct{} // not nil then, and told when out falls
@@ -54,7 +45,7 @@ type lane struct {
 }
 
 func newFiring(t *timers) *firing {
-	return &firing{timers: t, prompt: make(chan struct{}, maxPrompt), lanes: map[ident.Actor]*lane{}}
+	return &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, lanes: map[ident.Actor]*lane{}}
 }
 
 func (f *firing) run() {
@@ -64,24 +55,35 @@ func (f *firing) run() {
 	f.catchingUp.Wait()
 }
 
-// due takes a timer from the scan. It waits for nothing but a place among the prompt.
+// pull waits until the node has the memory and the time for one more timer. It reports
+// false if the session ends first.
+func (f *firing) pull(p *admission.Puller) bool {
+	ctx := f.session.Context()
+	return f.Memory.Await(ctx, func() bool {
+		return f.Memory.Fits(admission.Promised, int(f.nFiring.Load())*jobOverhead, jobOverhead)
+	}) && p.Next(ctx)
+}
+
+// due takes a timer from the scan. It waits for the node, and never for an actor.
 func (f *firing) due(timer journal.Firing) {
-	l, passed := f.join(timer)
-	if l == nil {
-		l = f.open(timer.Actor)
+	if !f.pull(&f.scan) {
+		return
 	}
-	if l != nil && !passed {
+	if l, passed := f.join(timer); !passed {
 		f.fire(l, timer)
 	}
 }
 
-// join counts a timer in its actor's lane, if it has one, or leaves it for later.
+// join counts a timer in its actor's lane, or leaves it for later.
 func (f *firing) join(timer journal.Firing) (l *lane, passed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	switch l = f.lanes[timer.Actor]; {
 	case l == nil:
-		return nil, false
+		l = &lane{actor: timer.Actor, out: 1}
+		f.lanes[l.actor] = l
+		f.nLanes.Add(1)
+		return l, false
 	case l.room != nil:
 		l.passedMs = min(l.passedMs, timer.DueMs)
 	case f.claim(l):
@@ -95,50 +97,16 @@ func (f *firing) join(timer journal.Firing) (l *lane, passed bool) {
 
 // claim counts one more timer in a lane, if that is within its share. The caller holds the lock.
 func (f *firing) claim(l *lane) bool {
-	if l.out >= fairShare(sharedFirings, int(f.nLanes.Load())) {
+	if l.out >= fairShare(f.sharedFirings(), int(f.nLanes.Load())) {
 		return false
 	}
 	l.out++
 	return true
 }
 
-// open makes a lane with one timer counted. It is nil if the session ends first.
-func (f *firing) open(actor ident.Actor) *lane {
-	select {
-	case f.prompt <- struct{}{}:
-	case <-f.session.Context().Done():
-		return nil
-	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	l := &lane{actor: actor, place: f.prompt, out: 1}
-	l.demotion = time.AfterFunc(promptTime, func() { f.demote(l) })
-	f.lanes[actor] = l
-	f.nLanes.Add(1)
-	return l
-}
-
-// demote moves a lane from the prompt to the slow, as soon as there is room.
-func (f *firing) demote(l *lane) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.lanes[l.actor] != l {
-		return
-	}
-	select {
-	case f.slowLanes <- struct{}{}:
-		<-f.prompt
-		l.place = f.slowLanes
-	default:
-		l.demotion.Reset(promptTime)
-	}
-}
-
 // closeIfIdle ends a lane that has nothing left to do. The caller holds the lock.
 func (f *firing) closeIfIdle(l *lane) {
 	if l.out == 0 && l.room == nil {
-		l.demotion.Stop()
-		<-l.place
 		delete(f.lanes, l.actor)
 		f.nLanes.Add(-1)
 	}
@@ -146,8 +114,9 @@ func (f *firing) closeIfIdle(l *lane) {
 
 // fire hands on a timer that its lane has counted.
 func (f *firing) fire(l *lane, timer journal.Firing) {
-	f.accept(l.actor, timerLimits, &job{timer: timer.Name, setAt: timer.SetAt, done: func(_ api.Ack, err error) {
-		if err != nil {
+	f.nFiring.Add(1)
+	f.accept(l.actor, admission.Promised, &job{timer: timer.Name, setAt: timer.SetAt, done: func(_ api.Ack, err error) {
+		if f.nFiring.Add(-1); err != nil {
 			f.fail(timer)
 		}
 		f.mu.Lock()
@@ -161,10 +130,10 @@ func (f *firing) fire(l *lane, timer journal.Firing) {
 // catchUp fires what the scan has passed over. It finishes each lap before it goes
 // back for more, or timers that fail again and again would hide those behind them.
 func (f *firing) catchUp(l *lane) {
-	slice := l.actor.Slice()
+	slice, laps := l.actor.Slice(), admission.Puller{Queue: f.Queue}
 	for fromMs := f.nextLap(l); fromMs != journal.Never; fromMs = f.nextLap(l) {
 		nextMs, _ := f.session.Due(f.agenda, slice, fromMs, f.nowMs(), func(timer journal.Firing) { // an error ends the session
-			if timer.Actor == l.actor && f.awaitRoom(l) {
+			if timer.Actor == l.actor && f.pull(&laps) && f.awaitRoom(l) {
 				f.fire(l, timer)
 			}
 		})

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/env"
@@ -61,6 +62,10 @@ type Config struct {
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 
+	// Queue paces timers and outboxes. Memory is for the messages that await their turn or
+	// its commit; the default is 96 MiB.
+	Queue  *admission.Queue
+	Memory *admission.Budget
 	// MemoryBudget bounds the bytes of idle activations. The default is 128 MiB.
 	MemoryBudget int64
 	// TurnTimeout is how long a handler may run. The default is 2 s.
@@ -78,12 +83,10 @@ type Host struct {
 	services      map[string]service
 
 	shards    atomic.Pointer[[]*shard] // by range; replaced whole, under mu
-	admitted  atomic.Int64             // the cost of jobs not yet answered
-	postponed atomic.Int64             // the part of that which waits for predecessors
-	crowding  atomic.Int64             // and the part that is mail far back in a mailbox
+	postponed atomic.Int64             // the cost of the jobs that wait for predecessors
+	nFiring   atomic.Int64             // and the number of timers that have been taken from the disk
 	requests  atomic.Uint64            // for any shard
 	loading   chan struct{}            // a slot for each activation being read
-	slowLanes chan struct{}            // and for each actor that is slow to get through its due timers
 	nLanes    atomic.Int64             // actors that have timers firing
 	workers   workers
 	hung      hung
@@ -106,12 +109,13 @@ func New(c Config) *Host {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, 128<<20)
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
+	c.Memory = cmp.Or(c.Memory, admission.NewBudget(96<<20))
 	if c.Quarantine == nil {
 		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: sandbox.Program{Types: c.Types, Services: c.Services}})
 	}
 	h := &Host{
 		Config: c, services: map[string]service{},
-		loading: make(chan struct{}, maxLoading), slowLanes: make(chan struct{}, maxSlow),
+		loading:   make(chan struct{}, maxLoading),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	for name, s := range c.Services {
@@ -207,6 +211,14 @@ func (h *Host) Hosts(slice ident.Slice) bool {
 	return sh != nil && sh.session.Context().Err() == nil
 }
 
+// CommitDelay is [journal.Session.CommitDelay] for a slice's shard.
+func (h *Host) CommitDelay(slice ident.Slice) time.Duration {
+	if sh := h.shardOf(slice); sh != nil {
+		return sh.session.CommitDelay()
+	}
+	return 0
+}
+
 // Hosting lists the shards whose actors this node runs.
 func (h *Host) Hosting() []api.Hosted {
 	hosting := []api.Hosted{}
@@ -227,8 +239,8 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 		done(api.Ack{}, ErrNotHost)
 		return
 	}
-	sh.accept(s.Actor(), clientLimits, &job{
+	sh.accept(s.Actor(), admission.Client, &job{
 		message: s.Message, body: s.Body, trace: s.Trace,
-		id: s.ID, after: s.After, patience: s.Patience, request: request, deadline: deadline, done: done,
+		id: s.ID, after: s.After, request: request, deadline: deadline, done: done,
 	})
 }

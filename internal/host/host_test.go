@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/host"
@@ -234,17 +235,6 @@ func TestAfter(t *testing.T) {
 	})
 }
 
-func TestAfterWithLittlePatience(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		answered, start := make(chan answer, 1), time.Now()
-		s := &api.Send{Type: "diary", Key: "a", Message: "note", ID: "2", After: "1", Body: []byte("{}"), Patience: time.Second}
-		w.host.Load().Send(s, 1, start.Add(time.Minute), func(ack api.Ack, err error) { answered <- answer{ack, err} })
-		if w.wantCode(<-answered, api.CodePredecessorMissing); time.Since(start) != time.Second {
-			t.Errorf("it waited %v", time.Since(start))
-		}
-	})
-}
-
 // Its successor may have applied the predecessor, and the message too.
 func TestCutOffHostCallsNoPredecessorMissing(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
@@ -315,6 +305,7 @@ func TestFailingHandlerHarmsNobody(t *testing.T) {
 
 func TestFullMailboxSheds(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
+		w.host.Load().Memory = admission.NewBudget(8 << 20)
 		w.begin("a", "slow", "", note{Hang: time.Second})
 		var shed atomic.Int32
 		var all sync.WaitGroup

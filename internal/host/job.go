@@ -26,8 +26,7 @@ type job struct {
 	id, after string
 	request   uint64
 	deadline  time.Time
-	patience  time.Duration // for after; zero: until the deadline
-	expiry    *time.Timer   // while it is postponed
+	expiry    *time.Timer // while it is postponed
 
 	// An actor.
 	from   string
@@ -47,11 +46,10 @@ type job struct {
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
 
-	crash  string // how its handler crashed a sandbox, if it did
-	slow   bool   // its handler overran, now or on an earlier try
-	cost   int64  // what it was admitted at
-	crowds bool   // it is counted in [Host.crowding] too
-	done   func(api.Ack, error)
+	crash string // how its handler crashed a sandbox, if it did
+	slow  bool   // its handler overran, now or on an earlier try
+	cost  int    // what it was admitted at
+	done  func(api.Ack, error)
 }
 
 // jobOverhead is roughly what a job holds on to besides its body, here and in
@@ -80,30 +78,4 @@ func (j *job) record(now time.Time) *pb.Record {
 	return r
 }
 
-// quota says when to turn a job away.
-type quota struct {
-	actorJobs int   // in one mailbox
-	nodeBytes int64 // over all jobs not yet answered
-	congested bool  // whether to take it although the shard's journal is behind
-}
-
-// Work that was already promised outranks new work, so that under overload it
-// is clients who wait, and not their charges and timers.
-var (
-	clientLimits = quota{actorJobs: 4096, nodeBytes: 64 << 20}
-	mailLimits   = quota{actorJobs: 8192, nodeBytes: 96 << 20, congested: true}
-	timerLimits  = quota{actorJobs: 16384, nodeBytes: 112 << 20, congested: true}
-)
-
-// Mail that finds longMailbox jobs before it has a budget of its own. Otherwise a
-// dozen slow receivers could fill the node's, and keep out every other actor's work.
-const (
-	longMailbox      = 32
-	maxCrowdingBytes = 24 << 20
-)
-
-var (
-	errNodeBusy  = api.Errorf(api.CodeOverloaded, "the actor's host has too much work; retry shortly")
-	errActorBusy = api.Errorf(api.CodeOverloaded, "the actor's mailbox is full; retry shortly")
-	errTooLate   = api.Errorf(api.CodeOverloaded, "the actor did not get to the message in time, and has not applied it; retry")
-)
+var errTooLate = api.Errorf(api.CodeOverloaded, "the actor did not get to the message in time, and has not applied it; retry")

@@ -13,10 +13,10 @@ import (
 const stuckAfter = 8
 
 type metrics struct {
-	fences, activations, turns, duplicates, failures, shed, delivered prometheus.Counter
-	attempts                                                          *prometheus.CounterVec
-	lateAnswers, abandoned, rejected                                  prometheus.Counter
-	timerDelay                                                        prometheus.Histogram
+	fences, activations, turns, duplicates, failures, delivered prometheus.Counter
+	attempts                                                    *prometheus.CounterVec
+	lateAnswers, abandoned, rejected                            prometheus.Counter
+	timerDelay                                                  prometheus.Histogram
 }
 
 func newMetrics(h *Host) metrics {
@@ -54,7 +54,7 @@ func newMetrics(h *Host) metrics {
 		return n
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_host_queued_bytes", Help: "Memory held by messages that await their turn or its commit."},
-		func() float64 { return float64(h.admitted.Load()) })
+		func() float64 { return float64(h.Memory.Used()) })
 	sum("parked", "Messages that are parked, and wait for a mended program or an operator.", func(sh *shard) int { return int(sh.parking.count.Load()) })
 	m := metrics{
 		timerDelay: factory.NewHistogram(prometheus.HistogramOpts{
@@ -70,7 +70,6 @@ func newMetrics(h *Host) metrics {
 		turns:       counter("turns_total", "Turns committed."),
 		duplicates:  counter("duplicates_total", "Sends answered from the record of their id."),
 		failures:    counter("handler_failures_total", "Handlers that panicked, overran or failed."),
-		shed:        counter("shed_total", "Messages turned away under overload."),
 		delivered:   counter("mail_delivered_total", "Messages to other actors that their receivers saved."),
 		abandoned:   counter("turns_abandoned_total", "Turns still unsaved when this node lost their shard."),
 		rejected:    counter("turns_rejected_total", "Turns that the journal rejected for their token or position."),

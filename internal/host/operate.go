@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -13,7 +14,7 @@ import (
 // [Host.Send], it never blocks.
 func (h *Host) Unpark(a ident.Actor, id string, skip bool, done func(api.Ack, error)) {
 	if sh := h.shardOf(a.Slice()); sh != nil {
-		sh.accept(a, timerLimits, &job{order: &order{id, skip}, done: done})
+		sh.accept(a, admission.Promised, &job{order: &order{id, skip}, done: done})
 	} else {
 		done(api.Ack{}, ErrNotHost)
 	}

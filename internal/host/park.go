@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -217,7 +218,7 @@ func (p *parking) survey(retry bool) error {
 		}
 		tried := make(chan struct{}, len(page))
 		for _, item := range page {
-			p.accept(item.Actor, timerLimits, &job{order: &order{id: idOf(item.Stuck)}, done: func(api.Ack, error) { tried <- struct{}{} }})
+			p.accept(item.Actor, admission.Promised, &job{order: &order{id: idOf(item.Stuck)}, done: func(api.Ack, error) { tried <- struct{}{} }})
 		}
 		for range page {
 			select {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -141,6 +142,7 @@ func (r *relay) run() {
 	r.mu.Unlock()
 
 	var trim <-chan time.Time
+	outbox := admission.Puller{Queue: r.Queue}
 	for {
 		select {
 		case <-r.wake:
@@ -151,6 +153,9 @@ func (r *relay) run() {
 			return
 		}
 		for rt, onDisk := r.take(); rt != nil; rt, onDisk = r.take() {
+			if !outbox.Next(r.session.Context()) {
+				return
+			}
 			if onDisk {
 				var err error
 				if rt.run, err = r.session.Outbox(rt.Route, rt.next); err != nil {

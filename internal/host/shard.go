@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -14,6 +15,10 @@ import (
 
 // activationOverhead is what an idle activation takes in parts of a fixed size.
 const activationOverhead = 512
+
+// mailboxWeight keeps a mailbox to an eighth of the memory that is free. A slow actor gives
+// little back, and a dozen that each took half of what was left would leave nothing.
+const mailboxWeight = 8
 
 // shard is the activations under one journal session.
 type shard struct {
@@ -44,15 +49,15 @@ func newShard(h *Host, session *journal.Session) *shard {
 
 // accept puts jobs in an actor's mailbox, activating it if need be, or turns
 // them all away.
-func (sh *shard) accept(actor ident.Actor, l quota, jobs ...*job) {
-	if err := sh.admit(actor, l, jobs); err != nil {
+func (sh *shard) accept(actor ident.Actor, class admission.Class, jobs ...*job) {
+	if err := sh.admit(actor, class, jobs); err != nil {
 		for _, j := range jobs {
 			j.done(api.Ack{}, err)
 		}
 	}
 }
 
-func (sh *shard) admit(actor ident.Actor, l quota, jobs []*job) error {
+func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) error {
 	typ := sh.Types[actor.Type]
 	if typ == nil {
 		if jobs[0].id != "" {
@@ -60,38 +65,38 @@ func (sh *shard) admit(actor ident.Actor, l quota, jobs []*job) error {
 		}
 		typ = &app.Type{Name: strings.Clone(actor.Type)} // without handlers, so its mail and timers get parked
 	}
-	if sh.admitted.Load() > l.nodeBytes || !l.congested && sh.session.Congested() {
-		sh.metrics.shed.Inc()
-		return errNodeBusy
+	cost := 0
+	for _, j := range jobs {
+		j.cost = len(j.body) + jobOverhead
+		cost += j.cost
 	}
 
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	a := sh.actors[actor]
-	crowds := a != nil && jobs[0].from != "" && len(a.mailbox) >= longMailbox
+	a, held := sh.actors[actor], 0
+	if a != nil {
+		held = mailboxWeight * a.mailboxBytes
+	}
 	switch {
 	case sh.over:
 		return ErrNotHost
+	case !sh.Memory.Take(class, held, cost):
+		return sh.shed()
 	case a == nil:
 		// The key may be part of a request's buffer, which must not live as long.
 		a = &activation{shard: sh, typ: typ, actor: ident.Actor{Type: typ.Name, Key: strings.Clone(actor.Key)}}
 		sh.actors[a.actor] = a
-	case len(a.mailbox) >= l.actorJobs || crowds && sh.crowding.Load() > maxCrowdingBytes:
-		sh.metrics.shed.Inc()
-		return errActorBusy
 	case a.idleAt != nil:
 		sh.rouse(a)
 	}
-	for _, j := range jobs {
-		j.cost = int64(len(j.body)) + jobOverhead
-		sh.admitted.Add(j.cost)
-		if j.crowds = crowds; crowds {
-			sh.crowding.Add(j.cost)
-		}
-	}
-	a.mailbox = append(a.mailbox, jobs...)
+	a.post(jobs)
 	a.review()
 	return nil
+}
+
+func (sh *shard) shed() error {
+	sh.Queue.Refused(admission.ErrMemory)
+	return admission.ErrMemory
 }
 
 func errUnknownType(a ident.Actor) error {
@@ -100,10 +105,7 @@ func errUnknownType(a ident.Actor) error {
 
 // answer ends an admitted job. It must not be called under the lock.
 func (sh *shard) answer(j *job, ack api.Ack, err error) {
-	sh.admitted.Add(-j.cost)
-	if j.crowds {
-		sh.crowding.Add(-j.cost)
-	}
+	sh.Memory.Release(j.cost)
 	if j.span != nil {
 		j.span.End(failureOf(err))
 	}

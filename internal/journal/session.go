@@ -17,9 +17,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-// maxBacklog is the bytes of unsaved changes at which a shard is congested.
-const maxBacklog = 8 << 20
-
 // ErrEnded means that a session is over. Its unanswered appends may or may not
 // have committed: to find out, fence again and read.
 var ErrEnded = errors.New("the journal session has ended")
@@ -60,7 +57,8 @@ type Session struct {
 
 	mu          sync.Mutex
 	backupEpoch uint64
-	waiting     []*batch // not yet proposed
+	waiting     []*batch    // not yet proposed
+	opened      []time.Time // when each batch that is not settled was begun
 	inFlight    int
 	tempo       tempo
 	unsaved     map[string]*pb.Write // rows that appended turns will write, by key
@@ -110,8 +108,20 @@ func (s *Session) Context() context.Context { return s.ctx }
 // Close ends the session.
 func (s *Session) Close() { s.end(ErrEnded) }
 
-// Congested reports whether turns are coming faster than the disks take them.
-func (s *Session) Congested() bool { return s.backlog.Load() > maxBacklog }
+// CommitDelay is how long the oldest unsaved change has waited, if more than an entry's
+// worth are waiting. It shows that turns come faster than the replicas save them. With
+// fewer, a wait says only that a replica is far or gone, and fewer turns would not shorten it.
+func (s *Session) CommitDelay() time.Duration {
+	if s.backlog.Load() <= limits.EntryFull {
+		return 0
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.opened) == 0 {
+		return 0
+	}
+	return time.Since(s.opened[0])
+}
 
 // BackupEpoch is the latest that the shard has seen. It travels with mail and
 // its acknowledgements, so that no shard's part of a backup can show the effect
@@ -147,7 +157,7 @@ func (s *Session) enqueue(add func(*batch) (size int)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if n := len(s.waiting); n == 0 || s.waiting[n-1].bytes >= limits.EntryFull {
-		s.waiting = append(s.waiting, new(batch))
+		s.waiting, s.opened = append(s.waiting, new(batch)), append(s.opened, time.Now())
 	}
 	b := s.waiting[len(s.waiting)-1]
 	size := add(b)
@@ -203,7 +213,7 @@ func (s *Session) settle(b *batch, result any, err error) {
 	}
 
 	s.mu.Lock()
-	s.inFlight -= b.weight()
+	s.inFlight, s.opened = s.inFlight-b.weight(), s.opened[1:]
 	for _, a := range b.appends {
 		for _, r := range a.rows {
 			if s.unsaved[r.key] == r.write {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/directory"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
@@ -38,6 +39,7 @@ type life struct {
 	self membership.Member
 
 	disk       *disk.Disk
+	queue      *admission.Queue
 	transport  *transport.Transport
 	members    *membership.Membership
 	witness    *witness.Witness
@@ -97,6 +99,8 @@ func begin(cfg Config) (*life, error) {
 		l.transport.Close()
 		return nil, errors.Join(fmt.Errorf("cannot gossip on --listen %s: %w", cfg.Listen, err), d.Close())
 	}
+	waiting := admission.NewBudget(cfg.messageMemory())
+	l.queue = admission.NewQueue(admission.Config{Env: e, Memory: waiting, Debt: d.Debt})
 	l.witness = witness.New(witness.Config{
 		Env: e, Disk: d, Send: l.members.Note, Table: l.directory.Table, Alive: l.alive,
 	})
@@ -116,18 +120,20 @@ func begin(cfg Config) (*life, error) {
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
+		Queue:          l.queue,
+		Memory:         waiting,
 		MemoryBudget:   cfg.actorMemory(),
 		TurnTimeout:    cfg.TurnTimeout,
 		ParkAfter:      cfg.ParkAfter,
 	})
 	l.router = router.New(router.Config{
-		Env: e, Self: d.Node(), Transport: l.transport, Host: l.host,
+		Env: e, Self: d.Node(), Transport: l.transport, Host: l.host, Queue: l.queue,
 		Table: l.directory.Table, Willing: l.Willing, Ready: l.answering,
 	})
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
 		Env: e, Types: cfg.Types, Actors: l.actors(), Cluster: cluster{l.directory, l}, Operator: l.directory, Parking: l.router, Browser: l.router,
-		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), MemoryBudget: cfg.requestMemory(), Debt: d.Debt,
+		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), MemoryBudget: cfg.requestMemory(), Queue: l.queue, Self: d.Node(),
 	})
 
 	l.transport.Start()
@@ -187,6 +193,7 @@ func (l *life) end() error {
 		// Peers take a closed port as proof of death, so they fail over at once
 		// even if the rest hangs.
 		l.transport.Close()
+		l.queue.Close()
 		l.router.Close()
 		l.directory.Close()
 		l.store.Close()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -63,8 +64,20 @@ func (r *Router) route(c *call) {
 }
 
 func (r *Router) try(c *call, rt *route, to ident.Node) {
+	// A relay has a window of its own, and a watcher's wait is no load.
+	leave := func(time.Duration, bool) {}
+	if to != r.Self && c.request.GetDelivery() == nil && c.request.GetAwait() == nil {
+		var ok bool
+		if leave, ok = r.windows.enter(to, callerOf(c.request)); !ok {
+			r.Queue.Refused(admission.ErrWindow)
+			refusal := final(admission.ErrWindow)
+			refusal.WaitedMs = uint32(admission.MaxWait.Milliseconds()) // as it would have, for the caller's own window
+			c.finish(refusal)
+			return
+		}
+	}
 	r.ask(to, c.request, c.deadline, func(a *pb.Answer) {
-		if a.Outcome == pb.Outcome_DONE {
+		if leave(waitOf(a), a.Outcome == pb.Outcome_DONE); a.Outcome == pb.Outcome_DONE {
 			c.finish(a)
 			return
 		}
@@ -80,7 +93,7 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 // ask puts a request to one node, once.
 func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	if to == r.Self {
-		r.serve(request, deadline, done)
+		r.admit(r.Self, request, deadline, done)
 		return
 	}
 	request.TimeoutMs = timeoutMs(deadline)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -91,7 +92,7 @@ func (rt *route) enqueue(c *call) *api.Error {
 	if !rt.searching {
 		rt.since, rt.probed = now, map[ident.Node]bool{}
 		if rt.searching = rt.spawn(rt.search); !rt.searching {
-			return errStopping
+			return admission.ErrStopping
 		}
 	}
 	switch {
@@ -105,8 +106,6 @@ func (rt *route) enqueue(c *call) *api.Error {
 	rt.queue = append(rt.queue, c)
 	return nil
 }
-
-var errStopping = api.Errorf(api.CodeUnavailable, "this node is stopping; try another")
 
 // errNoHost says as much as this node knows of why.
 func (rt *route) errNoHost() *api.Error {
@@ -177,7 +176,7 @@ func (rt *route) search() {
 func (rt *route) expire(now time.Time) (ended bool) {
 	failure := rt.Ready()
 	if rt.ctx.Err() != nil {
-		failure = errStopping
+		failure = admission.ErrStopping
 	}
 	calls, ended := rt.remove(func(c *call) bool { return failure != nil || now.After(c.deadline) }, failure != nil)
 	if failure == nil && len(calls) > 0 {

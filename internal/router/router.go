@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/host"
@@ -35,6 +36,7 @@ type Config struct {
 	Self      ident.Node
 	Transport *transport.Transport
 	Host      *host.Host
+	Queue     *admission.Queue
 	Table     func() *placement.Table
 	// Willing is gossip's word on whether a node would host.
 	Willing func(ident.Node) bool
@@ -47,6 +49,7 @@ type Router struct {
 	Config
 	routes   sync.Map // ident.Shard to *route
 	detours  sync.Map // ident.Node to the ident.Node that last got through to it
+	windows  windows
 	searches atomic.Int64
 	waiting  atomic.Int64
 	reading  atomic.Int64
@@ -93,17 +96,22 @@ func (r *Router) spawn(f func()) bool {
 func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	send := &pb.Send{
 		Message: s.Message, Id: s.ID, After: s.After, Body: s.Body, Trace: s.Trace,
-		Request: r.Env.Rand.Uint64(), PatienceMs: uint32(s.Patience.Milliseconds()),
+		Request: r.Env.Rand.Uint64(),
 	}
-	r.start(&pb.Request{Type: s.Type, Key: s.Key, Work: &pb.Request_Send{Send: send}}, deadline, func(a *pb.Answer) {
-		if err := errorOf(a); err != nil {
-			done(api.Result{Err: err})
-			return
+	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
+	r.start(request, deadline, func(a *pb.Answer) {
+		result := api.Result{Err: errorOf(a), Waited: waitOf(a)}
+		if result.Err == nil {
+			result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, Reply: a.Json}
 		}
-		done(api.Result{Ack: api.Ack{
-			Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, Reply: a.Json,
-		}})
+		done(result)
 	})
+}
+
+func waitOf(a *pb.Answer) time.Duration { return time.Duration(a.WaitedMs) * time.Millisecond }
+
+func callerOf(request *pb.Request) api.Caller {
+	return api.Caller{Token: request.Caller, Batch: request.Batch}
 }
 
 // Deliver implements [host.DeliverFunc].
@@ -136,6 +144,7 @@ func (r *Router) await(ctx context.Context, request *pb.Request) (*pb.Answer, er
 	if !ok {
 		deadline = time.Now().Add(api.DefaultTimeout)
 	}
+	request.Caller = api.CallerOf(ctx).Token
 	answered := make(chan *pb.Answer, 1)
 	r.start(request, deadline, func(a *pb.Answer) { answered <- a })
 	select {

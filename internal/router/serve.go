@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/host"
@@ -18,14 +19,14 @@ import (
 const maxReads = 8192
 
 // handle serves another node's request.
-func (r *Router) handle(_ ident.Node, payload []byte, answer func([]byte)) {
+func (r *Router) handle(from ident.Node, payload []byte, answer func([]byte)) {
 	done := func(a *pb.Answer) { answer(codec.Encode(a)) }
 	request, err := decodeRequest(payload)
 	if err != nil {
 		done(final(api.Errorf(api.CodeInvalid, "malformed request between nodes: %v", err)))
 		return
 	}
-	r.serve(request, deadlineIn(request.TimeoutMs), done)
+	r.admit(from, request, deadlineIn(request.TimeoutMs), done)
 }
 
 func decodeRequest(payload []byte) (*pb.Request, error) {
@@ -51,20 +52,56 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 	return request, nil
 }
 
+// admit is the one way to this node's host, for its own gateway and relays and for every
+// other node's. The request waits its turn in the admission queue, and the answer says for how long.
+func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	slice := sliceOf(request)
+	if r.Ready() != nil || !r.Host.Hosts(slice) {
+		done(answerOf(nil, host.ErrNotHost))
+		return
+	} else if request.GetProbe() != nil {
+		done(answerOf(new(pb.Answer), nil))
+		return
+	}
+	size := request.SizeVT()
+	task := &admission.Task{
+		Flow: admission.Flow{Class: admission.Client, Node: from, Caller: callerOf(request)},
+		Cost: admission.CostOf(size), Bytes: callOverhead + size, Deadline: deadline,
+	}
+	if d := request.GetDelivery(); d != nil {
+		task.Class, task.Cost = admission.Promised, task.Cost+len(d.Mail)-1
+	}
+	task.Start = func(waited time.Duration, refusal *api.Error) {
+		if request.GetSend() != nil {
+			unsaved := r.Host.CommitDelay(slice)
+			if waited += unsaved; unsaved > admission.MaxWait && refusal == nil {
+				refusal = admission.ErrDisks
+				r.Queue.Refused(refusal)
+			}
+		}
+		answer := func(a *pb.Answer) {
+			a.WaitedMs = uint32(waited.Milliseconds())
+			done(a)
+		}
+		switch refusal {
+		case nil:
+			r.serve(request, deadline, answer)
+		case admission.ErrStopping:
+			answer(answerOf(nil, host.ErrNotHost))
+		default:
+			answer(final(refusal))
+		}
+	}
+	r.Queue.Submit(task)
+}
+
 // serve gives a request to this node's host. It never passes it on.
 func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	actor := actorOf(request)
-	if r.Ready() != nil || !r.Host.Hosts(sliceOf(request)) {
-		done(answerOf(nil, host.ErrNotHost))
-		return
-	}
 	switch work := request.Work.(type) {
 	case *pb.Request_Send:
 		s := work.Send
-		send := &api.Send{
-			Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, Body: s.Body, Trace: s.Trace,
-			Patience: time.Duration(s.PatienceMs) * time.Millisecond,
-		}
+		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, Body: s.Body, Trace: s.Trace}
 		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
 			done(answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err))
 		})
@@ -95,8 +132,6 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 		r.read(deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Pending(ctx, actor)) })
 	case *pb.Request_Items:
 		r.serveItems(actor, work.Items, deadline, done)
-	case *pb.Request_Probe:
-		done(answerOf(new(pb.Answer), nil))
 	default:
 		done(final(api.Errorf(api.CodeUnavailable, "the actor's host runs an older version, which does not know this request")))
 	}

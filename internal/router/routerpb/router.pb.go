@@ -139,8 +139,11 @@ type Request struct {
 	//	*Request_ListActors
 	//	*Request_Pending
 	//	*Request_Items
-	Work          isRequest_Work `protobuf_oneof:"work"`
-	Slice         *uint32        `protobuf:"varint,20,opt,name=slice,proto3,oneof" json:"slice,omitempty"` // in place of type and key, for work on a whole shard
+	Work  isRequest_Work `protobuf_oneof:"work"`
+	Slice *uint32        `protobuf:"varint,20,opt,name=slice,proto3,oneof" json:"slice,omitempty"` // in place of type and key, for work on a whole shard
+	// An api.Caller.
+	Caller        string `protobuf:"bytes,9,opt,name=caller,proto3" json:"caller,omitempty"`
+	Batch         bool   `protobuf:"varint,10,opt,name=batch,proto3" json:"batch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +312,20 @@ func (x *Request) GetSlice() uint32 {
 	return 0
 }
 
+func (x *Request) GetCaller() string {
+	if x != nil {
+		return x.Caller
+	}
+	return ""
+}
+
+func (x *Request) GetBatch() bool {
+	if x != nil {
+		return x.Batch
+	}
+	return false
+}
+
 type isRequest_Work interface {
 	isRequest_Work()
 }
@@ -387,7 +404,6 @@ type Send struct {
 	Body          []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	Request       uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
 	Trace         string                 `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
-	PatienceMs    uint32                 `protobuf:"varint,7,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"` // for after; zero: until the time-out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -462,13 +478,6 @@ func (x *Send) GetTrace() string {
 		return x.Trace
 	}
 	return ""
-}
-
-func (x *Send) GetPatienceMs() uint32 {
-	if x != nil {
-		return x.PatienceMs
-	}
-	return 0
 }
 
 type Delivery struct {
@@ -1030,7 +1039,8 @@ type Answer struct {
 	Json          []byte                 `protobuf:"bytes,7,opt,name=json,proto3" json:"json,omitempty"` // a reply, a state or a history
 	Saved         uint32                 `protobuf:"varint,8,opt,name=saved,proto3" json:"saved,omitempty"`
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"` // where the next page of a list begins
+	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
+	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`                          // where the next page of a list begins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1138,13 @@ func (x *Answer) GetBackupEpoch() uint64 {
 	return 0
 }
 
+func (x *Answer) GetWaitedMs() uint32 {
+	if x != nil {
+		return x.WaitedMs
+	}
+	return 0
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -1139,7 +1156,7 @@ var File_internal_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"%internal/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xba\x05\n" +
+	"%internal/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xe8\x05\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1158,18 +1175,19 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"listActors\x124\n" +
 	"\apending\x18  \x01(\v2\x18.keelhaul.router.PendingH\x00R\apending\x12.\n" +
 	"\x05items\x18! \x01(\v2\x16.keelhaul.router.ItemsH\x00R\x05items\x12\x19\n" +
-	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01B\x06\n" +
+	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01\x12\x16\n" +
+	"\x06caller\x18\t \x01(\tR\x06caller\x12\x14\n" +
+	"\x05batch\x18\n" +
+	" \x01(\bR\x05batchB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\xab\x01\n" +
+	"\x06_slice\"\x8a\x01\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x14\n" +
-	"\x05trace\x18\x06 \x01(\tR\x05trace\x12\x1f\n" +
-	"\vpatience_ms\x18\a \x01(\rR\n" +
-	"patienceMs\"m\n" +
+	"\x05trace\x18\x06 \x01(\tR\x05trace\"m\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
@@ -1206,7 +1224,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x99\x02\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xb6\x02\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1216,7 +1234,9 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\tduplicate\x18\x06 \x01(\bR\tduplicate\x12\x12\n" +
 	"\x04json\x18\a \x01(\fR\x04json\x12\x14\n" +
 	"\x05saved\x18\b \x01(\rR\x05saved\x12!\n" +
-	"\fbackup_epoch\x18\t \x01(\x04R\vbackupEpoch\x12\x12\n" +
+	"\fbackup_epoch\x18\t \x01(\x04R\vbackupEpoch\x12\x1b\n" +
+	"\twaited_ms\x18\n" +
+	" \x01(\rR\bwaitedMs\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next*+\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +

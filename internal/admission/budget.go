@@ -1,0 +1,100 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// Budget is a share of a node's memory.
+//
+// It keeps any one holder, such as a caller or an actor's mailbox, from taking all of it, by
+// the dynamic threshold of switches' buffers (Choudhury and Hahne, 1998): a holder may
+// grow only while it has less than is still free. So n greedy holders leave one part in
+// n+1 to the modest ones, and no holder needs a limit of its own.
+//
+// A nil Budget has no limit.
+type Budget struct {
+	limit int64
+	used  atomic.Int64
+
+	awaited atomic.Bool // spares Release the lock
+	mu      sync.Mutex
+	freed   chan struct{} // closed by the next Release
+}
+
+// NewBudget returns a budget of that many bytes.
+func NewBudget(bytes int64) *Budget { return &Budget{limit: bytes} }
+
+// Limit is in bytes.
+func (b *Budget) Limit() int64 { return b.limit }
+
+// Used is what has been taken and not released.
+func (b *Budget) Used() int64 { return b.used.Load() }
+
+// Fits reports whether a holder of held bytes may have n more. The last quarter is for
+// promised work whose holder has nothing yet, so that nobody can keep out all charges
+// and timers. An empty budget takes anything, or a legal piece of work might never fit.
+func (b *Budget) Fits(class Class, held, n int) bool {
+	if b == nil {
+		return true
+	}
+	used := b.used.Load()
+	free := b.limit - used - int64(n)
+	if class != Promised || held > 0 {
+		free -= b.limit / 4
+	}
+	return used == 0 || int64(held) <= free
+}
+
+// Take claims n bytes if they fit. Callers that race may together pass the limit a little.
+func (b *Budget) Take(class Class, held, n int) bool {
+	fits := b.Fits(class, held, n)
+	if fits {
+		b.Force(n)
+	}
+	return fits
+}
+
+// Force claims bytes that are in use already, so that other work is refused instead.
+func (b *Budget) Force(n int) {
+	if b != nil {
+		b.used.Add(int64(n))
+	}
+}
+
+// Release gives bytes back.
+func (b *Budget) Release(n int) {
+	if b == nil || n == 0 {
+		return
+	}
+	if b.used.Add(-int64(n)); b.awaited.Load() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		if b.awaited.Swap(false) {
+			close(b.freed)
+		}
+	}
+}
+
+// Await returns once room reports true, which it asks after each release. It reports
+// false if ctx ends first.
+func (b *Budget) Await(ctx context.Context, room func() bool) bool {
+	for !room() {
+		b.mu.Lock()
+		if !b.awaited.Swap(true) {
+			b.freed = make(chan struct{})
+		}
+		freed := b.freed
+		b.mu.Unlock()
+		if room() { // a release before awaited was set has told nobody
+			break
+		}
+		select {
+		case <-freed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,115 @@
+package admission
+
+import (
+	"container/heap"
+	"maps"
+)
+
+// fairQueue shares service equally among flows, by start-time fair queueing (Goyal, Vin
+// and Cheng, 1996). Each flow has a virtual time, which advances by the cost of its tasks,
+// and the flow with the earliest goes next. One that has been idle starts at the present,
+// so a light flow passes all the heavy ones, however much they have waiting.
+type fairQueue struct {
+	flows   map[Flow]*flow
+	waiting flowHeap // those that have tasks
+	now     int      // the virtual time of the task that was last served
+	arrived int      // breaks ties, so that the order does not depend on the heap's
+}
+
+type flow struct {
+	parsed, unparsed fifo
+	bytes            int
+	time, arrived    int
+}
+
+func (f *flow) empty() bool { return f.parsed.head == nil && f.unparsed.head == nil }
+
+func (q *fairQueue) empty() bool { return len(q.waiting) == 0 }
+
+// bytes is what a flow has waiting.
+func (q *fairQueue) bytes(key Flow) int {
+	if f := q.flows[key]; f != nil {
+		return f.bytes
+	}
+	return 0
+}
+
+func (q *fairQueue) push(t *Task) {
+	f := q.flows[t.Flow]
+	if f == nil {
+		if f = new(flow); q.flows == nil {
+			q.flows = map[Flow]*flow{}
+		}
+		q.flows[t.Flow] = f
+	}
+	if f.empty() {
+		q.arrived++
+		f.time, f.arrived = max(f.time, q.now), q.arrived
+		heap.Push(&q.waiting, f)
+	}
+	if f.bytes += t.Bytes; t.Unparsed {
+		f.unparsed.push(t)
+	} else {
+		f.parsed.push(t)
+	}
+}
+
+// pop takes the next task. The flow is charged for it unless free says that it will not run.
+func (q *fairQueue) pop(free func(*Task) bool) *Task {
+	f := q.waiting[0]
+	list := &f.parsed
+	if list.head == nil {
+		list = &f.unparsed
+	}
+	t := list.pop()
+	if f.bytes -= t.Bytes; !free(t) {
+		q.now = f.time
+		f.time += t.Cost
+	}
+	if f.empty() {
+		heap.Pop(&q.waiting)
+	} else {
+		heap.Fix(&q.waiting, 0)
+	}
+	return t
+}
+
+// expire removes the oldest tasks of each flow for as long as they match, and forgets
+// the flows that owe nothing.
+func (q *fairQueue) expire(match func(*Task) bool, removed func(*Task)) {
+	kept := q.waiting[:0]
+	for _, f := range q.waiting {
+		for _, list := range []*fifo{&f.parsed, &f.unparsed} {
+			for list.head != nil && match(list.head) {
+				t := list.pop()
+				f.bytes -= t.Bytes
+				removed(t)
+			}
+		}
+		if !f.empty() {
+			kept = append(kept, f)
+		}
+	}
+	q.waiting = kept
+	heap.Init(&q.waiting)
+	maps.DeleteFunc(q.flows, func(_ Flow, f *flow) bool { return f.empty() && (f.time <= q.now || len(kept) == 0) })
+}
+
+type flowHeap []*flow
+
+func (h flowHeap) Len() int { return len(h) }
+
+func (h flowHeap) Less(i, j int) bool {
+	return h[i].time < h[j].time || h[i].time == h[j].time && h[i].arrived < h[j].arrived
+}
+
+func (h flowHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+
+func (h *flowHeap) Push(f any) { *h = append(*h, f.(*flow)) }
+
+func (h *flowHeap) Pop() any {
+	last := len(*h) - 1
+	f := (*h)[last]
+	*h = (*h)[:last]
+	return f
+}

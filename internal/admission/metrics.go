@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+)
+
+type metrics struct {
+	rounds   prometheus.Histogram
+	waits    [classes]prometheus.Observer
+	refusals map[*api.Error]prometheus.Counter
+}
+
+func newMetrics(registry *prometheus.Registry, q *Queue) *metrics {
+	const prefix = "keelhaul_admission_"
+	with := promauto.With(registry)
+	locked := func(read func(*scheduler) float64) func() float64 {
+		return func() float64 {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			return read(&q.scheduler)
+		}
+	}
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "quantum", Help: "Work that a round lets out, in small sends."},
+		locked(func(s *scheduler) float64 { return s.quantum }))
+	waits := with.NewHistogramVec(prometheus.HistogramOpts{
+		Name: prefix + "wait_seconds", Help: "Time in the admission queue, of the tasks that had to wait.", Buckets: []float64{.005, .025, .1, .5, 2},
+	}, []string{"class"})
+	refusals := with.NewCounterVec(prometheus.CounterOpts{
+		Name: prefix + "refusals_total", Help: "Work refused, by what was short: processors, memory, the disks of a shard, or the window to another node.",
+	}, []string{"cause"})
+
+	m := &metrics{
+		rounds: with.NewHistogram(prometheus.HistogramOpts{
+			Name: prefix + "round_seconds", Help: "Scheduling delay: the time that the processors took to finish what could run.", Buckets: []float64{.001, .003, .01, .03, .1},
+		}),
+		refusals: map[*api.Error]prometheus.Counter{},
+	}
+	for refusal, cause := range map[*api.Error]string{ErrProcessors: "processors", ErrMemory: "memory", ErrDisks: "disks", ErrWindow: "window"} {
+		m.refusals[refusal] = refusals.WithLabelValues(cause)
+	}
+	for class := range classes {
+		m.waits[class] = waits.WithLabelValues(class.String())
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiting", Help: "Tasks in the admission queue.", ConstLabels: prometheus.Labels{"class": class.String()}},
+			locked(func(s *scheduler) float64 { return float64(s.waiting[class]) }))
+	}
+	return m
+}
+
+func (m *metrics) refused(refusal *api.Error) {
+	if counter := m.refusals[refusal]; counter != nil {
+		counter.Inc()
+	}
+}

@@ -1,0 +1,149 @@
+package admission
+
+import "time"
+
+const (
+	// roundTarget is how long the processors should take over one round's work. It is the
+	// delay that overload adds to each step of a commit, a heartbeat or a light caller's request.
+	roundTarget = 3 * time.Millisecond
+	// A round lets out between these, in small sends. The least is what a node still does
+	// when its rounds are long for reasons of others' making.
+	minQuantum, maxQuantum = 16, 4096
+
+	// MaxWait is how long a client's task may wait. It is refused then and not on arrival, since
+	// to answer at once would only bring a caller that ignores Retry-After straight back.
+	MaxWait = 500 * time.Millisecond
+
+	// promisedWeight is how many times the clients' share promised work gets, when both wait.
+	promisedWeight = 3
+
+	// While compaction is behind by n flushes, each core may do debtRate/n² small sends a second,
+	// but never fewer than minDebtRate.
+	debtRate, minDebtRate = 64_000, 1_250
+)
+
+// scheduler is the queue's policy. Time is handed in, and tasks are handed out.
+type scheduler struct {
+	cores int
+
+	quantum float64 // what a round may let out
+	credit  float64 // what this one still may; its last task can overdraw it
+	limited bool    // something has had to wait in this round
+
+	foreground [Background]fairQueue
+	lead       int // of promised work over clients' work, in weighted cost
+	background fifo
+	waiting    [classes]int
+}
+
+func newScheduler(cores int) scheduler {
+	return scheduler{cores: cores, quantum: 4 * minQuantum, credit: 4 * minQuantum}
+}
+
+func (s *scheduler) foregroundWaits() bool { return s.waiting[Client]+s.waiting[Promised] > 0 }
+
+// pass reports whether a task may start without waiting, and if so charges for it.
+func (s *scheduler) pass(t *Task) bool {
+	if t.Class == Background || s.credit <= 0 || s.foregroundWaits() {
+		return false
+	}
+	s.credit -= float64(t.Cost)
+	return true
+}
+
+// add has a task wait.
+func (s *scheduler) add(t *Task, now time.Time) {
+	t.queued = now
+	if s.waiting[t.Class]++; t.Class == Background {
+		s.background.push(t)
+		return
+	}
+	s.foreground[t.Class].push(t)
+	s.limited = s.limited || s.credit <= 0
+}
+
+// bytes is what a flow has waiting.
+func (s *scheduler) bytes(f Flow) int {
+	if f.Class == Background {
+		return 0
+	}
+	return s.foreground[f.Class].bytes(f)
+}
+
+// needsRound reports whether it is time to find out if the processors have caught up. A
+// lightly loaded node seldom does.
+func (s *scheduler) needsRound() bool {
+	return s.waiting != [classes]int{} || s.credit <= s.quantum/2
+}
+
+// round is what the driver has measured.
+type round struct {
+	now     time.Time
+	busy    time.Duration // from the last release until nothing was left to run
+	elapsed time.Duration // since the last round ended
+	debt    int           // flushes by which compaction is behind
+}
+
+// endRound gives the next round its credit, and returns the tasks that have waited too long.
+func (s *scheduler) endRound(r round) (refused []*Task) {
+	if s.limited && r.debt == 0 {
+		// A quarter of the way to what would have met the target, so that one pause changes little.
+		ratio := min(max(float64(roundTarget)/float64(max(r.busy, 1)), 0.5), 2)
+		s.quantum = min(max(s.quantum*(3+ratio)/4, minQuantum), maxQuantum)
+	}
+	if r.debt > 0 {
+		// Idle processors are then no reason to go faster: the disk may be what is short.
+		rate := float64(s.cores * max(debtRate/(r.debt*r.debt), minDebtRate))
+		s.credit = min(s.credit+rate*r.elapsed.Seconds(), s.quantum)
+	} else {
+		s.credit = s.quantum
+	}
+	s.limited = false
+
+	for class := range Background {
+		s.foreground[class].expire(
+			func(t *Task) bool { return t.expired(r.now) || class == Client && r.now.Sub(t.queued) >= MaxWait },
+			func(t *Task) { s.waiting[class], refused = s.waiting[class]-1, append(refused, t) })
+	}
+	return refused
+}
+
+func (t *Task) expired(now time.Time) bool { return !t.Deadline.IsZero() && !now.Before(t.Deadline) }
+
+// nextBackground takes a slice of background work, if any waits. Each round has one, and
+// rounds are quick while a processor is idle.
+func (s *scheduler) nextBackground() *Task {
+	if s.background.head == nil {
+		return nil
+	}
+	s.waiting[Background]--
+	return s.background.pop()
+}
+
+// next takes the next task that this round has credit for, or nil. One that has expired
+// costs nothing, and is to be refused.
+func (s *scheduler) next(now time.Time) *Task {
+	if !s.foregroundWaits() {
+		return nil
+	} else if s.credit <= 0 {
+		s.limited = true
+		return nil
+	}
+	class, contested := Promised, s.waiting[Client] > 0 && s.waiting[Promised] > 0
+	if s.waiting[Promised] == 0 || contested && s.lead > 0 {
+		class = Client
+	}
+	t := s.foreground[class].pop(func(t *Task) bool { return t.expired(now) })
+	if s.waiting[class]--; t.expired(now) {
+		return t
+	}
+	switch s.credit -= float64(t.Cost); {
+	case !contested:
+		s.lead = 0
+	case class == Promised:
+		s.lead += t.Cost
+	default:
+		s.lead -= promisedWeight * t.Cost
+	}
+	return t
+}

@@ -1,0 +1,83 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// Class is a kind of work. Control traffic has none, since it never waits.
+type Class uint8
+
+// The classes.
+const (
+	Client     Class = iota // requests, which can be refused
+	Promised                // mail and timers, which are on a disk and must be done
+	Background              // compaction, catching up, copying, checking
+	classes
+)
+
+func (c Class) String() string { return [classes]string{"client", "promised", "background"}[c] }
+
+// Flow is what the queue is fair between.
+type Flow struct {
+	Class  Class
+	Node   ident.Node // where the work entered the cluster
+	Caller api.Caller
+}
+
+// Task is a piece of work that may have to wait.
+type Task struct {
+	Flow
+	// Cost is the work in small sends: see [CostOf].
+	Cost int
+	// Bytes is the memory that it holds while it waits.
+	Bytes int
+	// Unparsed work has cost nothing yet, so it waits behind the rest of its flow.
+	Unparsed bool
+	// Deadline, unless zero, is when the work is no longer wanted.
+	Deadline time.Time
+	// Start is called once, with the time that the task has waited, and perhaps with why it
+	// was refused. It must not block.
+	Start func(waited time.Duration, refusal *api.Error)
+
+	queued time.Time
+	next   *Task
+}
+
+// costlyBytes take about as long to parse, copy and store as the rest of a small send does.
+const costlyBytes = 2 << 10
+
+// CostOf is the cost of a request of that size. It need only be roughly right, since the
+// queue measures what its rounds take.
+func CostOf(bytes int) int { return 1 + bytes/costlyBytes }
+
+// Refusals. Each says which resource is short.
+var (
+	ErrProcessors = api.Errorf(api.CodeOverloaded, "a node has more work than processor time, and did not get to this in time; retry after a pause")
+	ErrMemory     = api.Errorf(api.CodeOverloaded, "a node has as much work in memory as its --memory allows; retry after a pause")
+	ErrDisks      = api.Errorf(api.CodeOverloaded, "the actor's shard is taking turns faster than its replicas save them; retry after a pause")
+	ErrWindow     = api.Errorf(api.CodeOverloaded, "the actor's host is overloaded, and has enough of this caller's requests already; retry after a pause")
+	ErrStopping   = api.Errorf(api.CodeUnavailable, "this node is stopping; try another")
+)
+
+// fifo is a list of tasks. The zero value is empty.
+type fifo struct{ head, tail *Task }
+
+func (f *fifo) push(t *Task) {
+	if f.head == nil {
+		f.head = t
+	} else {
+		f.tail.next = t
+	}
+	f.tail = t
+}
+
+func (f *fifo) pop() *Task {
+	t := f.head
+	if f.head, t.next = t.next, nil; f.head == nil {
+		f.tail = nil
+	}
+	return t
+}

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/api"
+)
+
+// admit waits until the node has time to parse and pass on a request of that size. One
+// that would be left with less than half of its time is refused.
+func (g *Gateway) admit(x *exchange, bytes int) *api.Error {
+	x.admitted = true
+	var refusal *api.Error
+	x.waited, refusal = g.Queue.Wait(context.Background(), admission.Task{
+		Flow: admission.Flow{Class: admission.Client, Node: g.Self, Caller: x.caller},
+		Cost: admission.CostOf(bytes), Unparsed: true, Deadline: x.start.Add(x.work.Sub(x.start) / 2),
+	})
+	return refusal
+}
+
+// maxRetryAfter, in seconds, is how long a refused caller may still stay away once the overload is over.
+const maxRetryAfter = 4
+
+// demand computes Retry-After. If n requests were refused in the last second for each one
+// that was served, a caller is asked to stay away for n seconds. The more callers there
+// are, the less often each comes back, so that refusing them takes little of the node's time.
+type demand struct {
+	mu              sync.Mutex
+	since           time.Time
+	served, refused int
+	retryAfter      []string // as a header's value, by the second before
+}
+
+// note counts an answer, and returns the Retry-After for it if it is a refusal.
+func (d *demand) note(refused bool, now time.Time) []string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if age := now.Sub(d.since); age >= time.Second {
+		seconds := 1
+		if age < 2*time.Second {
+			seconds = min(max((d.refused+d.served-1)/max(d.served, 1), 1), maxRetryAfter)
+		}
+		d.since, d.served, d.refused, d.retryAfter = now, 0, 0, []string{strconv.Itoa(seconds)}
+	}
+	if refused {
+		d.refused++
+	} else {
+		d.served++
+	}
+	return d.retryAfter
+}
+
+// advise sets the headers by which a caller paces itself.
+func (x *exchange) advise(refused bool) {
+	if !x.admitted && !refused {
+		return
+	}
+	header := x.w.Header()
+	if retryAfter := x.demand.note(refused, time.Now()); refused {
+		header["Retry-After"] = retryAfter
+	}
+	if ms := x.waited.Milliseconds(); ms > 0 {
+		header[api.HeaderQueue] = []string{strconv.FormatInt(ms, 10)}
+	}
+}
