@@ -72,7 +72,7 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 	p.service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
 		var request Q
 		if err := conversions(earlier).decode(body, &request, "the stored request", "Provide"); err != nil {
-			return app.Result{}, err
+			return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, err)
 		}
 		return resultOf(try(ctx, key, request))
 	}
@@ -86,7 +86,7 @@ func resultOf[R any](reply R, err error) (app.Result, error) {
 	} else if err != nil {
 		return app.Result{}, err
 	} else if result.Data, err = schema.Encode(&reply); err != nil {
-		return app.Result{}, fmt.Errorf("cannot encode the reply %T: %w", reply, err)
+		return app.Result{}, fmt.Errorf("%w: cannot encode the reply %T: %w", app.ErrMisfit, reply, err)
 	}
 	if len(result.Data) > api.MaxBodyBytes {
 		return app.Result{}, fmt.Errorf("the result is %d bytes, over the limit of %d: return less of it", len(result.Data), api.MaxBodyBytes)

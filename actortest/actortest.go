@@ -6,7 +6,8 @@
 //	state := actortest.Read(w, box)
 //
 // Handlers run through the same code as on a node, and state and messages are
-// encoded between turns, so a field that would be lost there is lost here too.
+// encoded between turns, so a value that a node would refuse to save or to read
+// is refused here too.
 // Each call returns when all that it set off has happened: messages delivered, and
 // the timers fired that are due. Everything runs on the caller's goroutine, in an
 // order that never varies.

@@ -2,6 +2,7 @@ package actortest
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -11,7 +12,8 @@ import (
 
 // Provide says what is behind the services that the actors call, in place of
 // whatever was. A call is tried as soon as its turn is over. If that fails, it is
-// tried again when [World.Advance] has let the wait go by.
+// tried again when [World.Advance] has let the wait go by. A request that cannot be
+// read, or a reply that cannot be saved, fails the test.
 func (w *World) Provide(providers ...actor.Provider) {
 	w.t.Helper()
 	services, err := actor.Services(providers...)
@@ -41,13 +43,17 @@ func (w *World) attempt(a alarm) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), service.Timeout)
 	defer cancel()
-	if result, err := service.Try(ctx, a.exchange, a.call.Request); err != nil {
+	result, err := service.Try(ctx, a.exchange, a.call.Request)
+	if err != nil {
 		a.attempts++
 		a.due = w.now.Add(app.Backoff(a.attempts))
 	} else {
 		a.from, a.result, a.call = "service/"+a.call.Service, result, nil
 	}
 	w.set(a)
+	if errors.Is(err, app.ErrMisfit) {
+		w.t.Fatalf("actortest: the call of %v to %q failed: %v", a.to, a.call.Service, err)
+	}
 }
 
 // claim makes an answer into the message of its sequel. It reports false if that

@@ -2,6 +2,7 @@ package app
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -69,6 +70,10 @@ type Service struct {
 	Timeout     time.Duration // for one attempt
 	Concurrency int           // attempts at once, from one node
 }
+
+// ErrMisfit marks an attempt that failed on the types of its request or reply. A node
+// tries it again like any other, but only a new release will help.
+var ErrMisfit = errors.New("the program must be mended")
 
 // The wait after a failed attempt doubles from the first of these to the last.
 const (

@@ -61,5 +61,8 @@ func (h *Host) Items(ctx context.Context, a ident.Actor, collection, after strin
 	for i, value := range shown.Items {
 		page.Items[i].Value = value
 	}
+	if n := len(shown.Items); n > 0 && n < len(page.Items) {
+		page.Items, page.Next = page.Items[:n], page.Items[n-1].Key
+	}
 	return page, err
 }

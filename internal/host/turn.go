@@ -69,6 +69,7 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 	case err != nil && a.shard.session.Context().Err() != nil: // which may be why it failed
 		return journal.ErrEnded
 	case sandbox.Is(err, sandbox.NewerState) && j.id != "":
+		_ = a.failed(j, err) // counted and logged, since no upgrade will mend a field that was removed
 		return a.shard.errOutdated(a.actor, err)
 	case err != nil:
 		return a.failed(j, err)

@@ -8,8 +8,8 @@ import (
 )
 
 // During an upgrade a shard may have a host that is too old for some of its
-// actors: their state is of a later version, or their mail and timers have names
-// that it lacks. It consumes none of that, and serves the shard's other actors.
+// actors: their state is of a later version, or their state, mail and timers have
+// names or fields that it lacks. It consumes none of that, and serves the shard's other actors.
 //
 // Clients are told to retry. Mail and timers fail, and in time are parked, which
 // makes an upgrade that has stopped halfway visible. The upgrade cannot end without

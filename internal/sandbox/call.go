@@ -96,11 +96,16 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 	return Return{}, failureOf(err, c.Role)
 }
 
+// viewItems stops once a page is full, since an item may be shown larger than it is stored.
 func viewItems(typ *app.Type, collection string, items []app.Row) (shown [][]byte, err error) {
-	shown = make([][]byte, len(items))
-	for i, item := range items {
-		if shown[i], err = typ.ViewItem(collection, item.Value); err != nil {
+	size := 0
+	for _, item := range items {
+		value, err := typ.ViewItem(collection, item.Value)
+		if err != nil {
 			return nil, fmt.Errorf("under the key %q: %w", item.Name, err)
+		}
+		if shown, size = append(shown, value), size+len(value); size >= limits.ItemsFull {
+			break
 		}
 	}
 	return shown, nil

@@ -47,7 +47,7 @@ func EncodeState(state any) ([]byte, error) {
 	v := reflect.ValueOf(state).Elem()
 	back := reflect.New(v.Type())
 	if err := DecodeState(data, back.Interface()); err != nil {
-		return nil, fmt.Errorf("it cannot be read back from its own binary form: %w", err)
+		return nil, fmt.Errorf("it cannot be read back from its own binary form: %v", err)
 	}
 	if shown, err := Show(back.Interface()); err != nil {
 		return nil, fmt.Errorf("readers could not be given it as JSON: %w", err)
@@ -67,12 +67,17 @@ func DecodeState(data []byte, state any) error {
 	if err := b.UnmarshalBinary(bytes.Clone(data)); err != nil {
 		return err
 	}
-	// A decoder that checks nothing would make something of the JSON that was stored
-	// before its type had a binary form.
-	if bytes.HasPrefix(data, []byte("{")) && json.Valid(data) {
-		if again, err := b.MarshalBinary(); err != nil || !json.Valid(again) {
-			return errors.New("it was stored as JSON, and the type now has a binary form")
-		}
+	if !bytes.HasPrefix(data, []byte("{")) || !json.Valid(data) {
+		return nil // only the type can know whether it has read all of that
 	}
-	return nil
+	// Either its binary form is JSON, or this was stored before it had one, and a
+	// decoder that checks nothing has made something of it.
+	if again, err := b.MarshalBinary(); err != nil || !json.Valid(again) {
+		return errors.New("it was stored as JSON, and the type now has a binary form")
+	}
+	var unknown unknownFields
+	if err := checkRewrite(data, b.MarshalBinary, reflect.TypeOf(state).Elem(), &unknown); err != nil || unknown.count == 0 {
+		return err
+	}
+	return unknown.first
 }

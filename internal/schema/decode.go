@@ -114,7 +114,7 @@ func (f *fitting) value(n *node, label string) error {
 	case n.form == dropped:
 	case n.form == opaque:
 		if f.from != request {
-			return f.opaque(n.typ, label)
+			return f.opaque(n.typ)
 		}
 	case next == 'n':
 		if f.from != request && !nullable(n.typ) {

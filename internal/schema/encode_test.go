@@ -222,6 +222,12 @@ func (f *firstByte) UnmarshalBinary(data []byte) error {
 	return nil
 }
 
+// jsonInside has a binary form that is JSON.
+type jsonInside fee
+
+func (j *jsonInside) MarshalBinary() ([]byte, error)    { return json.Marshal(j) }
+func (j *jsonInside) UnmarshalBinary(data []byte) error { return json.Unmarshal(data, j) }
+
 func TestBinaryStateThatWouldNotComeBackIsRefused(t *testing.T) {
 	for want, state := range map[string]*packed{
 		"":                                     {Count: 7, Head: chain(3)},
@@ -234,4 +240,6 @@ func TestBinaryStateThatWouldNotComeBackIsRefused(t *testing.T) {
 		wantError(t, want, err, want)
 	}
 	wantError(t, "JSON", DecodeState([]byte(`{"B":7}`), new(firstByte)), "it was stored as JSON")
+	wantError(t, "renamed", DecodeState([]byte(`{"Amount":7}`), new(jsonInside)), "renamed or retyped")
+	wantError(t, "added", DecodeState([]byte(`{"note":"n"}`), new(jsonInside)), "")
 }

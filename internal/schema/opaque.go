@@ -9,7 +9,7 @@ import (
 
 // opaque checks the JSON of a type that encodes itself. Its fields say nothing about
 // that, so the test is that once it has read the JSON, it writes all of it again.
-func (f *fitting) opaque(t reflect.Type, label string) error {
+func (f *fitting) opaque(t reflect.Type) error {
 	data, err := f.dec.ReadValue()
 	if err != nil || t == rawType {
 		return err
@@ -18,20 +18,25 @@ func (f *fitting) opaque(t reflect.Type, label string) error {
 	if err := json.Unmarshal(bytes.Clone(data), value); err != nil {
 		return err
 	}
-	again, err := json.Marshal(value)
+	return checkRewrite(data, func() ([]byte, error) { return json.Marshal(value) }, t, &f.unknown)
+}
+
+// checkRewrite compares JSON with what a value that has been read from it writes.
+func checkRewrite(data []byte, write func() ([]byte, error), t reflect.Type, unknown *unknownFields) error {
+	again, err := write()
 	if err != nil || bytes.Equal(data, again) {
 		return err
 	}
 	var lost losses
 	lost.find(tree(data), tree(again))
-	if !lost.changed && len(lost.fields) == 0 || varies(value, again) {
+	if !lost.changed && len(lost.fields) == 0 || varies(write, again) {
 		return nil
 	}
 	for _, name := range lost.fields {
-		f.unknown.add(name, t)
+		unknown.add(name, t)
 	}
 	if lost.changed {
-		return fmt.Errorf("%s is a %v, whose unmarshaler reads the stored value as another, as if a part were renamed or retyped", label, t)
+		return fmt.Errorf("the unmarshaler of %v reads the stored value as another, as if a part were renamed or retyped", t)
 	}
 	return nil
 }
@@ -39,9 +44,9 @@ func (f *fitting) opaque(t reflect.Type, label string) error {
 // varies reports whether a marshaler writes one value in different ways, as one does
 // that ranges over a map, or encrypts. Its output then proves no loss. A map of two
 // keys keeps its order seven times in eight, hence the number of tries.
-func varies(value any, first []byte) bool {
+func varies(write func() ([]byte, error), first []byte) bool {
 	for range 64 {
-		if next, _ := json.Marshal(value); !bytes.Equal(first, next) {
+		if next, _ := write(); !bytes.Equal(first, next) {
 			return true
 		}
 	}

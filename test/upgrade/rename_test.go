@@ -1,0 +1,94 @@
+package upgrade_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
+)
+
+// A field is renamed while its values are stored in every place that they can be. A release
+// that does not say how to read them touches none, and the next, which does, finds them all.
+func TestRenamedFieldLosesNothing(t *testing.T) {
+	program := clustertest.Build(t, "test/upgrade/billing")
+	dir := filepath.Dir(program)
+	for _, release := range []string{"first", "careless", "careful"} {
+		if err := os.Symlink(program, filepath.Join(dir, release)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r := &run{t: t, Cluster: clustertest.Start(t, cluster.Config{Program: filepath.Join(dir, "first"), Shards: 4})}
+	var err error
+	r.client, err = client.New(client.Config{URLs: []string{r.Nodes[0].URL, r.Nodes[1].URL, r.Nodes[2].URL}})
+	r.must(err)
+	defer r.client.Close()
+	upgrade := func(release string) {
+		for _, n := range r.Nodes {
+			r.replace(n, filepath.Join(dir, release))
+		}
+	}
+	send := func(typ, key, name string) error {
+		_, err := r.client.Send(t.Context(), client.Message{
+			Type: typ, Key: key, Name: name, Ordering: client.AnyOrder, Body: []byte(`{"Fee": {"Cents": 900}, "Unknown": 1}`),
+		})
+		return err
+	}
+	places := []string{"mail", "timer", "sequel", "reply", "request", "result", "item"}
+	for _, place := range places {
+		r.must(send("till", place, "keep"))
+	}
+	r.must(send("purse", "p", "fill"))
+	r.await("the first release to park what it cannot take", func() bool { return r.parked(r.Nodes[0]) == 5 })
+
+	upgrade("careless")
+	r.await("each parked message to say what to do", func() bool {
+		var list api.StuckList
+		r.must(r.Nodes[0].Get(t.Context(), "/v1/parked", &list))
+		return len(list.Messages) == 5 && !slices.ContainsFunc(list.Messages, func(m api.Stuck) bool { return !strings.Contains(m.Reason, "actor.Convert") })
+	})
+	r.await("the log to say what to do about the call", func() bool {
+		return slices.ContainsFunc(r.Nodes, func(n *cluster.Node) bool {
+			log, _ := os.ReadFile(n.Log)
+			return bytes.Contains(log, []byte("give Provide an actor.Convert"))
+		})
+	})
+	_, readErr := r.client.Read(t.Context(), "purse", "p")
+	for _, c := range []struct {
+		what string
+		err  error
+		want string
+	}{
+		{"a turn on the state", send("purse", "p", "fill"), "actor.Migrate(1, "},
+		{"a read of the state", readErr, "actor.Migrate(1, "},
+		{"a turn on the item", send("till", "item", "audit"), "actor.Holds an actor.Convert"},
+		{"a read of the item", r.Nodes[0].Get(t.Context(), "/v1/actors/till/item/collections/fees", nil), "actor.Holds an actor.Convert"},
+	} {
+		if c.err == nil || !strings.Contains(c.err.Error(), c.want) {
+			t.Errorf("%s gave %v, want %q", c.what, c.err, c.want)
+		}
+	}
+
+	upgrade("careful")
+	reads := func(path, want string) bool {
+		var answer json.RawMessage
+		r.must(r.Nodes[0].Get(t.Context(), "/v1/actors/"+path, &answer))
+		return bytes.Contains(answer, []byte(want))
+	}
+	if !reads("purse/p", `{"Amount":900}`) || !reads("till/item/collections/fees", `{"Amount":900}`) {
+		t.Error("the state or the item does not read as 900")
+	}
+	r.must(send("till", "item", "audit"))
+	for _, place := range places {
+		r.await("the fee in the "+place, func() bool { return reads("till/"+place, `{"Got":900}`) })
+	}
+	r.must(send("till", "timer", "keep")) // from a client that still has the old name
+	r.await("the old client's fee", func() bool { return reads("till/timer", `{"Got":1800}`) })
+}
