@@ -117,6 +117,8 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 ## Hostile work
 
+- [94](94-values-that-come-back.md) Acknowledging only what will be read back, and a timer that drifted.
+- [95](95-changing-a-type.md) Changing a type without losing a value.
 - [98](98-a-message-in-doubt.md) A message in doubt, whose retry is rejected.
 - [99](99-a-missed-split-and-a-flood.md) Two suspicions confirmed: recovering from a replica that missed a split, and running out of file descriptors.
 - [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox.

@@ -21,6 +21,8 @@ type safeguard struct {
 	unseen string
 }
 
+const soundValues = "its actors store only values that come back"
+
 var safeguards = []safeguard{
 	{
 		name: "token check",
@@ -35,6 +37,76 @@ var safeguards = []safeguard{
 		find: "t.Position != last.position", put: "!BROKEN && t.Position != last.position",
 		test:   "TestAppendAtAWrongPositionIsRejected",
 		unseen: "one host's turns reach the log in order",
+	},
+	{
+		name: "schema: marshaler without an unmarshaler",
+		file: "internal/schema/analyse.go",
+		find: "Name; !unmarshals {", put: "Name; !unmarshals && !BROKEN {",
+		pkg: "test/roundtrip", test: "TestTypeThatCannotBeReadBackStopsTheProgram",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: round trip",
+		file: "internal/schema/encode.go",
+		find: "!s.needsRoundTrip()", put: "!s.needsRoundTrip() || BROKEN",
+		pkg: "test/roundtrip", test: "TestWhatWouldNotComeBackIsNotAcknowledged",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: invalid UTF-8",
+		file: "internal/schema/encode.go",
+		find: "!inspected && hasReplacement(data)", put: "!BROKEN && !inspected && hasReplacement(data)",
+		test:   "TestValuesThatWouldNotComeBackAreRefused",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: depth",
+		file: "internal/schema/encode.go",
+		find: "&& api.TooDeep(data)", put: "&& !BROKEN && api.TooDeep(data)",
+		test:   "TestValuesThatWouldNotComeBackAreRefused",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: binary round trip",
+		file: "internal/schema/binary.go",
+		find: "return data, (&comparison{binary: true})", put: "if BROKEN { return data, nil }\nreturn data, (&comparison{binary: true})",
+		test:   "TestBinaryStateThatWouldNotComeBackIsRefused",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: unknown stored field",
+		file: "internal/schema/decode.go",
+		find: "from == stored && unknown.count > 0", put: "!BROKEN && from == stored && unknown.count > 0",
+		pkg: "test/roundtrip", test: "TestOldCodeLeavesAnAddedFieldAlone",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: renamed field in a response",
+		file: "internal/schema/decode.go",
+		find: "required < n.required &&", put: "!BROKEN && required < n.required &&",
+		pkg: "test/roundtrip", test: "TestClientShowsNoZeroForARenamedField",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: null on the fast path",
+		file: "internal/schema/plain.go",
+		find: "if bytes.Contains(", put: "if !BROKEN && bytes.Contains(",
+		test:   "TestStoredValuesAreNeverLost",
+		unseen: soundValues,
+	},
+	{
+		name: "schema: stored messages are read strictly",
+		file: "internal/host/turn.go",
+		find: "Stored: j.id == \"\"", put: "Stored: j.id == \"\" && !BROKEN",
+		pkg: "test/roundtrip", test: "TestRenamedFieldParksAPendingTimer",
+		unseen: soundValues,
+	},
+	{
+		name: "exact beat of a repeating timer",
+		file: "internal/journal/timers.go",
+		find: "EveryNs: int32(timer.Every % time.Millisecond)", put: "EveryNs: map[bool]int32{false: int32(timer.Every % time.Millisecond)}[BROKEN]",
+		pkg: "test/roundtrip", test: "TestRepeatingTimerIsNeverEarlyAndDoesNotDrift",
+		unseen: "its timers repeat in whole milliseconds, if at all",
 	},
 	{
 		name: "id filter's reach",
