@@ -8,7 +8,7 @@ because it reads only 10,000. Looking for more of the kind, we found invalid UTF
 returning as a `float64`, and a time in a zone like 1900's Amsterdam returning as another instant. A list deep enough
 would overflow the stack inside the encoder, which no `recover` catches.
 
-Our tests missed these because they checked that the *bytes* survive faults. Every test program had plain structs, and
+Our tests missed these because they checked that the *bytes* survive faults. The types in our test programs were all sound, and
 the start-up check was written from a list of what `encoding/json` drops on the way out. Nothing looked at the way back.
 
 ## The options

@@ -46,7 +46,7 @@ func TestStoredValuesAreNeverLost(t *testing.T) {
 		Fee  fee
 		flat struct {
 			Fee
-			Quoted float32 `json:"a\\b,string"`
+			Quoted float32 `json:",string"`
 			Fax    Dropped `json:",omitzero"`
 		}
 	)

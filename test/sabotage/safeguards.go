@@ -77,7 +77,7 @@ var safeguards = []safeguard{
 		name: "schema: unknown stored field",
 		file: "internal/schema/decode.go",
 		find: "from == stored && unknown.count > 0", put: "!BROKEN && from == stored && unknown.count > 0",
-		pkg: "test/roundtrip", test: "TestOldCodeLeavesAnAddedFieldAlone",
+		pkg: "test/roundtrip", test: "TestAddedFieldSurvivesAnUpgradeUnderLoad",
 		unseen: soundValues,
 	},
 	{
