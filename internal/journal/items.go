@@ -91,23 +91,22 @@ func (r savedItems) Scan(from, to string, visit func(app.Row) bool) error {
 
 // changeItems writes what the turn did to the actor's collections.
 func (d *Draft) changeItems(out *app.Output) error {
-	changes := out.Rows
+	d.items = out.Rows
 	if out.Ends {
 		err := d.actor.Scan("", app.AfterKeys, func(r app.Row) bool {
-			changes = append(changes, &app.Row{Name: r.Name})
-			return len(changes) <= fewItems
+			d.items = append(d.items, &app.Row{Name: r.Name})
+			return len(d.items) <= fewItems
 		})
 		if err != nil {
 			return err
 		}
-		if d.turn.DropsItems = len(changes) > fewItems; d.turn.DropsItems {
-			changes = nil
+		if d.turn.DropsItems = len(d.items) > fewItems; d.turn.DropsItems {
+			d.items = nil
 		}
 	}
-	for _, r := range changes {
+	for _, r := range d.items {
 		d.write(kindItem, nil, []byte(r.Name), r.Value, r.Value == nil)
 	}
-	d.items = changes
 	return nil
 }
 
