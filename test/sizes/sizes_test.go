@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 	"unicode/utf8"
@@ -103,13 +104,39 @@ func (m disarm) Apply(t *actor.Turn[sack]) error {
 
 func (end) Apply(t *actor.Turn[sack]) error { t.End(); return nil }
 
+// relay asks a question whose body, reply and sequel all have the same JSON in them.
+type (
+	relay     struct{ Before, Middle, After text }
+	raw       struct{ JSON json.RawMessage }
+	rawSequel raw
+)
+
+func (m relay) Apply(t *actor.Turn[sack]) error {
+	q := raw{json.RawMessage(m.Before.String() + m.Middle.String() + m.After.String())}
+	actor.Ask(t, t.Key(), q, time.Hour, rawSequel(q))
+	return nil
+}
+
+func (m raw) Answer(*actor.Turn[sack]) (json.RawMessage, error) { return m.JSON, nil }
+
+func (rawSequel) Resume(*actor.Turn[sack], json.RawMessage, error) error { return nil }
+
 // seed is a few bytes on the disk, and any number as JSON.
 type (
 	seed struct{ Size int }
 	grow struct{ Size int }
 )
 
-func (s seed) MarshalJSON() ([]byte, error)   { return json.Marshal(strings.Repeat("x", s.Size)) }
+// swollen stands for a later program, which shows the same seeds at greater length.
+var swollen atomic.Bool
+
+func (s seed) MarshalJSON() ([]byte, error) {
+	if swollen.Load() {
+		s.Size *= limits.Frame
+	}
+	return json.Marshal(strings.Repeat("x", s.Size))
+}
+
 func (s seed) MarshalBinary() ([]byte, error) { return fmt.Append(nil, s.Size), nil }
 
 func (s *seed) UnmarshalBinary(data []byte) error {
@@ -123,7 +150,8 @@ var types = []actor.Definition{
 	actor.Define("sack",
 		actor.On[fill]("fill"), actor.OnQuestion[echo]("echo"), actor.On[refuse]("refuse"), actor.OnQuestion[question]("question"),
 		actor.On[fail]("fail"), actor.On[provoke]("provoke"), actor.OnAnswer[heard]("heard"),
-		actor.On[arm]("arm"), actor.On[disarm]("disarm"), actor.On[end]("end")),
+		actor.On[arm]("arm"), actor.On[disarm]("disarm"), actor.On[end]("end"),
+		actor.On[relay]("relay"), actor.OnQuestion[raw]("raw"), actor.OnAnswer[rawSequel]("raw_sequel")),
 	actor.Define("seed", actor.On[grow]("grow")),
 }
 
@@ -292,6 +320,32 @@ func TestPageOfHistoryIsMeasuredAsItIsShown(t *testing.T) {
 	})
 }
 
+func TestWhatActorsTellEachOtherCanBeShownOrIsNotSaved(t *testing.T) {
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		found(c)
+		quote := repeat(`"`, 1)
+		for to, m := range map[key]relay{
+			"largest": {quote, repeat("x", limits.Body-16), quote},
+			"invalid": {quote, repeat("\xff", 1), quote},
+			"deep":    {repeat("[", 9998), repeat("1", 1), repeat("]", 9998)}, // encoding/json stops at 10,000
+		} {
+			var e api.Error
+			post(c, c.Nodes[0], "/v1/actors/sack/"+string(to)+"/relay", m, &e)
+			time.Sleep(time.Second)
+			turns := get[api.History](t, c.Nodes[0], "/v1/actors/sack/"+string(to)+"/history").Turns
+			if e.Code != "" && to != "largest" {
+				continue
+			} else if len(turns) != 3 {
+				t.Fatalf("%s: %d turns, after %v", to, len(turns), &e)
+			}
+			for _, err := range c.Client.Watch(soon(t), "sack", string(to), 3) {
+				c.Must(err)
+				break
+			}
+		}
+	})
+}
+
 func TestBatchGetsItsRepliesInSeveralResponses(t *testing.T) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		found(c)
@@ -342,7 +396,13 @@ func TestEndWithTooManyTimersFailsUntilSomeAreCancelled(t *testing.T) {
 func TestStateTooLargeToShowIsAnErrorOnEveryNode(t *testing.T) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		found(c)
-		c.Must(client.Send(soon(t), c.Client, "grow", actor.Key[seed]("s"), grow{limits.Frame}))
+		swollen.Store(false)
+		c.Must(client.Send(soon(t), c.Client, "grow", actor.Key[seed]("s"), grow{1}))
+		var e api.Error
+		if post(c, c.Nodes[0], "/v1/actors/seed/s/grow", grow{limits.Frame}, &e); e.Code != api.CodeHandlerFailed {
+			t.Errorf("a state that could not be shown: %v", &e)
+		}
+		swollen.Store(true)
 		for _, n := range c.Nodes {
 			if status, body := n.Get("/v1/actors/seed/s"); status != http.StatusInternalServerError || !strings.Contains(body, "over the limit") {
 				t.Errorf("%s: %d %.200s", n.Config.Name, status, body)
