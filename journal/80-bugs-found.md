@@ -101,3 +101,5 @@ The bugs that were found in code that we had thought finished. Where a number li
 | A heal of 300 starved nodes took up to 26 s, and cost 157 leases. | Mail woke before its shards had hosts, and late handshakes were begun again. | Mail sleeps on, and a slow crowd has longer ([69](69-a-heal-that-fed-on-itself.md)). |
 | A replica that had been called whole could be left behind for up to 45 s after a hiccup. | The time until which its replay could wait was never cleared. | It is, once the replica is told that it has caught up. |
 | A node that was back from minutes away could be behind for longer than the documented 45 s. Its test failed 6 times in 150. | The wait alone could take all of that. | It ends at 41 s. No failure in 300. |
+| A long refusal stopped its shard for good, and a shorter one broke every backup. The doctor saw nothing. | Nothing measured a refusal's reason, and no check looked for a shard that commits nothing. | One chain of limits ([96](96-one-chain-of-limits.md)), and a report of stalls ([97](97-a-shard-that-stops-in-silence.md)). |
+| With one replica, a moved shard could stop answering reads. | Raft never answered a read that was under way as the other voter left. | It is asked again ([97](97-a-shard-that-stops-in-silence.md)). |

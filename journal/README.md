@@ -119,6 +119,8 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 - [94](94-values-that-come-back.md) Acknowledging only what will be read back, and a timer that drifted.
 - [95](95-changing-a-type.md) Changing a type without losing a value.
+- [96](96-one-chain-of-limits.md) One chain of limits on size, from a refusal's reason to a backup's page.
+- [97](97-a-shard-that-stops-in-silence.md) A shard that stops in silence: a read that Raft dropped, and noticing a stall.
 - [98](98-a-message-in-doubt.md) A message in doubt, whose retry is rejected.
 - [99](99-a-missed-split-and-a-flood.md) Two suspicions confirmed: recovering from a replica that missed a split, and running out of file descriptors.
 - [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox.
