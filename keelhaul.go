@@ -10,6 +10,7 @@
 package keelhaul
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,9 @@ type Node struct {
 	Name string
 	// Data is the folder that holds everything durable. It is created if need be.
 	Data string
+	// RunDir is a folder on a tmpfs that outlives the process; /dev/shm by default. The node
+	// keeps one page there, with which it can restart while one of its two peers is down.
+	RunDir string
 	// Listen is the IP:PORT for cluster traffic. The next three ports are reserved too.
 	Listen string
 	// Advertise is Listen as other nodes reach it, if that differs.
@@ -152,9 +156,18 @@ func (n Node) Run(ctx context.Context) error {
 	if n.Isolate {
 		launch = sandbox.Self
 	}
+	page, release, err := cmp.Or(env.RunDir(n.RunDir), env.DefaultRunDir).Reserve(n.Data)
+	switch {
+	case err == nil:
+		defer release()
+	case n.RunDir != "":
+		return fmt.Errorf("--run-dir: %w", err)
+	default:
+		e.Log.Warn("this node has no page in --run-dir, so on three nodes it needs both others after a crash", "err", err)
+	}
 	return node.Run(ctx, node.Config{
 		Env: e, Types: types, Services: services, Sandbox: launch, Cores: runtime.GOMAXPROCS(0),
-		Name: n.Name, Data: n.Data, Machine: n.Machine, Zone: n.Zone,
+		Name: n.Name, Data: n.Data, Page: page, Machine: n.Machine, Zone: n.Zone,
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,
 		OTLP: n.OTLP, TraceSample: n.TraceSample, Version: program.ThisBuild().Version,

@@ -44,6 +44,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.SortFlags = false
 	flags.StringVar(&n.Name, "name", "", "this node's name, unique in the cluster")
 	flags.StringVar(&n.Data, "data", "", "the `folder` for everything durable")
+	flags.StringVar(&n.RunDir, "run-dir", "", "a `folder` on a tmpfs that outlives the process, for one page (default /dev/shm)")
 	flags.StringVar(&n.Listen, "listen", "", "`IP:PORT` for cluster traffic; keep TCP and UDP free up to PORT+3")
 	flags.StringVar(&n.HTTP, "http", "", "`IP:PORT` for the API")
 	flags.StringSliceVar(&n.Join, "join", nil, "other nodes' --listen `addresses`; may include this node, and nodes that are down")

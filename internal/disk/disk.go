@@ -31,6 +31,8 @@ import (
 var (
 	identityKey = []byte{KindDisk, 'i'}
 	tallyKey    = []byte{KindDisk, 's'}
+	lineageKey  = []byte{KindDisk, 'l'}
+	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
 )
 
@@ -58,6 +60,8 @@ type Disk struct {
 	trusted  atomic.Bool
 	marks    marks
 	markers  syncMarkers
+	claims   claims
+	lineage  lineage
 
 	renewedAt uint64 // bytes written when the write buffers were last renewed
 
@@ -81,6 +85,7 @@ type Option func(*settings)
 type settings struct {
 	memory  int64
 	collect func() (resident int64)
+	page    string
 }
 
 // WithMemory bounds the store's caches and write buffers, in bytes.
@@ -104,6 +109,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		name:   name,
 		order:  make(chan struct{}, 1),
 		marks:  newMarks(),
+		claims: newClaims(),
 		failed: make(chan struct{}),
 		wedged: make(chan struct{}),
 		stop:   make(chan struct{}),
@@ -123,12 +129,16 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	if d.Err() == nil {
 		d.Fail(d.load())
 	}
+	if d.Err() == nil {
+		d.Fail(d.lineage.open(d, s.page))
+	}
 	if err := d.Err(); err != nil {
 		d.Close()
 		return nil, err
 	}
 	d.metrics = newMetrics(d, syncs)
 	d.stopped.Go(d.saveMarks)
+	d.stopped.Go(d.saveClaims)
 	d.watching.Go(d.watchDebt)
 	return d, nil
 }
@@ -161,7 +171,7 @@ func (d *Disk) load() error {
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
 	}
-	return d.marks.load(d.DB)
+	return errors.Join(d.marks.load(d.DB), d.claims.load(d.DB))
 }
 
 // get decodes the row at key, if there is one.
@@ -237,6 +247,7 @@ func (d *Disk) NewTable() (path string, w *sstable.Writer, err error) {
 func (d *Disk) Close() error {
 	close(d.stop)
 	d.stopped.Wait()
+	d.lineage.close(d)
 	if d.metrics != nil {
 		d.metrics.close()
 	}

@@ -101,19 +101,32 @@ func (m *marks) drain(b *pebble.Batch) (err error) {
 }
 
 func (m *marks) load(db *pebble.DB) error {
-	end := slices.Clone(markPrefix)
+	return eachPeer(db, markPrefix, func(peer ident.Node, row []byte) error {
+		if len(row) != 8 {
+			return errors.New("it is no mark")
+		}
+		m.highest[peer] = binary.BigEndian.Uint64(row)
+		return nil
+	})
+}
+
+// eachPeer decodes the rows whose keys are the prefix and a peer's identity.
+func eachPeer(db *pebble.DB, prefix []byte, decode func(peer ident.Node, row []byte) error) error {
+	end := slices.Clone(prefix)
 	end[len(end)-1]++
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: markPrefix, UpperBound: end})
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
 	if err != nil {
 		return err
 	}
 	defer it.Close()
 	for it.First(); it.Valid(); it.Next() {
-		peer, syncs := it.Key()[len(markPrefix):], it.Value()
-		if len(peer) != 8 || len(syncs) != 8 {
-			return fmt.Errorf("%w: row %q is no mark", ErrCorrupt, it.Key())
+		peer := it.Key()[len(prefix):]
+		if len(peer) != 8 {
+			return fmt.Errorf("%w: row %q names no peer", ErrCorrupt, it.Key())
 		}
-		m.highest[ident.Node(binary.BigEndian.Uint64(peer))] = binary.BigEndian.Uint64(syncs)
+		if err := decode(ident.Node(binary.BigEndian.Uint64(peer)), it.Value()); err != nil {
+			return fmt.Errorf("%w: row %q: %w", ErrCorrupt, it.Key(), err)
+		}
 	}
 	return it.Error()
 }

@@ -43,7 +43,7 @@ func (d *Disk) begin(b *pebble.Batch, numbered bool) (*Pending, error) {
 	err := errors.Join(d.Err(), d.marks.drain(b))
 	if err == nil && numbered {
 		d.numbered++
-		err = b.Merge(tallyKey, tally{count: 1, highest: d.numbered}.encode(), nil)
+		err = errors.Join(d.lineage.drain(b), b.Merge(tallyKey, tally{count: 1, highest: d.numbered}.encode(), nil))
 	}
 	marker, serial := d.markers.next()
 	if err == nil {
@@ -68,7 +68,10 @@ func (p *Pending) Wait() error {
 		return err
 	}
 	d.markers.synced(p.serial)
-	raise(&d.durable, p.number)
+	if p.number > d.lineage.origin.Claim.Syncs { // or it is a number from before the disk was trusted
+		raise(&d.lineage.page.syncs, p.number) // first, because durable is what leaves the node
+		raise(&d.durable, p.number)
+	}
 	return nil
 }
 

@@ -32,6 +32,7 @@ type Config struct {
 
 	Name      string   // unique in the cluster
 	Data      string   // the data folder
+	Page      string   // a file for [disk.WithPage], if there is one
 	Listen    string   // gossip; the transport is one port higher
 	Advertise string   // Listen as peers reach it, if that differs
 	HTTP      string   // the API

@@ -65,7 +65,7 @@ func begin(cfg Config) (*life, error) {
 	cfg.Env.Log = slog.New(naming{cfg.Env.Log.Handler(), l.nameOf})
 	cfg.Env.Pulse = new(env.Pulse)
 	e, peers := cfg.Env, cfg.peerEnv()
-	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(cfg.storeMemory()), disk.WithCollector(cfg.Resting))
+	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(cfg.storeMemory()), disk.WithCollector(cfg.Resting), disk.WithPage(cfg.Page))
 	if err != nil {
 		return nil, err
 	}
@@ -161,7 +161,10 @@ func (l *life) live(ctx context.Context) error {
 		return err
 	}
 	if l.disk.Err() == nil {
+		var both sync.WaitGroup
+		both.Go(l.witness.Stopping)
 		l.leave()
+		both.Wait()
 	}
 	return l.disk.Err()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/wake"
@@ -28,7 +29,11 @@ const (
 
 // ask sends a round of questions.
 func (w *Witness) ask(t *placement.Table, alive map[ident.Node]string) {
-	question := codec.Encode(&witnesspb.Note{Nonce: w.nonce})
+	note := &witnesspb.Note{Nonce: w.nonce}
+	if claim := w.cfg.Disk.Origin().Claim; isThree(t) {
+		note.Syncs, note.Page = claim.Syncs, claim.Page
+	}
+	question := codec.Encode(note)
 	for _, id := range w.nextRound(t, alive) {
 		w.cfg.Send(id, question)
 	}
@@ -40,6 +45,7 @@ func (w *Witness) nextRound(t *placement.Table, alive map[ident.Node]string) []i
 	defer w.mu.Unlock()
 	var near, up, absent []ident.Node
 	replicas := t.ReplicaPeers(w.evidence.self)
+	outOfDate := w.stale.Load() || w.evidence.origin.Verdict == disk.PageAhead
 	consider := func(id ident.Node, name string) {
 		p := w.evidence.peers[id]
 		if p == nil {
@@ -48,7 +54,7 @@ func (w *Witness) nextRound(t *placement.Table, alive map[ident.Node]string) []i
 		}
 		p.owes = false
 		switch {
-		case p.said != nil && !(w.stale.Load() && p.said.Standing == witnesspb.Standing_STANDING_ASKING):
+		case p.said != nil && !isThree(t) && !(outOfDate && p.said.Standing == witnesspb.Standing_STANDING_ASKING):
 		case replicas[id]:
 			near = append(near, id)
 		case alive[id] != "":
@@ -87,18 +93,44 @@ func (w *Witness) draw(ids []ident.Node, n int) []ident.Node {
 // state of its own disk, or a cluster that was all restarted would wait for itself.
 func (w *Witness) Noted(from ident.Node, packet []byte) (reply []byte) {
 	var note witnesspb.Note
-	switch {
+	switch call := w.stopping.Load(); {
 	case note.UnmarshalVT(packet) != nil:
 	case note.Testimony == nil:
-		return codec.Encode(&witnesspb.Note{Nonce: note.Nonce, Testimony: w.testify(from)})
+		return w.answer(from, &note)
+	case call != nil && note.Nonce == call.nonce:
+		select {
+		case call.answers <- answer{from, note.Testimony}:
+		default:
+		}
 	case note.Nonce == w.nonce: // what cleared an earlier life says nothing of the syncs since
 		w.hear(from, note.Testimony)
 	}
 	return nil
 }
 
+// answer replies at once. If a claim has yet to be saved, a second answer follows.
+func (w *Witness) answer(to ident.Node, question *witnesspb.Note) []byte {
+	said := w.testify(to)
+	if question.Page != 0 {
+		claim := disk.Claim{Syncs: question.Syncs, Page: question.Page}
+		switch granted, ruled := w.cfg.Disk.Rule(to, claim, func() { w.cfg.Send(to, w.answer(to, question)) }); {
+		case !ruled:
+			said.Ruling = witnesspb.Ruling_RULING_PENDING
+		case granted:
+			said.Ruling = witnesspb.Ruling_RULING_GRANTED
+		default:
+			said.Ruling = witnesspb.Ruling_RULING_REFUSED
+		}
+	}
+	return codec.Encode(&witnesspb.Note{Nonce: question.Nonce, Testimony: said})
+}
+
 func (w *Witness) testify(about ident.Node) *witnesspb.Testimony {
-	said := &witnesspb.Testimony{Mark: w.cfg.Disk.Mark(about)}
+	said := &witnesspb.Testimony{
+		Mark:       w.cfg.Disk.Mark(about),
+		RolledBack: w.cfg.Disk.Origin().Verdict == disk.PageAhead,
+		Stopping:   w.stopping.Load() != nil,
+	}
 	if t := w.cfg.Table(); t != nil {
 		said.Table = t.Version
 	}
@@ -122,9 +154,12 @@ func (w *Witness) hear(from ident.Node, said *witnesspb.Testimony) {
 		Mark:     max(said.Mark, p.said.GetMark()),
 		Table:    max(said.Table, p.said.GetTable()),
 		Standing: max(said.Standing, p.said.GetStanding()),
+		Ruling:   max(said.Ruling, p.said.GetRuling()),
+
+		RolledBack: said.RolledBack,
 	}
 	// Weighing reads the whole table, so it is done for a round and not for an answer.
-	if p.owes {
+	if p.owes && said.Ruling != witnesspb.Ruling_RULING_PENDING {
 		p.owes = false
 		if w.owed--; w.owed == 0 {
 			wake.Up(w.news)

@@ -13,9 +13,10 @@ import (
 
 // evidence is what a starting node has heard so far. Weighing it is pure.
 type evidence struct {
-	self  ident.Node
-	syncs uint64 // the disk's number, which stands still during the check
-	peers map[ident.Node]*peer
+	self   ident.Node
+	syncs  uint64 // the disk's number, which stands still during the check
+	origin disk.Origin
+	peers  map[ident.Node]*peer
 }
 
 // peer is one disk that was asked.
@@ -37,6 +38,30 @@ func (e *evidence) against() (proof error) {
 	return proof
 }
 
+// rolledBack judges a disk that is behind its page. It is an old copy, but so is every
+// disk of a cluster that was restored as a whole, and those must not all be set aside.
+// So it is stale only if the cluster has a majority without it. If instead a majority
+// was rolled back, that is taken for a restore, and left to the marks.
+func (e *evidence) rolledBack(t *placement.Table) (proof error, undecided bool) {
+	if e.origin.Verdict != disk.PageAhead {
+		return nil, false
+	}
+	trusted, restored := 0, 1
+	for id, p := range e.peers {
+		switch {
+		case !t.Seated(id):
+		case p.said.GetRolledBack():
+			restored++
+		case p.said.GetStanding() == witnesspb.Standing_STANDING_TRUSTED:
+			trusted++
+		}
+	}
+	if 2*trusted > len(t.Members) {
+		return fmt.Errorf("%w: it ends at sync %d, but this machine saw it go further", disk.ErrStale, e.syncs), false
+	}
+	return nil, 2*restored <= len(t.Members)
+}
+
 // lacking says what must still be heard before the disk can be trusted. It is
 // empty if nothing must. alive is what gossip says.
 func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) string {
@@ -46,9 +71,9 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 	me := t.Member(e.self)
 	// A seat has a record if any disk under its name has one. So a replacement
 	// that has heard from this node counts, although it is not admitted yet.
-	recorded := map[string]bool{}
+	recorded, clearedByOne := map[string]bool{}, false
 	for id, p := range e.peers {
-		if p.said == nil {
+		if p.said == nil || p.said.Ruling == witnesspb.Ruling_RULING_PENDING {
 			continue
 		}
 		if p.said.Table > t.Version {
@@ -57,6 +82,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		// Silence is a record too, from a peer that was there all along.
 		if m := t.Member(id); p.said.Mark > 0 || m != nil && m.Admitted <= me.Admitted {
 			recorded[p.name] = true
+			clearedByOne = clearedByOne || e.clearedByOne(t, id)
 		}
 	}
 	var without []string
@@ -66,10 +92,15 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		}
 	}
 	others := len(t.Members) - 1
-	if have, need := others-len(without), min(others, (len(t.Members)+1)/2); have < need {
+	if have, need := others-len(without), min(others, (len(t.Members)+1)/2); have < need && !clearedByOne {
 		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; "+
 			"start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node",
 			need, have, list(without))
+	}
+
+	if _, undecided := e.rolledBack(t); undecided {
+		return "this machine saw its disk go further, so it will be rebuilt once a majority of the cluster is up without it; " +
+			"if the whole cluster was restored on purpose, run `keelhaul vouch` against this node"
 	}
 
 	// Replica peers saw its votes, so theirs are the marks that matter most.

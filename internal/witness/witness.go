@@ -10,6 +10,9 @@
 //   - Half of the roster, and every replica peer that can be reached, has a
 //     record of it and none is higher. The disk is trusted.
 //
+// On three nodes that would be both peers, so there the node's own machine is a
+// witness too, and one peer is enough (three.go).
+//
 // A crash never looks like an old copy, because a number leaves the node only
 // after its sync. An old copy cannot talk its way out, because until it is
 // trusted it neither raises its number nor shows it to anyone.
@@ -58,6 +61,8 @@ type Witness struct {
 	stale atomic.Bool
 	news  chan struct{}
 
+	stopping atomic.Pointer[rollCall]
+
 	mu       sync.Mutex
 	evidence evidence
 	owed     int // answers, to the latest round
@@ -70,7 +75,7 @@ func New(cfg Config) *Witness {
 		cfg:      cfg,
 		nonce:    cfg.Env.Rand.Uint64(),
 		news:     make(chan struct{}, 1),
-		evidence: evidence{self: cfg.Disk.Node(), syncs: cfg.Disk.Syncs(), peers: map[ident.Node]*peer{}},
+		evidence: evidence{self: cfg.Disk.Node(), syncs: cfg.Disk.Syncs(), origin: cfg.Disk.Origin(), peers: map[ident.Node]*peer{}},
 		waiting:  checking + "it has not asked yet",
 	}
 }
@@ -139,12 +144,21 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 		w.waiting = proof.Error() + "; this node will be rebuilt once a majority of the cluster is up"
 		return nil
 	}
+	if proof, _ := w.evidence.rolledBack(t); proof != nil {
+		return proof
+	}
 	lacking := w.evidence.lacking(t, func(id ident.Node) bool { return alive[id] != "" })
 	if lacking == "" {
-		w.cfg.Disk.Trust()
+		w.trust()
 	}
 	w.waiting = checking + lacking
 	return nil
+}
+
+// trust makes a sync, which fills in the page and ends any designation, even on an idle node.
+func (w *Witness) trust() {
+	w.cfg.Disk.Trust()
+	w.cfg.Disk.SyncSoon()
 }
 
 // Waiting says why the disk is not trusted. It is empty if it is.
@@ -169,7 +183,7 @@ func (w *Witness) Vouch() error {
 		return proof
 	}
 	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_waiting", w.waiting)
-	w.cfg.Disk.Trust()
+	w.trust()
 	wake.Up(w.news)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -19,6 +20,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/witness/witnesspb"
+	"github.com/keelhaul/keelhaul/test/memmap"
 )
 
 // world is a cluster of nothing but disks and witnesses. The first three nodes
@@ -37,6 +39,9 @@ type node struct {
 	world *world
 	name  string
 	files *vfs.MemFS
+	// memory has its page. Without one, every start is after a reboot.
+	memory *memmap.Machine
+	hook   errorfs.InjectorFunc // if set, runs before each operation on its files
 	// While it runs; guarded by world.mu.
 	disk    *disk.Disk
 	witness *Witness
@@ -98,13 +103,19 @@ func (w *world) gossip() {
 func (n *node) start() {
 	w := n.world
 	e := env.System(slog.New(slog.DiscardHandler))
-	e.FS = n.files
-	d, err := disk.Open(e, "/data", n.name, disk.WithMemory(4<<20))
+	e.FS, e.Map = n.files, nil
+	if n.hook != nil {
+		e.FS = errorfs.Wrap(n.files, n.hook)
+	}
+	if n.memory != nil {
+		e.Map = n.memory.Process()
+	}
+	d, err := disk.Open(e, "/data", n.name, disk.WithMemory(4<<20), disk.WithPage("/run/page"))
 	w.must(err)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	n.disk = d
-	n.witness = New(Config{Env: e, Disk: d, Send: n.send, Table: w.currentTable, Alive: w.alive})
+	n.witness = New(Config{Env: e, Disk: d, Send: func(to ident.Node, note []byte) { w.pass(d.Node(), to, note) }, Table: w.currentTable, Alive: w.alive})
 	ctx, cancel := context.WithCancel(context.Background())
 	var checking sync.WaitGroup
 	check := n.witness.Check
@@ -149,13 +160,6 @@ func (w *world) alive() map[ident.Node]string {
 		}
 	}
 	return names
-}
-
-func (n *node) send(to ident.Node, note []byte) {
-	n.world.mu.Lock()
-	from := n.disk.Node()
-	n.world.mu.Unlock()
-	n.world.pass(from, to, note)
 }
 
 // pass takes a note to whichever life of its receiver is running when it arrives.

@@ -234,7 +234,7 @@ func (c *Cluster) Close() error {
 	for _, n := range c.Nodes {
 		n.Kill()
 		n.namespace.close()
-		errs = append(errs, n.discardDisk())
+		errs = append(errs, n.Reboot(), n.discardDisk())
 	}
 	if c.payments != nil {
 		errs = append(errs, c.payments.Close())

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+
+	"github.com/keelhaul/keelhaul/internal/env"
 )
 
 // These faults know nothing of what a node keeps in its data folder. All but
@@ -16,6 +18,9 @@ import (
 func (n *Node) Data() string { return filepath.Join(n.disk, "data") }
 
 func (n *Node) backup() string { return filepath.Join(n.cluster.config.Dir, n.Name+".old") }
+
+// Reboot takes what a reboot would from a node: its page in memory.
+func (n *Node) Reboot() error { return env.DefaultRunDir.Remove(n.Data()) }
 
 // EmptyDisk leaves the node an empty data folder.
 func (n *Node) EmptyDisk() error {

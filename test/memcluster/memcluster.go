@@ -88,7 +88,7 @@ func (c *Cluster) Add() *Node {
 	c.Must(err)
 	ip := fmt.Sprint("10.0.0.", len(c.Nodes)+1)
 	n := &Node{IP: ip, URL: "http://" + ip + ":80", FS: vfs.NewCrashableMem(), cluster: c, Config: node.Config{
-		Types: types, Name: fmt.Sprint("n", len(c.Nodes)+1), Data: Data, Memory: node.MinMemory,
+		Types: types, Name: fmt.Sprint("n", len(c.Nodes)+1), Data: Data, Page: "/run/page", Memory: node.MinMemory,
 		Listen: ip + ":7000", HTTP: ip + ":80", Join: []string{"10.0.0.1:7000", "10.0.0.2:7000"},
 	}}
 	c.Nodes = append(c.Nodes, n)

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Ruling is what became of a claim. Of two answers, the higher counts.
+type Ruling int32
+
+const (
+	Ruling_RULING_NO_CLAIM Ruling = 0
+	Ruling_RULING_PENDING  Ruling = 1
+	Ruling_RULING_GRANTED  Ruling = 2
+	Ruling_RULING_REFUSED  Ruling = 3
+)
+
+// Enum value maps for Ruling.
+var (
+	Ruling_name = map[int32]string{
+		0: "RULING_NO_CLAIM",
+		1: "RULING_PENDING",
+		2: "RULING_GRANTED",
+		3: "RULING_REFUSED",
+	}
+	Ruling_value = map[string]int32{
+		"RULING_NO_CLAIM": 0,
+		"RULING_PENDING":  1,
+		"RULING_GRANTED":  2,
+		"RULING_REFUSED":  3,
+	}
+)
+
+func (x Ruling) Enum() *Ruling {
+	p := new(Ruling)
+	*p = x
+	return p
+}
+
+func (x Ruling) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Ruling) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_witness_witnesspb_witness_proto_enumTypes[0].Descriptor()
+}
+
+func (Ruling) Type() protoreflect.EnumType {
+	return &file_internal_witness_witnesspb_witness_proto_enumTypes[0]
+}
+
+func (x Ruling) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Ruling.Descriptor instead.
+func (Ruling) EnumDescriptor() ([]byte, []int) {
+	return file_internal_witness_witnesspb_witness_proto_rawDescGZIP(), []int{0}
+}
+
 type Standing int32
 
 const (
@@ -54,11 +107,11 @@ func (x Standing) String() string {
 }
 
 func (Standing) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_witness_witnesspb_witness_proto_enumTypes[0].Descriptor()
+	return file_internal_witness_witnesspb_witness_proto_enumTypes[1].Descriptor()
 }
 
 func (Standing) Type() protoreflect.EnumType {
-	return &file_internal_witness_witnesspb_witness_proto_enumTypes[0]
+	return &file_internal_witness_witnesspb_witness_proto_enumTypes[1]
 }
 
 func (x Standing) Number() protoreflect.EnumNumber {
@@ -67,7 +120,7 @@ func (x Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Standing.Descriptor instead.
 func (Standing) EnumDescriptor() ([]byte, []int) {
-	return file_internal_witness_witnesspb_witness_proto_rawDescGZIP(), []int{0}
+	return file_internal_witness_witnesspb_witness_proto_rawDescGZIP(), []int{1}
 }
 
 // Note is a question or its answer, in one packet. The packet says who sent it.
@@ -76,7 +129,11 @@ type Note struct {
 	// Drawn by the asker when it starts, and repeated in the answer.
 	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Absent from a question.
-	Testimony     *Testimony `protobuf:"bytes,2,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	Testimony *Testimony `protobuf:"bytes,2,opt,name=testimony,proto3" json:"testimony,omitempty"`
+	// On three nodes, the question of a starting node is also its claim to go on
+	// from that sync number with that page. Without a page there is no claim.
+	Syncs         uint64 `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	Page          uint64 `protobuf:"fixed64,4,opt,name=page,proto3" json:"page,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +182,20 @@ func (x *Note) GetTestimony() *Testimony {
 	return nil
 }
 
+func (x *Note) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
+	}
+	return 0
+}
+
+func (x *Note) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
 // Testimony is what a peer knows of the node that asked.
 type Testimony struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -134,7 +205,11 @@ type Testimony struct {
 	// tells it who else to ask, and whether it has been replaced.
 	Table uint64 `protobuf:"varint,2,opt,name=table,proto3" json:"table,omitempty"`
 	// What has become of the check of the peer's own disk.
-	Standing      Standing `protobuf:"varint,3,opt,name=standing,proto3,enum=keelhaul.witness.Standing" json:"standing,omitempty"`
+	Standing Standing `protobuf:"varint,3,opt,name=standing,proto3,enum=keelhaul.witness.Standing" json:"standing,omitempty"`
+	Ruling   Ruling   `protobuf:"varint,4,opt,name=ruling,proto3,enum=keelhaul.witness.Ruling" json:"ruling,omitempty"`
+	// The peer's own disk was behind its page when it started.
+	RolledBack    bool `protobuf:"varint,5,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
+	Stopping      bool `protobuf:"varint,6,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,18 +265,50 @@ func (x *Testimony) GetStanding() Standing {
 	return Standing_STANDING_ASKING
 }
 
+func (x *Testimony) GetRuling() Ruling {
+	if x != nil {
+		return x.Ruling
+	}
+	return Ruling_RULING_NO_CLAIM
+}
+
+func (x *Testimony) GetRolledBack() bool {
+	if x != nil {
+		return x.RolledBack
+	}
+	return false
+}
+
+func (x *Testimony) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
+}
+
 var File_internal_witness_witnesspb_witness_proto protoreflect.FileDescriptor
 
 const file_internal_witness_witnesspb_witness_proto_rawDesc = "" +
 	"\n" +
-	"(internal/witness/witnesspb/witness.proto\x12\x10keelhaul.witness\"W\n" +
+	"(internal/witness/witnesspb/witness.proto\x12\x10keelhaul.witness\"\x81\x01\n" +
 	"\x04Note\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x129\n" +
-	"\ttestimony\x18\x02 \x01(\v2\x1b.keelhaul.witness.TestimonyR\ttestimony\"m\n" +
+	"\ttestimony\x18\x02 \x01(\v2\x1b.keelhaul.witness.TestimonyR\ttestimony\x12\x14\n" +
+	"\x05syncs\x18\x03 \x01(\x04R\x05syncs\x12\x12\n" +
+	"\x04page\x18\x04 \x01(\x06R\x04page\"\xdc\x01\n" +
 	"\tTestimony\x12\x12\n" +
 	"\x04mark\x18\x01 \x01(\x04R\x04mark\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\x04R\x05table\x126\n" +
-	"\bstanding\x18\x03 \x01(\x0e2\x1a.keelhaul.witness.StandingR\bstanding*I\n" +
+	"\bstanding\x18\x03 \x01(\x0e2\x1a.keelhaul.witness.StandingR\bstanding\x120\n" +
+	"\x06ruling\x18\x04 \x01(\x0e2\x18.keelhaul.witness.RulingR\x06ruling\x12\x1f\n" +
+	"\vrolled_back\x18\x05 \x01(\bR\n" +
+	"rolledBack\x12\x1a\n" +
+	"\bstopping\x18\x06 \x01(\bR\bstopping*Y\n" +
+	"\x06Ruling\x12\x13\n" +
+	"\x0fRULING_NO_CLAIM\x10\x00\x12\x12\n" +
+	"\x0eRULING_PENDING\x10\x01\x12\x12\n" +
+	"\x0eRULING_GRANTED\x10\x02\x12\x12\n" +
+	"\x0eRULING_REFUSED\x10\x03*I\n" +
 	"\bStanding\x12\x13\n" +
 	"\x0fSTANDING_ASKING\x10\x00\x12\x14\n" +
 	"\x10STANDING_TRUSTED\x10\x01\x12\x12\n" +
@@ -219,21 +326,23 @@ func file_internal_witness_witnesspb_witness_proto_rawDescGZIP() []byte {
 	return file_internal_witness_witnesspb_witness_proto_rawDescData
 }
 
-var file_internal_witness_witnesspb_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_witness_witnesspb_witness_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_witness_witnesspb_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_witness_witnesspb_witness_proto_goTypes = []any{
-	(Standing)(0),     // 0: keelhaul.witness.Standing
-	(*Note)(nil),      // 1: keelhaul.witness.Note
-	(*Testimony)(nil), // 2: keelhaul.witness.Testimony
+	(Ruling)(0),       // 0: keelhaul.witness.Ruling
+	(Standing)(0),     // 1: keelhaul.witness.Standing
+	(*Note)(nil),      // 2: keelhaul.witness.Note
+	(*Testimony)(nil), // 3: keelhaul.witness.Testimony
 }
 var file_internal_witness_witnesspb_witness_proto_depIdxs = []int32{
-	2, // 0: keelhaul.witness.Note.testimony:type_name -> keelhaul.witness.Testimony
-	0, // 1: keelhaul.witness.Testimony.standing:type_name -> keelhaul.witness.Standing
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: keelhaul.witness.Note.testimony:type_name -> keelhaul.witness.Testimony
+	1, // 1: keelhaul.witness.Testimony.standing:type_name -> keelhaul.witness.Standing
+	0, // 2: keelhaul.witness.Testimony.ruling:type_name -> keelhaul.witness.Ruling
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_witness_witnesspb_witness_proto_init() }
@@ -246,7 +355,7 @@ func file_internal_witness_witnesspb_witness_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_witness_witnesspb_witness_proto_rawDesc), len(file_internal_witness_witnesspb_witness_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,

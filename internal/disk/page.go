@@ -1,0 +1,153 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// page keeps the disk's sync number a second time, in mapped memory outside the data
+// folder. It outlives the process, and no restore of the folder takes it back.
+//
+// Invariant: a number is stored here after its sync and before it leaves the node. So
+// a disk that is behind its page is an old copy, and a crash never makes it look like one.
+// Only a trusted disk numbers its syncs, so an old copy cannot write its own evidence.
+type page struct {
+	node atomic.Uint64 // whose it is; stored last, so a crash leaves no half of a new page
+	// id is drawn with the page, and so stands for one boot of one machine.
+	id    atomic.Uint64
+	syncs atomic.Uint64 // zero until the first numbered sync
+}
+
+// WithPage keeps the disk's page in that file, which nothing else may use, and which
+// must be lost whenever a store to it might be. By default a page ends with the process.
+func WithPage(path string) Option { return func(s *settings) { s.page = path } }
+
+// PageVerdict is what a disk's page said of it when it was opened.
+type PageVerdict int
+
+const (
+	// PageLost says nothing: the machine has rebooted, or the disk last ran on another.
+	PageLost PageVerdict = iota
+	// PageAgrees means that the disk has every sync that was made with this page.
+	PageAgrees
+	// PageAhead means that the disk has been rolled back.
+	PageAhead
+)
+
+// Origin is what a disk can show about itself when it is opened. Package witness weighs it.
+type Origin struct {
+	Claim   Claim
+	Verdict PageVerdict
+	// Designated is the peer that the last life named with [Disk.Designate], if any.
+	Designated ident.Node
+}
+
+// lineage ties the disk to its page, and records how its last life ended. The first
+// numbered sync of each life saves it, so a designation holds for one sync number only.
+type lineage struct {
+	page  *page
+	unmap func() // nil if the page is ordinary memory
+
+	origin    Origin
+	designate atomic.Uint64 // for Close
+	unsaved   []byte        // the row; guarded by Disk.order
+}
+
+// open maps the page, and compares it with a disk that has been loaded.
+func (l *lineage) open(d *Disk, path string) error {
+	var lastPage uint64
+	err := d.get(lineageKey, func(row []byte) (err error) {
+		var designated uint64
+		lastPage, designated, err = decodePair(row)
+		l.origin.Designated = ident.Node(designated)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	l.mapPage(d.env, path)
+
+	p := l.page
+	if p.node.Load() != uint64(d.node) {
+		// An earlier identity's page is destroyed, and with it that disk's means
+		// of coming back on the word of one peer.
+		p.node.Store(0)
+		p.syncs.Store(0)
+		p.id.Store(d.env.Rand.Uint64() | 1)
+		p.node.Store(uint64(d.node))
+	}
+	switch seen := p.syncs.Load(); {
+	case seen > d.Syncs():
+		l.origin.Verdict = PageAhead
+	case seen > 0 && lastPage == p.id.Load():
+		l.origin.Verdict = PageAgrees
+	}
+	l.origin.Claim = Claim{Syncs: d.Syncs(), Page: p.id.Load()}
+	l.unsaved = encodePair(p.id.Load(), 0)
+	return nil
+}
+
+func (l *lineage) mapPage(e env.Env, path string) {
+	l.page = new(page)
+	if path == "" || e.Map == nil {
+		return
+	}
+	memory, unmap, err := e.Map(path, int(unsafe.Sizeof(page{})))
+	if err != nil {
+		e.Log.Warn("this node has no page in --run-dir, so on three nodes it needs both others after a crash", "err", err)
+		return
+	}
+	l.page, l.unmap = (*page)(unsafe.Pointer(unsafe.SliceData(memory))), unmap
+}
+
+// drain adds the row to a batch that is about to take a number.
+func (l *lineage) drain(b *pebble.Batch) error {
+	row := l.unsaved
+	if row == nil {
+		return nil
+	}
+	l.unsaved = nil
+	if l.origin.Verdict == PageAhead { // trusted in spite of it, so the count goes on from here
+		l.page.syncs.Store(min(l.page.syncs.Load(), l.origin.Claim.Syncs))
+	}
+	return b.Set(lineageKey, row, nil)
+}
+
+// close saves the designation, if there is one, as the last sync of this life.
+func (l *lineage) close(d *Disk) {
+	if peer := l.designate.Load(); peer != 0 && d.Trusted() && d.Err() == nil {
+		l.unsaved = encodePair(l.origin.Claim.Page, peer)
+		b := d.DB.NewBatch()
+		_ = errors.Join(d.Sync(b), b.Close()) // without it, this stop counts as a crash
+	}
+	if l.unmap != nil {
+		l.unmap()
+	}
+}
+
+// Origin is what the disk could show about itself when it was opened.
+func (d *Disk) Origin() Origin { return d.lineage.origin }
+
+// HasPage reports whether the disk's page outlives the process.
+func (d *Disk) HasPage() bool { return d.lineage.unmap != nil }
+
+// Designate has [Disk.Close] name a peer in the last sync of this life.
+func (d *Disk) Designate(peer ident.Node) { d.lineage.designate.Store(uint64(peer)) }
+
+func encodePair(a, b uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a), b)
+}
+
+func decodePair(row []byte) (a, b uint64, err error) {
+	if len(row) != 16 {
+		return 0, 0, errors.New("it is not two numbers")
+	}
+	return binary.BigEndian.Uint64(row), binary.BigEndian.Uint64(row[8:]), nil
+}
