@@ -87,6 +87,7 @@ func TestEmptyDiskNeverVotesUnderItsOldIdentity(t *testing.T) {
 		}
 	}
 
+	must.Do(t, keeper.Reboot())
 	must.Do(t, keeper.Start())
 	awaitNotReady(t, keeper, "none yet from n2;")
 	must.Do(t, keeper.Post(t.Context(), "/v1/cluster/vouch", nil, nil))
@@ -106,6 +107,9 @@ func TestOldDiskWaitsForItsWitnessAndIsRebuilt(t *testing.T) {
 	witness.Kill()
 	restored.Kill()
 	must.Do(t, restored.RestoreDisk())
+
+	must.Do(t, restored.Reboot())
+	must.Do(t, laggard.Reboot())
 
 	// These two would be a majority, and neither has the last round.
 	must.Do(t, restored.Start())
