@@ -116,8 +116,7 @@ func chaseHost(s *stage) {
 	}
 	second := strike(s.journal[1])
 	if s.replicas < 5 {
-		// Both, because on three nodes the first one back must wait for the other.
-		outage(first, second)
+		outage(first) // until it is back; it need not wait for the second
 		s.sleep(0, 3*time.Second)
 	} else {
 		s.hold()
@@ -194,11 +193,12 @@ func amnesia(s *stage) {
 	silence.end()
 }
 
-// vouch loses a disk while another node is down. On three nodes that one has
-// then lost a witness for good: it cannot know that its own disk is current, so
-// it must wait until an operator says so. On more, it needs nobody.
+// vouch loses a disk while another node's machine reboots. On three nodes that one has
+// then lost its page and a witness for good: it cannot know that its own disk is
+// current, so it must wait until an operator says so. On more, it needs nobody.
 func vouch(s *stage) {
 	down := s.kill(s.journal[1])
+	s.try(s.journal[1].Reboot())
 	s.outlast()
 	lost := s.emptyDisk(s.host())
 	outage(lost)
