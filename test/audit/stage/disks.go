@@ -61,12 +61,15 @@ func (f *fault) trap(forget func(*node)) {
 	f.blocking().healAfter(9, f.nodes())
 }
 
-// killAllAndEmpty takes an operator on three nodes, as the documents say, and none on more.
-func (f *fault) killAllAndEmpty() {
+// killAllAndEmpty takes no operator, unless there are three nodes and their machines reboot.
+func (f *fault) killAllAndEmpty(reboot bool) {
 	each(f.nodes(), (*node).kill)
+	if reboot {
+		each(f.nodes(), (*node).reboot)
+	}
 	f.victim.wipe()
 	f.restart(f.nodes()...)
-	if len(f.nodes()) == 3 {
+	if reboot && len(f.nodes()) == 3 {
 		sleep(4)
 		for _, n := range f.others(f.victim) {
 			e := f.status(n)

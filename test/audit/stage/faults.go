@@ -31,7 +31,9 @@ var deck = map[string]func(*fault){
 	"kill":              func(f *fault) { f.stopFor(long, (*node).kill, f.group...) },
 	"kill-all":          func(f *fault) { f.blocking().stopFor(2, (*node).kill, f.nodes()...) },
 	"kill-two":          (*fault).killTwo,
-	"kill-then-restart": (*fault).killThenRestart,
+	"kill-then-restart": func(f *fault) { f.killThenRestart((*node).kill) },
+	"kill-then-term":    func(f *fault) { f.killThenRestart((*node).terminate) },
+	"kill-then-reboot":  func(f *fault) { f.killThenRestart(func(n *node) { n.terminate(); n.reboot() }) },
 	"restart":           (*fault).crashLoop,
 	"stay-away":         (*fault).stayAway,
 	"term":              func(f *fault) { f.stopFor(1, (*node).terminate, f.victim) },
@@ -52,15 +54,17 @@ var deck = map[string]func(*fault){
 	"lag":          (*fault).lag,
 	"storm":        (*fault).storm,
 
-	"empty":          (*fault).emptyDisk,
-	"empty-each":     (*fault).emptyEach,
-	"kill-all-empty": (*fault).killAllAndEmpty,
-	"old":            func(f *fault) { f.oldDisk(f.victim) },
-	"old-cold":       func(f *fault) { f.oldDisk(f.nodes()...) },
-	"trap-empty":     func(f *fault) { f.trap((*node).wipe) },
-	"trap-old":       func(f *fault) { f.trap((*node).bringBackCopy) },
-	"corrupt":        (*fault).corruptDisk,
-	"full":           (*fault).fullDisk,
+	"empty":            (*fault).emptyDisk,
+	"empty-each":       (*fault).emptyEach,
+	"kill-all-empty":   func(f *fault) { f.killAllAndEmpty(false) },
+	"reboot-all-empty": func(f *fault) { f.killAllAndEmpty(true) },
+	"old":              func(f *fault) { f.oldDisk(f.victim) },
+	"old-cold":         func(f *fault) { f.oldDisk(f.nodes()...) },
+	"trap-empty":       func(f *fault) { f.trap((*node).wipe) },
+	"trap-old":         func(f *fault) { f.trap((*node).bringBackCopy) },
+	"trap-old-reboot":  func(f *fault) { f.trap(func(n *node) { n.bringBackCopy(); n.reboot() }) },
+	"corrupt":          (*fault).corruptDisk,
+	"full":             (*fault).fullDisk,
 }
 
 // deal plays faults in the seed's order, each once the cluster is whole again.
@@ -173,15 +177,14 @@ func (f *fault) killTwo() {
 	f.stopFor(long, (*node).kill, two...)
 }
 
-// killThenRestart restarts a node while another is down, which stops a cluster of three.
-func (f *fault) killThenRestart() {
+// killThenRestart restarts a node while another is down. The actors must resume without the first.
+func (f *fault) killThenRestart(stop func(*node)) {
 	f.victim.kill()
 	f.victim.shunned.Store(true)
 	sleep(2)
 	second := f.others(f.victim)[0]
-	second.kill()
+	stop(second)
 	f.restart(second)
-	f.Blocks = len(f.nodes()) == 3
 	f.hold(long, []*node{f.victim}, nil)
 	f.restart(f.victim)
 }

@@ -40,6 +40,7 @@ func (n *node) log() string  { return filepath.Join(n.stage.Out, n.name+".log") 
 func (s *stage) wire() {
 	shell(`mkdir -p /run/netns; mount -t tmpfs none /run/netns; ip link set lo up
 		ip link add name br0 type bridge; ip addr add %s/24 dev br0; ip link set br0 up`, recorderIP)
+	shell("mkdir -p '%[1]s'; mount -t tmpfs none '%[1]s'", s.path("run"))
 	for i := range s.plan.nodes + s.plan.spares {
 		n := &node{stage: s, name: fmt.Sprint("n", i+1), ip: fmt.Sprint("10.9.0.", i+1), domain: i / cmp.Or(s.plan.together, 1)}
 		if s.plan.flags != nil {
@@ -48,6 +49,7 @@ func (s *stage) wire() {
 		shell(`n=%s; ip netns add $n; ip link add name v$n type veth peer name eth0 netns $n; ip link set v$n master br0 up
 			ip -n $n addr add %s/24 dev eth0; ip -n $n link set eth0 up; ip -n $n link set lo up
 			ip netns exec $n nft 'add table ip audit; add chain ip audit in { type filter hook input priority 0; }'`, n.name, n.ip)
+		n.reboot()
 		s.machines = append(s.machines, n)
 	}
 	s.setNodes(s.machines[:s.plan.nodes])
@@ -120,7 +122,7 @@ func (n *node) launch(mayExit bool) {
 	defer log.Close()
 	process := exec.Command("ip", slices.Concat([]string{
 		"netns", "exec", n.name, filepath.Join(s.Bin, program), "serve", "--keys", s.path("keys"), "--name", n.name, "--data", n.data(),
-		"--listen", n.ip + ":7400", "--http", n.ip + ":7700", "--join", strings.Join(join, ","), "--payments-url", "http://" + recorderIP + ":9000",
+		"--run-dir", n.runDir(), "--listen", n.ip + ":7400", "--http", n.ip + ":7700", "--join", strings.Join(join, ","), "--payments-url", "http://" + recorderIP + ":9000",
 	}, own, n.flags)...)
 	process.Stdout, process.Stderr, process.Env = log, log, append(os.Environ(), "GOMAXPROCS=4")
 	if s.plan.anyProcessors {
@@ -166,6 +168,14 @@ func (n *node) terminate() {
 		n.kill()
 	}
 	n.stage.expect("contract", n.name+"'s exit code, within 20 s of SIGTERM", 0, n.process.ProcessState.ExitCode())
+}
+
+func (n *node) runDir() string { return n.stage.path("run", n.name) }
+
+// reboot empties the memory of a machine whose node is not running.
+func (n *node) reboot() {
+	must(os.RemoveAll(n.runDir()))
+	must(os.Mkdir(n.runDir(), 0o700))
 }
 
 func (n *node) wipe() { must(os.RemoveAll(n.data())) }

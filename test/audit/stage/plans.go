@@ -42,6 +42,8 @@ var Plans = []Plan{
 		"kill cut stop20 empty old kill-all kill-then-restart storm")},
 	{Name: "seven-repairing", nodes: 7, replicas: 5, repairs: true, flags: given("--repair-after 5s"), play: under(
 		"kill kill-two stop20 cut empty old storm kill-all")},
+	{Name: "three-restarting", nodes: 3, play: under(
+		"kill-then-restart kill-then-term kill-then-reboot kill-all-empty reboot-all-empty trap-old-reboot")},
 	{Name: "long-cut", nodes: 3, shards: 12, play: longCut},
 	{Name: "long-cut-five", nodes: 5, shards: 20, flags: given("--repair-after 10m"), play: longCut},
 	{Name: "pauses", nodes: 3, shards: 4, play: pauses},
