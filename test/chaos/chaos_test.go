@@ -91,6 +91,10 @@ func TestLostDisks(t *testing.T) {
 	playDeck(t, Shape{3, 3}, named(t, "empty-disk", "old-disk", "old-disk-cold", "amnesia", "vouch", "corrupt-file"), checker.Minority)
 }
 
+func TestRestartsOnThreeNodes(t *testing.T) {
+	playDeck(t, Shape{3, 3}, named(t, "one-down", "kill-all-empty", "old-disk-alone"), checker.Minority)
+}
+
 func TestFullDisk(t *testing.T) {
 	playDeck(t, Shape{3, 3}, named(t, "full-disk"), checker.Minority, checker.Disks)
 }

@@ -41,6 +41,14 @@ func (s *stage) terminate(n *cluster.Node) *fault {
 	return f
 }
 
+// reboot is a planned one.
+func (s *stage) reboot(n *cluster.Node) *fault {
+	f := s.terminate(n)
+	f.Kind = "reboot"
+	s.try(n.Reboot())
+	return f
+}
+
 func (s *stage) pause(victims ...*cluster.Node) *fault {
 	for _, n := range victims {
 		n.Pause()

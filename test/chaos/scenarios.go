@@ -21,10 +21,13 @@ var scenarios = []scenario{
 	{"terminate", false, rollingRestart},
 	{"chase", false, chaseHost},
 	{"kill-all", false, killAll},
+	{"one-down", false, restartWithOneDown},
 	{"pause-all", false, pauseAll},
 	{"empty-disk", false, emptyDisk},
 	{"old-disk", false, oldDisk},
 	{"old-disk-cold", false, oldDiskAtColdStart},
+	{"kill-all-empty", false, killAllAndEmptyOne},
+	{"old-disk-alone", false, oldDiskBesideLaggard},
 	{"amnesia", false, amnesia},
 	{"vouch", false, vouch},
 	{"corrupt-file", false, corruptFile},
@@ -133,6 +136,25 @@ func killAll(s *stage) {
 	f.end()
 }
 
+// restartWithOneDown takes a second node away in each of the ways that it must come back
+// from without the first: a crash, a clean stop, and a planned reboot.
+func restartWithOneDown(s *stage) {
+	down := s.kill(s.host())
+	for _, i := range s.rand.Perm(3) {
+		s.sleep(0, 2*time.Second)
+		switch n := s.journal[1+s.rand.IntN(2)]; i {
+		case 0:
+			s.kill(n).end()
+		case 1:
+			s.terminate(n).end()
+		case 2:
+			s.reboot(n).end()
+		}
+		s.outlast()
+	}
+	down.end()
+}
+
 func pauseAll(s *stage) {
 	f := s.pause(s.Nodes...)
 	f.Kind, f.Outage = "pause-all", true
@@ -163,6 +185,47 @@ func oldDiskAtColdStart(s *stage) {
 	old.end()
 	s.sleep(0, time.Second)
 	rest.end()
+}
+
+func killAllAndEmptyOne(s *stage) {
+	rest := s.kill(s.others(s.host())...)
+	lost := s.emptyDisk(s.host())
+	outage(rest, lost)
+	lost.end()
+	rest.end()
+}
+
+// oldDiskBesideLaggard offers an old copy what would clear a current disk. The copy is
+// from a clean stop with one peer down, and the other peer, which lags, is all that it
+// can reach. It comes back once beside its page, and once after a reboot.
+func oldDiskBesideLaggard(s *stage) {
+	forgetful, laggard, keeper := s.journal[0], s.journal[1], s.journal[2]
+	for _, reboot := range []bool{false, true} {
+		away := s.kill(keeper)
+		planned := s.reboot(forgetful)
+		s.try(forgetful.CopyDisk())
+		planned.end()
+		s.outlast()
+		away.end()
+		s.recover()
+
+		lag := s.kill(laggard)
+		s.outlast()
+		silence := s.kill(keeper)
+		lost := s.oldDisk(forgetful)
+		if reboot {
+			s.try(forgetful.Reboot())
+		}
+		outage(silence, lost)
+		lost.end()
+		lag.end()
+		s.sleep(3*time.Second, 5*time.Second)
+		if len(s.Nodes) == 3 && forgetful.Get(s.ctx, "/readyz", nil) == nil {
+			s.try(fmt.Errorf("%s trusted an old copy of its disk", forgetful.Name))
+		}
+		silence.end()
+		s.recover()
+	}
 }
 
 // amnesia sets the classic trap. One replica lags, so the other two hold the
