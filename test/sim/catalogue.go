@@ -12,18 +12,18 @@ import (
 // catalogue lists the faults that a scenario draws from. Changing it changes
 // what every seed means.
 var catalogue = []*Kind{
-	{name: "kill", victims: one, exclusive: true, restarts: true, do: downBy((*machine).kill)},
-	{name: "kill all", victims: all, exclusive: true, restarts: true, do: downBy((*machine).kill)},
-	{name: "power loss", victims: one, exclusive: true, restarts: true, do: downBy((*machine).powerOff)},
-	{name: "power loss of some", victims: some, exclusive: true, restarts: true, do: downBy((*machine).powerOff)},
-	{name: "power loss of all", victims: all, exclusive: true, restarts: true, do: downBy((*machine).powerOff)},
-	{name: "graceful stop", victims: one, exclusive: true, restarts: true, do: downBy(stopGracefully)},
+	{name: "kill", victims: one, exclusive: true, do: downBy((*machine).kill)},
+	{name: "kill all", victims: all, exclusive: true, do: downBy((*machine).kill)},
+	{name: "power loss", victims: one, exclusive: true, reboots: true, do: downBy((*machine).powerOff)},
+	{name: "power loss of some", victims: some, exclusive: true, reboots: true, do: downBy((*machine).powerOff)},
+	{name: "power loss of all", victims: all, exclusive: true, reboots: true, do: downBy((*machine).powerOff)},
+	{name: "graceful stop", victims: one, exclusive: true, do: downBy(stopGracefully)},
 	{name: "pause", victims: one, exclusive: true, do: pause},
 
-	{name: "empty disk", minNodes: 3, victims: one, exclusive: true, restarts: true, losesDisk: true, do: swapDisk((*disk).wipe)},
-	{name: "old disk", minNodes: 3, victims: one, exclusive: true, restarts: true, losesDisk: true, do: swapDisk((*disk).restore)},
-	{name: "failing syncs", victims: one, exclusive: true, restarts: true, do: breakDisk(func(d *disk, on bool) { d.failSyncs = on })},
-	{name: "full disk", victims: one, exclusive: true, restarts: true, do: breakDisk(func(d *disk, on bool) { d.full = on })},
+	{name: "empty disk", minNodes: 3, victims: one, exclusive: true, reboots: true, losesDisk: true, do: swapDisk((*disk).wipe)},
+	{name: "old disk", minNodes: 3, victims: one, exclusive: true, reboots: true, losesDisk: true, do: swapDisk((*disk).restore)},
+	{name: "failing syncs", victims: one, exclusive: true, reboots: true, do: breakDisk(func(d *disk, on bool) { d.failSyncs = on })},
+	{name: "full disk", victims: one, exclusive: true, reboots: true, do: breakDisk(func(d *disk, on bool) { d.full = on })},
 	{name: "stalled disk", victims: one, exclusive: true, do: stallDisk},
 
 	{name: "cut", minNodes: 2, victims: few, minority: true, do: func(k *strike) {

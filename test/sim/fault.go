@@ -18,7 +18,7 @@ type Kind struct {
 	do func(*strike)
 
 	exclusive bool // it needs its victims' processes and disks to itself
-	restarts  bool
+	reboots   bool // its victims may lose their pages
 	losesDisk bool
 	minority  bool // its victims have no two-way contact with a majority
 }

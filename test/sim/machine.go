@@ -89,7 +89,7 @@ func (m *machine) start() {
 			Log:     slog.New(muteHandler{s.log.Handler(), &p.killed}).With("on", m.name),
 			Metrics: prometheus.NewRegistry(),
 		},
-		Name: m.name, Data: dataFolder, Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
+		Name: m.name, Data: dataFolder, Page: "/run/page", Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
 		Memory: node.MinMemory, RepairAfter: repairAfter,
 		NoLease: s.NoLease, Crowded: s.Crowded, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: time.Second,
 	}

@@ -128,8 +128,8 @@ func (s *Scenario) drawFault(r *rand.Rand, kinds []*Kind) Fault {
 // clash reports whether two faults together ask more than the promises give.
 func (s *Scenario) clash(f, g Fault) bool {
 	// One lost disk leaves every journal a majority of its replicas; two may not.
-	// And on three nodes, one that restarts needs the word of both other disks.
-	return f.Kind.losesDisk && (g.Kind.losesDisk || g.Kind.restarts && s.Nodes == 3 && !slices.Equal(f.Victims, g.Victims))
+	// And on three nodes, one that reboots needs the word of both other disks.
+	return f.Kind.losesDisk && (g.Kind.losesDisk || g.Kind.reboots && s.Nodes == 3 && !slices.Equal(f.Victims, g.Victims))
 }
 
 func (s Scenario) String() string {
