@@ -85,9 +85,7 @@ func pause(k *strike) {
 func swapDisk(swap func(*disk)) func(*strike) {
 	return downBy(func(m *machine) {
 		pick(m.rand, m.kill, m.powerOff)()
-		swap(m.disk)
-		m.mapped.RemoveAll(dataFolder)
-		m.mayChange.Store(true)
+		m.changeDisk(swap)
 	})
 }
 

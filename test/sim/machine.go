@@ -124,6 +124,13 @@ func (m *machine) powerOff() {
 	m.disk.losePower(pick(m.rand, 0, 0, 50))
 }
 
+// changeDisk wipes or replaces the data folder of a node that is down.
+func (m *machine) changeDisk(change func(*disk)) {
+	change(m.disk)
+	m.mapped.RemoveAll(dataFolder)
+	m.mayChange.Store(true)
+}
+
 // newLiar returns what gossip makes of the truth while the scenario has it lie:
 // members vanish or seem unwilling, and old news comes back. Each lie lasts for
 // a moment, so that nodes have time to act on it.

@@ -86,6 +86,9 @@ func Draw(seed uint64) Scenario {
 		}
 	}
 	s.Crowded = r.IntN(2) == 0
+	if s.Nodes == 3 {
+		s.Rounds = append(s.Rounds, s.drawRestart(env.Seeded(seed, restartStream)))
+	}
 	return s
 }
 

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -55,12 +55,22 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 func TestWorkGoesRoundABadLink(t *testing.T) {
 	for _, name := range []string{"partial cut", "loss", "delay"} {
 		t.Run(name, func(t *testing.T) {
-			kind := catalogue[slices.IndexFunc(catalogue, func(k *Kind) bool { return k.name == name })]
+			kind := kindNamed(name)
 			play(t, Scenario{
 				Seed: 1, Nodes: 3, Founders: 3, Replicas: 3, Shards: 6, Rate: 40,
 				Network: memnet.LAN, SyncTime: time.Millisecond,
 				Rounds: []Round{{Faults: []Fault{{Kind: kind, Victims: []int{0}, At: time.Second, For: 30 * time.Second}}}},
 			})
+		})
+	}
+}
+
+func TestRestartsOnThreeNodes(t *testing.T) {
+	for _, plot := range restarts {
+		t.Run(plot.name, func(t *testing.T) {
+			s := Scenario{Seed: 1, Nodes: 3, Founders: 3, Replicas: 3, Shards: 6, Rate: 40, Network: memnet.LAN, SyncTime: time.Millisecond}
+			s.Rounds = []Round{plot.draw(&s, env.Seeded(s.Seed, restartStream), 0, 1, 2)}
+			play(t, s)
 		})
 	}
 }
