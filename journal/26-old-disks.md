@@ -57,6 +57,8 @@ forgotten them, while half of the roster still answers. That takes a second faul
 
 ## The price
 
+[Later work](93-restarting-on-three-nodes.md) left this only for an unplanned reboot.
+
 On three nodes a restart needs both others. If one is down, the restarted node
 waits, although the two would be a majority; `/readyz`, `/v1/cluster` and the log
 say whom it is waiting for. That is deliberate: the one that is down may be the

@@ -47,13 +47,20 @@ func (m machine) after(file, start string) string {
 	return regexp.MustCompile("(?m)^" + start + "(.*)").FindStringSubmatch(m.read(file))[1]
 }
 
+func (m machine) runDir() string {
+	dir, err := os.MkdirTemp("/dev/shm", "keelhaul-test-")
+	m.must(err)
+	m.Cleanup(func() { os.RemoveAll(dir) })
+	return dir
+}
+
 // launch is how a platform would start a node, and what it would ask of it.
 type launch struct{ args, env, probes []string }
 
 func systemd(m machine) launch {
 	settings := strings.NewReplacer("n1", fmt.Sprint("n", m.number), "listen: 10.0.0.1", "listen: "+m.ip, "0.0.0.0", m.ip, "10.0.0.", m.subnet)
 	m.must(os.WriteFile(m.dir+"/node.yaml", []byte(settings.Replace(m.read("node.yaml"))), 0o600))
-	paths := strings.NewReplacer("/etc/parcelwise/keys", m.keys, "/etc/parcelwise", m.dir, "/var/lib/parcelwise", m.dir+"/data")
+	paths := strings.NewReplacer("/etc/parcelwise/keys", m.keys, "/etc/parcelwise", m.dir, "/var/lib/parcelwise", m.dir+"/data", "/run/parcelwise", m.runDir())
 	return launch{args: strings.Fields(paths.Replace(m.after("parcelwise.service", "ExecStart=")))[1:]}
 }
 
