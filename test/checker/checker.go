@@ -38,6 +38,15 @@ const (
 	Asks         Name = "asks"
 	Watches      Name = "watches"
 	Parking      Name = "parking"
+
+	// These are of the hostile workload.
+	Statuses     Name = "statuses"
+	Fates        Name = "fates"
+	ReadBack     Name = "read-back"
+	Blame        Name = "blame"
+	Deaths       Name = "deaths"
+	Neighbours   Name = "neighbours"
+	HealthyDisks Name = "healthy-disks"
 )
 
 var checks = []struct {
@@ -60,6 +69,13 @@ var checks = []struct {
 	{Asks, 1, "A question is applied once, and either its answer or its time-out resumes the asker", "questions", checkAsks},
 	{Watches, 2, "A watcher gets each committed turn once, in order and soon", "turns", checkWatches},
 	{Parking, 1, "A parked message is applied or skipped once, in its place, and operators are told the truth", "messages", checkParking},
+	{Statuses, 7, "A hostile request gets the answer that the documents give", "answers", checkStatuses},
+	{Fates, 7, "A hostile message has its turn once, or none if it fails", "messages", checkFates},
+	{ReadBack, 7, "What was saved reads back, and nothing else does", "actors", checkReadBack},
+	{Blame, 7, "A message that keeps failing is parked, and no other is", "messages", checkBlame},
+	{Deaths, 7, "A fatal message kills three nodes at most", "messages", checkDeaths},
+	{Neighbours, 7, "The actors beside a hostile message are served within 15 s", "messages", checkNeighbours},
+	{HealthyDisks, 7, "No healthy disk is set aside", "faults of a node", checkHealthyDisks},
 }
 
 // Check runs every check. The history must end with a [Final] for each actor in it.
@@ -118,7 +134,7 @@ func (v Verdict) Result() Result {
 }
 
 func (v Verdict) String() string {
-	s := fmt.Sprintf("%-12s %-9s %d %s", v.Name, v.Result(), v.Checked, v.Unit)
+	s := fmt.Sprintf("%-13s %-9s %d %s", v.Name, v.Result(), v.Checked, v.Unit)
 	if v.WorstMs > 0 {
 		s += fmt.Sprintf(", at worst %d ms", v.WorstMs)
 	}

@@ -19,6 +19,9 @@ type line struct {
 	Debit        *Debit        `json:"debit,omitempty"`
 	Watch        *Watch        `json:"watch,omitempty"`
 	Intervention *Intervention `json:"intervention,omitempty"`
+	Trial        *Trial        `json:"trial,omitempty"`
+	Audit        *Audit        `json:"audit,omitempty"`
+	Condemnation *Condemnation `json:"condemnation,omitempty"`
 }
 
 // Save writes the history as JSON lines.
@@ -46,6 +49,15 @@ func (h *History) Save(w io.Writer) error {
 	}
 	for i := 0; err == nil && i < len(h.Interventions); i++ {
 		err = encoder.Encode(line{Intervention: &h.Interventions[i]})
+	}
+	for i := 0; err == nil && i < len(h.Trials); i++ {
+		err = encoder.Encode(line{Trial: &h.Trials[i]})
+	}
+	for i := 0; err == nil && i < len(h.Audits); i++ {
+		err = encoder.Encode(line{Audit: &h.Audits[i]})
+	}
+	for i := 0; err == nil && i < len(h.Condemnations); i++ {
+		err = encoder.Encode(line{Condemnation: &h.Condemnations[i]})
 	}
 	if err != nil {
 		return err
@@ -80,6 +92,12 @@ func Load(r io.Reader) (*History, error) {
 			h.Watches = append(h.Watches, *l.Watch)
 		case l.Intervention != nil:
 			h.Interventions = append(h.Interventions, *l.Intervention)
+		case l.Trial != nil:
+			h.Trials = append(h.Trials, *l.Trial)
+		case l.Audit != nil:
+			h.Audits = append(h.Audits, *l.Audit)
+		case l.Condemnation != nil:
+			h.Condemnations = append(h.Condemnations, *l.Condemnation)
 		default:
 			return nil, fmt.Errorf("line %d of the history holds no record", n)
 		}

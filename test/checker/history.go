@@ -22,6 +22,9 @@ type History struct {
 	Debits        []Debit
 	Watches       []Watch
 	Interventions []Intervention
+	Trials        []Trial
+	Audits        []Audit
+	Condemnations []Condemnation
 }
 
 // Setting is what holds for a whole history.
@@ -35,6 +38,8 @@ type Setting struct {
 	// Probes says the same of watchers, and Desks of messages that get parked.
 	Probes bool `json:"probes,omitzero"`
 	Desks  bool `json:"desks,omitzero"`
+	// Hostile says that the hostile workload ran too.
+	Hostile bool `json:"hostile,omitzero"`
 }
 
 // exercises reports whether the load was meant to give a check something to check.
@@ -46,6 +51,8 @@ func (s Setting) exercises(check Name) bool {
 		return s.Probes
 	case Parking:
 		return s.Desks
+	case Statuses, Fates, ReadBack, Blame, Deaths, Neighbours, HealthyDisks:
+		return s.Hostile
 	}
 	return true
 }
@@ -135,6 +142,10 @@ type Fault struct {
 	Outage bool `json:"outage,omitzero"`
 	// LostDisk says that Nodes came back at End with an empty, old or damaged disk.
 	LostDisk bool `json:"lost_disk,omitzero"`
+	// Upgrade says that Nodes came back at End with a newer program.
+	Upgrade bool `json:"upgrade,omitzero"`
+	// Culprit, if Nodes died of a message, is the name of that [Trial].
+	Culprit string `json:"culprit,omitzero"`
 	// Whole is when every node was next seen ready and every replica in place.
 	// It is zero if nobody watched for that.
 	Whole time.Duration `json:"whole,omitzero"`
@@ -189,6 +200,16 @@ func (r *Recorder) Extras(probes, desks bool) {
 	r.history.Probes, r.history.Desks = probes, desks
 }
 
+// Hostile records all of a hostile workload, once that has settled.
+func (r *Recorder) Hostile(trials []Trial, audits []Audit) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.history.Hostile, r.history.Trials, r.history.Audits = true, trials, audits
+}
+
+// Condemnation records that a node gave up its disk.
+func (r *Recorder) Condemnation(c Condemnation) { record(r, &r.history.Condemnations, c) }
+
 func record[T any](r *Recorder, list *[]T, item T) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -203,6 +224,7 @@ func (r *Recorder) History() *History {
 	h.Sends, h.Reads = slices.Clip(h.Sends), slices.Clip(h.Reads)
 	h.Faults, h.Finals = slices.Clip(h.Faults), slices.Clip(h.Finals)
 	h.Watches, h.Interventions = slices.Clip(h.Watches), slices.Clip(h.Interventions)
+	h.Condemnations = slices.Clip(h.Condemnations)
 	return &h
 }
 

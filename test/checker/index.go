@@ -23,6 +23,9 @@ type index struct {
 	// violation, but no proof that anything in them is lost.
 	missing []*actor
 	byName  map[string]*actor
+
+	trials     []*trial
+	trialNamed map[string]*trial
 }
 
 // actor is all that is known of one actor.
@@ -88,6 +91,7 @@ func newIndex(h *History) *index {
 		}
 		x.actors = append(x.actors, a)
 	}
+	x.indexTrials()
 	return x
 }
 

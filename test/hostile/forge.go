@@ -1,0 +1,105 @@
+package hostile
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math/rand/v2"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// A forgery is bytes that Keelhaul would accept as its own, checksums and all, if it
+// ever looked for structure in what a user chose. Ids, keys and JSON must be UTF-8, so
+// each format is drawn again and again until it happens to be; binary state takes any.
+var forgeries = []func(*rand.Rand) []byte{forgeLogChunk, forgeLogChunk, forgeFrame, forgeRowKey, forgeEntry, forgeSyntax}
+
+// forgeText returns up to that many bytes of UTF-8, made of whole forgeries.
+func forgeText(r *rand.Rand, size int) string {
+	var text strings.Builder
+	for range size {
+		forge := pick(r, forgeries...)
+		for range 64 {
+			if b := forge(r); utf8.Valid(b) {
+				if text.Len()+len(b) > size {
+					return text.String()
+				}
+				text.Write(b)
+				break
+			}
+		}
+	}
+	return text.String()
+}
+
+// forgeBytes returns a few KiB. Most are chunks for a run of logs, so that one of them
+// is likely to be the log that the disk will have when it next reads these bytes.
+func forgeBytes(r *rand.Rand) (b []byte) {
+	const logs = 128
+	first := uint32(logs * pick(r, 0, 0, 0, 1, 1, 2, r.IntN(16)))
+	for log := range uint32(logs) {
+		b = append(b, logChunk(r, first+log)...)
+	}
+	for range 16 {
+		b = append(b, pick(r, forgeries...)(r)...)
+	}
+	return b
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ascii is a random number none of whose bytes stands in the way of UTF-8.
+func ascii(r *rand.Rand) uint64 { return r.Uint64() & 0x7f7f7f7f7f7f7f7f }
+
+func forgeLogChunk(r *rand.Rand) []byte { return logChunk(r, uint32(r.IntN(128)+pick(r, 0, 0, 256))) }
+
+// logChunk is an empty chunk of Pebble's write-ahead log of that number, which claims
+// that far more of the log had been synced than any log holds.
+func logChunk(r *rand.Rand, log uint32) []byte {
+	const wholeRecord = 9
+	b := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, 0, 0, wholeRecord}, log)
+	b = binary.LittleEndian.AppendUint64(b, ascii(r)|1<<56)
+	sum := crc32.Checksum(b[6:], castagnoli)
+	binary.LittleEndian.PutUint32(b, (sum>>15|sum<<17)+0xa282ead8)
+	return b
+}
+
+// forgeFrame is a frame of the transport between nodes.
+func forgeFrame(r *rand.Rand) []byte {
+	payload := forgeRowKey(r)
+	b := binary.BigEndian.AppendUint32(make([]byte, 4), uint32(len(payload)))
+	b = append(b, byte(1+r.IntN(7)), byte(r.IntN(16))) // its type and kind
+	b = binary.BigEndian.AppendUint64(b, ascii(r))     // its id
+	b = binary.BigEndian.AppendUint64(b, 0)            // no cluster yet
+	b = append(b, payload...)
+	binary.BigEndian.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
+	return b
+}
+
+// victim is an actor that a forgery names.
+func victim(r *rand.Rand) ident.Actor {
+	return ident.Actor{Type: "shipment", Key: string(rune('a' + r.IntN(26)))}
+}
+
+// forgeRowKey is the key of one of a journal's rows.
+func forgeRowKey(r *rand.Rand) []byte {
+	a := victim(r)
+	b := binary.BigEndian.AppendUint16([]byte{byte(disk.KindJournal + r.IntN(12))}, uint16(a.Slice()))
+	return append(binary.AppendUvarint(b, uint64(len(a.String()))), a.String()...)
+}
+
+// forgeEntry is a Raft entry of a journal: a fence, or a turn that drops an actor's items.
+func forgeEntry(r *rand.Rand) []byte {
+	turn := &pb.Turn{Actor: victim(r).String(), Position: 1, DropsItems: true}
+	return codec.Encode(pick(r, &pb.Entry{Fence: &pb.Fence{AtLeast: 127}}, &pb.Entry{Token: 2, Turns: []*pb.Turn{turn}}))
+}
+
+// forgeSyntax is what means something in a path, a query, JSON, HTTP, an event stream or a key.
+func forgeSyntax(r *rand.Rand) []byte {
+	return []byte(pick(r, "/", "/../", "%2F", "%", "?x=#", "+ ", `"}`, `\`, `\u0000`, "\x00", "\x7f", "<&>", "%!s", "\r\n\r\n",
+		"\n\ndata: ", "ask/", "service/", "\u2028", "\ufffd", "\U0010ffff"))
+}
