@@ -31,7 +31,8 @@ var edits = []struct{ file, old, new string }{
 	{"time.go", "t.rand = cheaprand()", "t.rand = uint32(seededRand())"},
 	// The order of maps keyed by pointers. Addresses differ from run to run,
 	// with the number of threads that happened to start.
-	{"alg.go", "func alginit() {", "func alginit() {\ncpu.X86.HasAES, cpu.ARM64.HasAES = false, false"},
+	{"alg.go", "cpu.X86.HasAES &&", "false &&"},
+	{"alg.go", "cpu.ARM64.HasAES {", "false {"},
 	{"hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {",
 		"func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {\nword := stableWord(uintptr(r8(p)))\np = noescape(unsafe.Pointer(&word))"},
 	// Whether a goroutine that wakes runs next or waits its turn, so that seeds
@@ -47,6 +48,9 @@ var edits = []struct{ file, old, new string }{
 	// Without a collector, a run that spins would take all of the machine's memory.
 	{"mheap.go", "func (h *mheap) grow(npage uintptr) (uintptr, bool) {", "func (h *mheap) grow(npage uintptr) (uintptr, bool) {\n" +
 		`if h.pagesInUse.Load()+npage > 3<<30/pageSize { throw("the run has used 3 GiB; something spins, or clients have retried through a long outage") }`},
+	// For the same reason slices always double. A simulated file that grew by a quarter
+	// at a time would leave four times its size behind.
+	{"slice.go", "const threshold = 256", "const threshold = 64 << 20"},
 	// Gates.
 	{"runtime2.go", "bubble  *synctestBubble", "bubble *synctestBubble\ngate *Gate"},
 	{"proc.go", "newg.bubble = callergp.bubble", "newg.bubble = callergp.bubble\nnewg.gate = callergp.gate"},
