@@ -67,7 +67,9 @@ func (s *simulation) inflict(f Fault, storm bool) checker.Fault {
 		k.record.Minority = k.record.Nodes
 	}
 	s.log.Warn("FAULT", "kind", f.Kind.name, "nodes", k.record.Nodes, "for", f.For)
+	outdated := slices.DeleteFunc(slices.Clone(k.machines), (*machine).upgraded)
 	f.Kind.do(k)
+	k.record.Upgrade = slices.ContainsFunc(outdated, (*machine).upgraded)
 	if s.recorder.Now()-k.record.Start >= repairAfter {
 		for _, m := range s.machines { // under a partial cut, anyone may be taken for dead
 			m.mayChange.Store(true)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -11,9 +12,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	store "github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/node"
+	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/memmap"
 )
 
@@ -23,6 +26,7 @@ const (
 	// repairAfter is longer than any fault of a storm, and shorter than some
 	// lone ones, so those have the node's replicas rebuilt elsewhere.
 	repairAfter = 12 * time.Second
+	parkAfter   = time.Second
 )
 
 // machine is a node's hardware.
@@ -35,6 +39,7 @@ type machine struct {
 	skew     time.Duration // of its wall clock, always
 	offset   atomic.Int64  // the skew and any step
 	process  *process      // the latest
+	newer    atomic.Bool   // that runs the newer program
 	busy     chan struct{} // held by the fault that has its process and disk
 
 	// id is the identity that it was last seen under. A node gives that up
@@ -66,6 +71,8 @@ func nodeIP(i int) string   { return fmt.Sprint("10.0.0.", i+1) }
 
 func (m *machine) url() string { return "http://" + m.ip + ":7700" }
 
+func (m *machine) upgraded() bool { return m.newer.Load() }
+
 // setClock steps the wall clock to that far from where it usually is.
 func (m *machine) setClock(step time.Duration) {
 	m.offset.Store(int64(m.skew + step))
@@ -78,6 +85,8 @@ func (m *machine) start() {
 	s := m.sim
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{terminate: cancel, exited: make(chan struct{})}
+	upgraded := s.upgrading.Load()
+	m.newer.Store(upgraded)
 	m.process = p
 	cfg := node.Config{
 		Env: env.Env{
@@ -91,7 +100,7 @@ func (m *machine) start() {
 		},
 		Name: m.name, Data: dataFolder, Page: "/run/page", Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
 		Memory: node.MinMemory, RepairAfter: repairAfter,
-		NoLease: s.NoLease, Crowded: s.Crowded, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: time.Second,
+		NoLease: s.NoLease, Crowded: s.Crowded, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
 	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")
@@ -99,8 +108,11 @@ func (m *machine) start() {
 	s.running.Go(func() {
 		defer close(p.exited)
 		p.gate.Enter()
-		err := runParcelwise(ctx, cfg)
+		err := runTestbed(ctx, cfg, upgraded)
 		cfg.Env.Log.Info("EXIT", "err", err)
+		if errors.Is(err, store.ErrCorrupt) && !p.killed.Load() {
+			s.recorder.Condemnation(checker.Condemnation{Node: m.name, At: s.recorder.Now(), Why: err.Error()})
+		}
 		if err != nil && !p.killed.Load() && !p.mayFail.Load() {
 			s.fail(fmt.Errorf("%s stopped by itself: %w", m.name, err))
 		}

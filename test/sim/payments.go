@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/ledger"
+	"github.com/keelhaul/keelhaul/test/rogue"
 )
 
 const providerIP = "10.0.1.9"
@@ -26,13 +27,14 @@ func (s *simulation) servePayments() (stop func()) {
 	return func() { _ = server.Close() }
 }
 
-// runParcelwise runs a node as Parcelwise's main does, on the node's own network.
-func runParcelwise(ctx context.Context, cfg node.Config) (err error) {
-	if cfg.Types, err = actor.Registry(freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks); err != nil {
+// runTestbed runs a node as command testbed does, on the node's own network.
+func runTestbed(ctx context.Context, cfg node.Config, upgraded bool) (err error) {
+	types := append(rogue.Types(upgraded), freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks)
+	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
 	}
 	transport := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) { return cfg.Env.Net.Dial(ctx, addr) }}
-	if cfg.Services, err = actor.Services(payments.Provider("http://"+providerIP, transport)); err != nil {
+	if cfg.Services, err = actor.Services(payments.Provider("http://"+providerIP, transport), rogue.Provider()); err != nil {
 		return err
 	}
 	return node.Run(ctx, cfg)

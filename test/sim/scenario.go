@@ -26,6 +26,7 @@ type Scenario struct {
 	NoLease, Lies bool
 	Crowded       bool // the machines are short of processor time, so the nodes pace their writes
 	Rounds        []Round
+	Hostility
 }
 
 // Round is one or more faults, which hit a cluster that is whole.
@@ -89,6 +90,7 @@ func Draw(seed uint64) Scenario {
 	if s.Nodes == 3 {
 		s.Rounds = append(s.Rounds, s.drawRestart(env.Seeded(seed, restartStream)))
 	}
+	s.Hostility = drawHostility(seed, s.Nodes)
 	return s
 }
 
@@ -139,6 +141,7 @@ func (s Scenario) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "seed %d: %d nodes (%d at first), %d shards of %d replicas, log limit %d, %d jobs/s, network %+v, syncs up to %v, skew up to %v, lease off: %v, crowded: %v",
 		s.Seed, s.Nodes, s.Founders, s.Shards, s.Replicas, s.LogBytes, s.Rate, s.Network, s.SyncTime, s.Skew, s.NoLease, s.Crowded)
+	fmt.Fprintf(&b, ", hostility %+v", s.Hostility)
 	for i, round := range s.Rounds {
 		for _, f := range round.Faults {
 			fmt.Fprintf(&b, "\n  round %d, at %.2fs for %.2fs: %s %v", i+1, f.At.Seconds(), f.For.Seconds(), f.Kind.name, each(f.Victims, nodeName))

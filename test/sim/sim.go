@@ -33,6 +33,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/checker"
+	"github.com/keelhaul/keelhaul/test/hostile"
 	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
@@ -56,6 +57,9 @@ type simulation struct {
 	running  sync.WaitGroup // processes, crashed ones included
 	lying    atomic.Bool    // gossip is
 
+	hostile   *hostile.Load // nil if the scenario has none
+	upgrading atomic.Bool   // a node that starts now runs the newer program
+
 	mu         sync.Mutex
 	impairs    []*impairment
 	clockError time.Duration
@@ -77,10 +81,10 @@ func Run(t *testing.T, scenario Scenario, log io.Writer, report func(*testing.T,
 
 		o := Outcome{History: s.recorder.History()}
 		o.History.ClockError = s.clockError
-		if len(o.History.Finals) > 0 {
+		if len(o.History.Finals) > 0 || o.History.Hostile {
 			o.Verdicts = checker.Check(o.History)
-			// Not every scenario has a minority or a lost disk. A sweep checks that some did.
-			s.fail(o.Verdicts.Err(checker.Minority, checker.Disks))
+			// Not every scenario has a minority, a lost disk or a fatal message. A sweep checks that some did.
+			s.fail(o.Verdicts.Err(checker.Minority, checker.Disks, checker.Deaths))
 		}
 		o.Err = errors.Join(s.failures...)
 		report(t, o)
@@ -118,9 +122,17 @@ func (s *simulation) play() error {
 	var books sync.WaitGroup
 	defer books.Wait()
 	books.Go(func() { s.fail(s.runLedger(ctx)) })
+	if s.Every > 0 {
+		s.hostile = s.newHostileLoad(nodes)
+		books.Go(func() { s.fail(s.hostile.Exercise(ctx)) })
+	}
 	err := s.grow()
 	for i := 0; i < len(s.Rounds) && err == nil; i++ {
-		if err = s.playRound(s.Rounds[i]); err != nil {
+		play := s.playRound
+		if i+1 == s.UpgradeIn {
+			play = s.playUpgrading
+		}
+		if err = play(s.Rounds[i]); err != nil {
 			err = fmt.Errorf("round %d: %w", i+1, err)
 		}
 	}

@@ -75,6 +75,13 @@ func TestRestartsOnThreeNodes(t *testing.T) {
 	}
 }
 
+// No seed draws these: see drawHostility.
+func TestHugeTurnsUnderFaults(t *testing.T) {
+	scenario := Draw(3)
+	scenario.Hostility = Hostility{Every: time.Second, LargeOneIn: 2, Huge: true, UpgradeIn: 1}
+	play(t, scenario)
+}
+
 // TestOne is how command sweep runs a seed.
 func TestOne(t *testing.T) {
 	if *outFlag == "" {
