@@ -3,8 +3,8 @@ CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
 .PHONY: clients build run test race bench lint generate golden chaos audit sim sabotage fuzz
 
-build: ## Build bin/parcelwise and bin/keelhaul
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul
+build: ## Build bin/parcelwise and bin/keelhaul, and bin/testbed for keelhaul chaos
+	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./test/testbed
 
 run: build ## Start a cluster, and see a fee sent twice and charged once
 	@sh examples/parcelwise/tour.sh
@@ -47,8 +47,7 @@ golden: ## Rewrite the golden files of the current disk and wire formats
 	go test ./test/golden ./internal/transport -run Golden -count 1 -update
 
 chaos: build ## Check the promises through 1,000 real faults; as root it drops packets too
-	CGO_ENABLED=0 go build -trimpath -o bin/ ./test/testbed
-	bin/keelhaul chaos --program bin/testbed --faults 1000 --clusters $$((($(CORES) + 3) / 4))
+	bin/keelhaul chaos --faults 1000 --clusters $$((($(CORES) + 3) / 4))
 
 audit: build ## Check the documents' promises from the outside; needs root, nft, Python and Node.js
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./test/audit ./test/audit/depot

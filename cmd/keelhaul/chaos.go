@@ -26,6 +26,9 @@ func (c *cli) chaosCommand() *cobra.Command {
 cut off and damage their nodes. Every request and answer is recorded and checked
 against each promise. It touches no cluster but its own.
 
+If the testbed lies beside this program, the nodes run that: it is parcelwise with
+handlers that misbehave on request, and gets a hostile workload too.
+
 Dropping packets and filling a disk need root on Linux, with iproute2 and
 nftables. Without those it plays the other scenarios and says what it left out.
 Ctrl-C finishes the scenarios under way and still gives a verdict.
@@ -57,7 +60,7 @@ Scenarios: ` + strings.Join(chaos.Scenarios(), ", ") + ".",
 	flags.IntVar(&config.Shape.Replicas, "replicas", 0, "replicas of each journal, with --nodes (default 3)")
 	flags.IntVar(&config.Rate, "rate", 200, "client jobs a second on each cluster, of about three requests each")
 	flags.StringVar(&config.Dir, "out", filepath.Join("out", "chaos"), "the folder for the report, histories and logs")
-	flags.StringVar(&config.Program, "program", "", "the parcelwise program (default: the one beside this program)")
+	flags.StringVar(&config.Program, "program", "", "the nodes' program (default: the testbed beside this program, or else the parcelwise)")
 	flags.BoolVar(&config.Insecure, "insecure", false, "run the nodes without TLS and tokens")
 	cmd.AddCommand(c.recordCommand(), c.recheckCommand())
 	return cmd
@@ -78,6 +81,9 @@ func completeChaos(config *chaos.Config) (err error) {
 	}
 	if config.Seed == 0 {
 		config.Seed = 1 + rand.Uint64N(1e6)
+	}
+	if self, err := os.Executable(); err == nil && config.Program == "" {
+		config.Program, _ = exec.LookPath(filepath.Join(filepath.Dir(self), "testbed")) // empty if it is not there
 	}
 	config.Program, err = findParcelwise(config.Program)
 	return err
@@ -111,7 +117,7 @@ func printChaos(w io.Writer, s *chaos.Summary) {
 		fmt.Fprintf(w, "Left out %s, because %s.\n", strings.Join(s.LeftOut, ", "), s.Because)
 	}
 	if len(s.Runs) > 0 && !s.Runs[0].Testbed {
-		fmt.Fprintln(w, "Left out collections and parking, which need the program that `make chaos` builds.")
+		fmt.Fprintln(w, "Left out collections, parking and the hostile workload, which need the testbed that `make build` builds.")
 	}
 	fmt.Fprintln(w, "Report:", s.Report)
 }

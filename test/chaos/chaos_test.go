@@ -1,7 +1,9 @@
 package chaos
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -82,8 +84,27 @@ func TestProcessFaults(t *testing.T) {
 func TestCollectionsAndParking(t *testing.T) {
 	// The long pause leaves the other hosts the time that parking takes.
 	deck := append(named(t, "restart", "chase"), scenario{name: "SIGSTOP for 20s", play: pauseFor(20 * time.Second)})
-	if run := playDeckOn(t, "test/testbed", Shape{3, 3}, deck, checker.Minority, checker.Disks); !run.Testbed {
+	if run := playDeckOn(t, "test/testbed", Shape{3, 3}, deck, checker.Minority, checker.Disks, checker.Deaths); !run.Testbed {
 		t.Error("the testbed's actors were not found")
+	}
+}
+
+func TestHostileWorkThroughAnUpgrade(t *testing.T) {
+	playDeckOn(t, "test/testbed", Shape{3, 3}, named(t, "upgrade", "kill-all"), checker.Minority, checker.Disks, checker.Deaths)
+}
+
+func TestHostileScenariosLeaveTheOthersAsTheyWere(t *testing.T) {
+	describe := func(hand []card) (polite []string) {
+		for _, c := range hand {
+			if !c.hostile() {
+				polite = append(polite, fmt.Sprint(c.name, c.stream))
+			}
+		}
+		return polite
+	}
+	with, without := deal(7, named(t), true), deal(7, named(t), false)
+	if len(with) != len(scenarios)+len(hostileScenarios) || len(without) != len(scenarios) || !slices.Equal(describe(with), describe(without)) {
+		t.Errorf("seed 7 deals %v with the testbed, and %v without", describe(with), describe(without))
 	}
 }
 

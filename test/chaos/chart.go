@@ -108,7 +108,7 @@ func drawBar(f checker.Fault, x, y, width float64) bar {
 // family picks a fault's colour.
 func family(kind string) string {
 	switch kind {
-	case "kill", "kill-all", "restart", "terminate":
+	case "kill", "kill-all", "restart", "terminate", "upgrade", "death":
 		return "process"
 	case "pause", "pause-all":
 		return "pause"

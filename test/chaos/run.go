@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/hostile"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
 
@@ -22,7 +23,7 @@ type Run struct {
 	Seed uint64 `json:"seed"`
 	Shape
 	Dir string `json:"dir"`
-	// Testbed says that the program had the actors for collections and parking.
+	// Testbed says that the program had the actors for collections, parking and the hostile workload.
 	Testbed  bool             `json:"testbed"`
 	Requests int              `json:"requests"`
 	Faults   []checker.Fault  `json:"faults"`
@@ -85,18 +86,34 @@ func (r *Run) perform(ctx context.Context, setup cluster.Config, rate int, deck 
 		bookkeeper.Go(func() { books = r.keepBooks(loading, c) })
 	}
 
-	for i, draw := range rand.New(rand.NewPCG(r.Seed, 0)).Perm(len(deck)) {
+	hand, logs := deal(r.Seed, deck, r.Testbed), logTail{}
+	isUpgrade := func(c card) bool { return c.name == "upgrade" }
+	var attack *hostile.Load
+	var unsettled error
+	if r.Testbed {
+		attack = hostile.New(hostile.Config{
+			Nodes: config.Nodes, Recorder: recorder, Dial: c.Dial, Credentials: c.Credentials,
+			Seed: r.Seed, Every: plotEvery, LargeOneIn: largeOneIn, Huge: true, ParkAfter: parkAfter, Upgrades: slices.ContainsFunc(hand, isUpgrade),
+		})
+		bookkeeper.Go(func() { unsettled = attack.Exercise(loading) })
+	} else if len(hand) == 0 {
+		r.note(errors.New("these scenarios need the testbed as the program"))
+	}
+
+	more := true
+	for _, card := range hand {
+		if !more && !isUpgrade(card) { // hostile messages are waiting for that one
+			continue
+		}
 		s := &stage{
-			Cluster: c, ctx: patient, load: load, recorder: recorder, replicas: r.Replicas, isolated: setup.Isolate,
-			rand: rand.New(rand.NewPCG(r.Seed, uint64(i)+1)),
+			Cluster: c, ctx: patient, load: load, hostile: attack, logs: logs, recorder: recorder, replicas: r.Replicas, isolated: setup.Isolate,
+			rand: rand.New(rand.NewPCG(r.Seed, card.stream)),
 		}
-		if err := s.play(deck[draw]); err != nil {
-			r.note(fmt.Errorf("in scenario %s, before %v: %w", deck[draw].name, recorder.Now().Round(time.Second), err))
+		if err := s.play(card.scenario); err != nil {
+			r.note(fmt.Errorf("in scenario %s, before %v: %w", card.name, recorder.Now().Round(time.Second), err))
 			break
 		}
-		if !played(deck[draw].name, len(s.faults)) || ctx.Err() != nil {
-			break
-		}
+		more = played(card.name, len(s.faults)) && ctx.Err() == nil
 	}
 
 	stopLoad()
@@ -105,6 +122,8 @@ func (r *Run) perform(ctx context.Context, setup cluster.Config, rate int, deck 
 	load.Close()
 	bookkeeper.Wait()
 	r.note(books)
+	r.note(unsettled)
+	r.note(logs.recordCondemnations(c.Nodes, recorder))
 	r.note(c.Close())
 	for _, n := range c.Nodes {
 		r.note(n.Crashed())

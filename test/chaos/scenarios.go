@@ -46,15 +46,16 @@ var scenarios = []scenario{
 // Scenarios returns the names that [Config.Only] takes.
 func Scenarios() []string {
 	var list []string
-	for _, sc := range scenarios {
+	for _, sc := range slices.Concat(scenarios, hostileScenarios) {
 		list = append(list, sc.name)
 	}
 	return list
 }
 
 func selectScenarios(only []string) ([]scenario, error) {
+	all := slices.Concat(scenarios, hostileScenarios)
 	if len(only) == 0 {
-		return slices.Clone(scenarios), nil
+		return all, nil
 	}
 	var deck []scenario
 	for _, name := range only {
@@ -62,7 +63,7 @@ func selectScenarios(only []string) ([]scenario, error) {
 		if i < 0 {
 			return nil, fmt.Errorf("there is no scenario %q; there are %s", name, strings.Join(Scenarios(), ", "))
 		}
-		deck = append(deck, scenarios[i])
+		deck = append(deck, all[i])
 	}
 	return deck, nil
 }

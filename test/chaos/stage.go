@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/hostile"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
 
@@ -27,6 +28,8 @@ type stage struct {
 	*cluster.Cluster
 	ctx      context.Context
 	load     *workload.Workload
+	hostile  *hostile.Load // nil without the testbed
+	logs     logTail
 	recorder *checker.Recorder
 	rand     *rand.Rand
 	replicas int
@@ -111,6 +114,7 @@ func (s *stage) recover() {
 	if err := s.AwaitWhole(ctx); err != nil {
 		s.try(fmt.Errorf("the cluster was not whole %v after the heal: %w", wholeWithin, err))
 	}
+	s.try(s.logs.recordCondemnations(s.Nodes, s.recorder))
 	for _, f := range s.faults {
 		if f.Whole == 0 {
 			f.Whole = s.recorder.Now()

@@ -12,8 +12,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/ledger"
 )
 
-// isTestbed reports whether the nodes run test/testbed, and so have books and desks
-// beside Parcelwise's actors.
+// isTestbed reports whether the nodes run test/testbed, and so have books, desks
+// and rogues beside Parcelwise's actors.
 func isTestbed(ctx context.Context, c *cluster.Cluster) (bool, error) {
 	var description struct{ Paths map[string]json.RawMessage }
 	if err := c.Nodes[0].Get(ctx, "/openapi.json", &description); err != nil {

@@ -18,8 +18,9 @@ type Node struct {
 	Name         string
 	Listen, HTTP string // as given to serve
 	URL          string
-	Log          string // the file with the output of all its processes
-	Program      string // that the next Start runs
+	Log          string   // the file with the output of all its processes
+	Program      string   // that the next Start runs
+	Env          []string // added to the cluster's, from the next Start
 
 	cluster   *Cluster
 	zone      string
@@ -65,7 +66,7 @@ func (n *Node) Start() error {
 		command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"}, command...)
 	}
 	p := &process{withSyncDelay(n.cluster.config.SyncDelay, command[0], command[1:]...), make(chan struct{})}
-	p.Env = append(os.Environ(), n.cluster.config.Env...)
+	p.Env = slices.Concat(os.Environ(), n.cluster.config.Env, n.Env)
 	p.Stdout, p.Stderr, p.SysProcAttr = log, log, dieWithParent()
 
 	started := make(chan error)

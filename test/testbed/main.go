@@ -1,10 +1,12 @@
 // Testbed is Parcelwise with the actor types that only tests need, for runs of real
-// processes: books have collections, and desks have handlers that fail.
+// processes: books have collections, desks have handlers that fail, and rogues do
+// whatever the hostile workload tells them to.
 package main
 
 import (
 	"flag"
 	"net/http"
+	"os"
 
 	"github.com/keelhaul/keelhaul"
 	"github.com/keelhaul/keelhaul/actor"
@@ -12,16 +14,17 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/test/desk"
 	"github.com/keelhaul/keelhaul/test/ledger"
+	"github.com/keelhaul/keelhaul/test/rogue"
 )
 
 func main() {
 	flags := new(flag.FlagSet)
 	provider := flags.String("payments-url", "", "the payment provider's `URL`")
 	keelhaul.App{
-		Types: []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks},
+		Types: append(rogue.Types(os.Getenv(rogue.UpgradedVar) != ""), freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks),
 		Flags: flags,
 		Setup: func(n *keelhaul.Node) error {
-			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport)}
+			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport), rogue.Provider()}
 			return nil
 		},
 	}.Main()
