@@ -93,6 +93,10 @@ func TestHostileWorkThroughAnUpgrade(t *testing.T) {
 	playDeckOn(t, "test/testbed", Shape{3, 3}, named(t, "upgrade", "kill-all"), checker.Minority, checker.Disks, checker.Deaths)
 }
 
+func TestFatalMessages(t *testing.T) {
+	playDeckOn(t, "test/testbed", Shape{3, 3}, named(t, "poison", "poison-and-kill", "kill-all"), checker.Minority, checker.Disks)
+}
+
 func TestHostileScenariosLeaveTheOthersAsTheyWere(t *testing.T) {
 	describe := func(hand []card) (polite []string) {
 		for _, c := range hand {

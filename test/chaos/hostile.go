@@ -26,6 +26,8 @@ const parkAfter = 15 * time.Second
 // so that a seed gives those the same order and the same choices on any program.
 var hostileScenarios = []scenario{
 	{"upgrade", false, upgrade},
+	{"poison", false, poison},
+	{"poison-and-kill", false, poisonAndKill},
 }
 
 func (sc scenario) hostile() bool {
@@ -73,6 +75,71 @@ func upgrade(s *stage) {
 		}
 	}
 }
+
+// poison sends a message that ends its host's process, and plays the nodes' supervisor until it is contained.
+func poison(s *stage) { s.supervise(nil) }
+
+// poisonAndKill adds an ordinary SIGKILL, for which no message is to blame.
+func poisonAndKill(s *stage) {
+	s.supervise(time.After(time.Duration(s.rand.Int64N(int64(time.Second)))))
+}
+
+func (s *stage) supervise(kill <-chan time.Time) {
+	last := logTail{}
+	for _, n := range s.Nodes {
+		_, err := last.read(n)
+		s.try(err)
+	}
+	contained := make(chan error, 1)
+	go func() { contained <- s.hostile.Poison(s.ctx, fmt.Sprint("fatal-", s.recorder.Now().Milliseconds())) }()
+
+	down := map[*cluster.Node]*fault{}
+	for contained != nil || kill != nil || len(down) > 0 {
+		select {
+		case err := <-contained:
+			s.try(err)
+			contained = nil
+		case <-kill:
+			if n := s.host(); down[n] == nil {
+				down[n] = s.kill(n)
+				down[n].Outage, down[n].Culprit = true, s.lastWords(last, n) // it may have been dying anyway
+			}
+			kill = nil
+		case <-time.After(20 * time.Millisecond):
+		}
+		for _, n := range s.Nodes {
+			switch f := down[n]; {
+			case f == nil && !n.Running():
+				down[n] = s.begin("death", n.Start, n)
+				if down[n].Outage, down[n].Culprit = true, s.lastWords(last, n); down[n].Culprit == "" {
+					s.try(fmt.Errorf("%s exited with %d, and no fatal message was the cause; see %s", n.Name, n.ExitCode(), n.Log))
+				}
+			case f != nil && s.recorder.Now() > f.Start+restartAfter:
+				f.end()
+				delete(down, n)
+			}
+		}
+	}
+}
+
+// restartAfter is long enough for the next host to meet a fatal message before the last one is back.
+const restartAfter = 700 * time.Millisecond
+
+// lastWords returns the name of the fatal message that a dead node's log ends with, if any.
+func (s *stage) lastWords(last logTail, n *cluster.Node) (culprit string) {
+	text, err := last.read(n)
+	s.try(err)
+	for line := range strings.Lines(text) {
+		if name, ok := strings.CutPrefix(line, rogue.LastWords); ok {
+			culprit = strings.TrimSpace(name)
+		} else if culprit != "" && line == overflow+"\n" {
+			n.ExpectCrash(overflow)
+		}
+	}
+	return culprit
+}
+
+const overflow = "fatal error: stack overflow"
 
 // logTail reads what each node has added to its log since the last time.
 type logTail map[*cluster.Node]int64

@@ -165,6 +165,8 @@ func checkBlame(x *index, v *Verdict) {
 		case t.Fate == Fails && t.ID == "":
 			if len(t.Sightings) == 0 {
 				v.violate(label(t.Actor), "%v always fails, and was never parked", t)
+			} else if t.Sightings[0].Crash != t.Fatal {
+				v.violate(label(t.Actor), "%v should be shown with a crash if and only if it is fatal: %s", t, show(t.Sightings[0]))
 			}
 		case t.Fate == Borderline && t.ID == "":
 			if len(t.Sightings) == 0 && t.audit != nil && len(t.positions) == 0 {

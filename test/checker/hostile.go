@@ -86,6 +86,8 @@ type Sighting struct {
 	At       time.Duration `json:"at"`
 	Reason   string        `json:"reason"`
 	Outdated bool          `json:"outdated,omitzero"` // as of an [Attempt]
+	// Crash says that it is shown with what a process printed as it died.
+	Crash bool `json:"crash,omitzero"`
 }
 
 // Audit is an actor of the hostile workload as it was read back at the end.

@@ -63,7 +63,7 @@ func goodSiege() *siege {
 	s.add(Trial{Name: "panic", ID: "4", Fate: Fails}, 500)
 	s.add(Trial{Name: "deep", ID: "5", Fate: Borderline}, 500)
 	s.add(Trial{Name: "neighbour", ID: "6", Fate: Applied, Neighbour: true}, 200, api.Applied)
-	s.add(Trial{Name: "fatal", Fate: Fails, Fatal: true, Sightings: parked, Skips: 1}, 0, api.Skipped)
+	s.add(Trial{Name: "fatal", Fate: Fails, Fatal: true, Sightings: []Sighting{{At: 13 * sec, Crash: true}}, Skips: 1}, 0, api.Skipped)
 	s.add(Trial{Name: "follower", Fate: Applied, Behind: "fatal"}, 0, api.Applied)
 	s.add(Trial{Name: "bug", Fate: Recovers, Sightings: parked}, 0, api.Applied)
 	s.add(Trial{Name: "fan", Fate: Applied, Copies: 2}, 0, api.Applied, api.Applied)
@@ -141,6 +141,7 @@ func TestBadSieges(t *testing.T) {
 		{"a collection loses an item", ReadBack, `"items":1`, func(s *siege) { s.audit().Remains.Items = 1 }},
 
 		{"a guilty message is never parked", Blame, "never parked", func(s *siege) { s.trial("fatal").Sightings = nil }},
+		{"a crash is not shown", Blame, "with a crash", func(s *siege) { s.trial("fatal").Sightings = parked }},
 		{"a borderline message is stuck unseen", Blame, "neither applied nor parked", func(s *siege) { s.add(Trial{Name: "stuck", Fate: Borderline}, 0) }},
 		{"an innocent message is parked", Blame, "innocent", func(s *siege) { s.trial("follower").Sightings = parked }},
 		{"an upgrade does not excuse every reason", Blame, "innocent", func(s *siege) { s.trial("migrated").Sightings[0].Outdated = false }},

@@ -29,6 +29,7 @@ type Node struct {
 	namespace *namespace // nil unless isolated
 	ip        net.IP     // if isolated
 	process   *process   // the latest
+	expected  []string   // the lines that its crashes begin with, in order
 }
 
 type process struct {
@@ -137,11 +138,16 @@ func (n *Node) signal(s os.Signal) { _ = n.process.Process.Signal(s) }
 
 var crashLine = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 
-// Crashed reports the first panic in the node's log. No fault excuses one.
+// ExpectCrash excuses one such line in the node's log, which a test has caused on purpose.
+func (n *Node) ExpectCrash(line string) { n.expected = append(n.expected, line) }
+
+// Crashed reports the first panic in the node's log that was not expected. No fault excuses one.
 func (n *Node) Crashed() error {
 	log, err := os.ReadFile(n.Log)
-	if line := crashLine.Find(log); line != nil {
-		return fmt.Errorf("%s crashed with %q; see %s", n.Name, line, n.Log)
+	for i, line := range crashLine.FindAll(log, -1) {
+		if i >= len(n.expected) || string(line) != n.expected[i] {
+			return fmt.Errorf("%s crashed with %q; see %s", n.Name, line, n.Log)
+		}
 	}
 	return err
 }

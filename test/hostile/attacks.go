@@ -182,8 +182,8 @@ func refusal(p *plot) ident.Actor {
 
 func (p *plot) failing() rogue.Deed {
 	d := p.deed()
-	d.Bytes, d.Grow, d.Items, d.Refusal = []byte(forgeText(p.rand, 64)+"\xff"), 100, 1, 0
-	d.Fail = pick(p.rand, rogue.Panic, rogue.Panic, rogue.Hang)
+	d.Bytes, d.Grow, d.Items = []byte(forgeText(p.rand, 64)+"\xff"), 100, 1
+	d.Fail = pick(p.rand, rogue.Panic, rogue.PanicAgain, rogue.NilError, rogue.Goexit, rogue.Hang)
 	p.kind += " by " + string(d.Fail)
 	return d
 }

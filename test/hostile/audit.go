@@ -87,7 +87,7 @@ func (a *auditor) read(ctx context.Context, node workload.Node, overdue bool) er
 		Position int
 		State    rogue.View
 	}
-	if err := a.client.get(ctx, node, actorPath(a.role.actor), largePatience, &read); err != nil {
+	if err := a.client.get(ctx, node, actorPath(a.role.actor), longPatience, &read); err != nil {
 		return err
 	}
 	if err := a.readJournal(ctx, node, read.Position); err != nil {
@@ -109,7 +109,7 @@ func (a *auditor) readJournal(ctx context.Context, node workload.Node, turns int
 	for len(a.Turns) < turns {
 		var page api.History
 		path := fmt.Sprintf("%s/history?from=%d", actorPath(a.role.actor), len(a.Turns)+1)
-		if err := a.client.get(ctx, node, path, largePatience, &page); err != nil || len(page.Turns) == 0 {
+		if err := a.client.get(ctx, node, path, longPatience, &page); err != nil || len(page.Turns) == 0 {
 			return err
 		}
 		for _, t := range page.Turns {
@@ -133,7 +133,7 @@ func (a *auditor) readItems(ctx context.Context, node workload.Node) error {
 	for after, more := "", true; more; more = after != "" {
 		page = api.Items{}
 		path := actorPath(a.role.actor) + "/collections/" + rogue.Collection + "?after=" + url.QueryEscape(after)
-		if err := a.client.get(ctx, node, path, largePatience, &page); err != nil {
+		if err := a.client.get(ctx, node, path, longPatience, &page); err != nil {
 			return err
 		}
 		for _, item := range page.Items {

@@ -26,7 +26,7 @@ import (
 
 const (
 	// The time that a node is given to answer, and how much longer the client listens for its 503.
-	patience, largePatience, grace = time.Second, 10 * time.Second, 300 * time.Millisecond
+	patience, longPatience, grace = time.Second, 10 * time.Second, 300 * time.Millisecond
 
 	firstBackoff, lastBackoff = 20 * time.Millisecond, 400 * time.Millisecond
 )
@@ -42,6 +42,7 @@ type client struct {
 type send struct {
 	api.Send
 	trial *checker.Trial
+	hangs bool // so the client must wait longer than its handler, or never hear more than 503
 }
 
 // delivery is one request's worth of sends.
@@ -98,8 +99,8 @@ func (c *client) serves(ctx context.Context, node workload.Node, a ident.Actor) 
 // attempt makes one request, and adds its answers to the trials.
 func (c *client) attempt(ctx context.Context, node workload.Node, d delivery) {
 	timeout := patience
-	if d.large {
-		timeout = largePatience
+	if d.large || d.sends[0].hangs {
+		timeout = longPatience
 	}
 	call := c.now()
 	var results []result

@@ -131,10 +131,10 @@ func (l *Load) run(ctx context.Context) {
 // then stays parked until the load ends, so that later faults give it new hosts to kill.
 //
 // The caller must restart the nodes that die, and record each death as a fault whose
-// Culprit is the name that the deed was given. One Poison may be under way at a time,
+// Culprit is name, which must be new to the load. One Poison may be under way at a time,
 // and only during Exercise.
-func (l *Load) Poison(ctx context.Context) error {
-	p := l.newPlot(fmt.Sprint("fatal", l.poisons.Uint32()), l.poisons)
+func (l *Load) Poison(ctx context.Context, name string) error {
+	p := l.newPlot(name, l.poisons)
 	ctx, cancel := context.WithTimeout(ctx, settleWithin)
 	defer cancel()
 	defer context.AfterFunc(l.working, cancel)()

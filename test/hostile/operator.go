@@ -24,13 +24,19 @@ type operator struct {
 	client *client
 	script *script
 	rand   *rand.Rand
-	deeds  map[api.Unpark]rogue.Deed // of the messages that it has looked into
+	files  map[api.Unpark]file // on the messages that it has looked into
 
 	clearing atomic.Bool
 }
 
+// file is what the list leaves out about a parked message.
+type file struct {
+	deed  rogue.Deed
+	crash bool
+}
+
 func newOperator(c *client, s *script, r *rand.Rand) *operator {
-	return &operator{client: c, script: s, rand: r, deeds: map[api.Unpark]rogue.Deed{}}
+	return &operator{client: c, script: s, rand: r, files: map[api.Unpark]file{}}
 }
 
 func (o *operator) run(ctx context.Context) {
@@ -60,20 +66,22 @@ func (o *operator) look(ctx context.Context, node workload.Node) {
 func (o *operator) attend(ctx context.Context, node workload.Node, m api.Stuck) {
 	seen := checker.Sighting{At: o.client.now(), Reason: brief(m.Reason), Outdated: outdated(m.Reason)}
 	which := api.Unpark{Actor: m.Actor, ID: m.ID}
-	d, known := o.deeds[which]
+	f, known := o.files[which]
 	if !known {
 		var whole api.Stuck
 		query := url.Values{"actor": {m.Actor}, "id": {m.ID}}
-		if o.client.get(ctx, node, "/v1/parked/message?"+query.Encode(), patience, &whole) != nil || json.Unmarshal(whole.Body, &d) != nil {
+		if o.client.get(ctx, node, "/v1/parked/message?"+query.Encode(), patience, &whole) != nil || json.Unmarshal(whole.Body, &f.deed) != nil {
 			return
 		}
-		o.deeds[which] = d
+		f.crash = whole.Crash != ""
+		o.files[which] = f
 	}
+	seen.Crash = f.crash
 
 	var action checker.Action
-	o.script.edit(d.Name, func(t *checker.Trial) {
+	o.script.edit(f.deed.Name, func(t *checker.Trial) {
 		t.Sightings = append(t.Sightings, seen)
-		if action = o.decide(t, d); action == checker.Skip {
+		if action = o.decide(t, f.deed); action == checker.Skip {
 			t.Skips++
 		}
 	})

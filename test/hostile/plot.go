@@ -69,8 +69,7 @@ func (p *plot) play() {
 
 // poison is play for a fatal deed. The neighbours come all the while, so that some run beside it.
 func (p *plot) poison() *checker.Trial {
-	d := p.deed()
-	d.Fail = pick(p.rand, rogue.Overflow, rogue.Exit)
+	d := rogue.Deed{Name: p.name, Fail: pick(p.rand, rogue.Overflow, rogue.Exit)}
 	p.kind = string(d.Fail)
 	via := pick(p.rand, anyRoute...)
 	first, fatal, target := p.stage(d, checker.Fails, via)
@@ -170,7 +169,8 @@ func (p *plot) trial(a ident.Actor, d rogue.Deed, t checker.Trial) *checker.Tria
 // send prepares a client's message.
 func (p *plot) send(a ident.Actor, d rogue.Deed, fate checker.Fate) send {
 	s := api.Send{Type: a.Type, Key: a.Key, Message: rogue.Question, ID: p.unique(api.MaxIDBytes), Body: encode(d)}
-	return send{s, p.trial(a, d, checker.Trial{Fate: fate, ID: s.ID, Reply: digest([]byte(d.Answer()))})}
+	t := p.trial(a, d, checker.Trial{Fate: fate, ID: s.ID, Reply: digest([]byte(d.Answer()))})
+	return send{Send: s, trial: t, hangs: d.Fail == rogue.Hang}
 }
 
 func (p *plot) deliver(sends ...send) {
@@ -224,11 +224,11 @@ func (p *plot) stage(d rogue.Deed, fate checker.Fate, via route) (first send, ow
 		// A provider has no turn, so the sequel stands for it.
 		other.Name = d.Name
 		step.Via, step.Sequel = rogue.ByCall, &other
-		t := checker.Trial{Fate: checker.Applied, Result: results[fate]}
 		if fate == checker.Fails {
-			t = checker.Trial{Fate: fate}
+			own = p.trial(target, d, checker.Trial{Fate: fate}) // a call that is parked, or skipped, shows its request
+		} else {
+			own = p.trial(target, other, checker.Trial{Fate: checker.Applied, Result: results[fate]})
 		}
-		own = p.trial(target, other, t)
 	}
 	carrier.Then = slices.Insert(carrier.Then, 0, step)
 	return p.send(sender, carrier, checker.Applied), own, target

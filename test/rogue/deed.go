@@ -128,7 +128,7 @@ func (d Deed) misbehave(now time.Time) error {
 	}
 	switch d.Fail {
 	case Panic, Bug:
-		panic("rogue: " + d.Reason())
+		panic("rogue: " + string(d.Bytes) + d.Reason())
 	case PanicAgain:
 		panic(unprintable{})
 	case NilError:

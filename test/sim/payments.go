@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/payments"
 	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/test/desk"
+	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/ledger"
 	"github.com/keelhaul/keelhaul/test/rogue"
 )
@@ -28,7 +29,7 @@ func (s *simulation) servePayments() (stop func()) {
 }
 
 // runTestbed runs a node as command testbed does, on the node's own network.
-func runTestbed(ctx context.Context, cfg node.Config, upgraded bool) (err error) {
+func runTestbed(ctx context.Context, cfg node.Config, upgraded bool, die func()) (err error) {
 	types := append(rogue.Types(upgraded), freight.Shipments, freight.Accounts, freight.Bookings, ledger.Books, desk.Desks)
 	if cfg.Types, err = actor.Registry(types...); err != nil {
 		return err
@@ -37,5 +38,6 @@ func runTestbed(ctx context.Context, cfg node.Config, upgraded bool) (err error)
 	if cfg.Services, err = actor.Services(payments.Provider("http://"+providerIP, transport), rogue.Provider()); err != nil {
 		return err
 	}
+	fatal.Arm(&cfg, die)
 	return node.Run(ctx, cfg)
 }

@@ -57,8 +57,9 @@ type simulation struct {
 	running  sync.WaitGroup // processes, crashed ones included
 	lying    atomic.Bool    // gossip is
 
-	hostile   *hostile.Load // nil if the scenario has none
-	upgrading atomic.Bool   // a node that starts now runs the newer program
+	hostile   *hostile.Load  // nil if the scenario has none
+	reviving  sync.WaitGroup // nodes that a fatal message has killed
+	upgrading atomic.Bool    // a node that starts now runs the newer program
 
 	mu         sync.Mutex
 	impairs    []*impairment
@@ -128,11 +129,7 @@ func (s *simulation) play() error {
 	}
 	err := s.grow()
 	for i := 0; i < len(s.Rounds) && err == nil; i++ {
-		play := s.playRound
-		if i+1 == s.UpgradeIn {
-			play = s.playUpgrading
-		}
-		if err = play(s.Rounds[i]); err != nil {
+		if err = s.playHostileRound(i + 1); err != nil {
 			err = fmt.Errorf("round %d: %w", i+1, err)
 		}
 	}
@@ -143,7 +140,8 @@ func (s *simulation) play() error {
 }
 
 // playRound inflicts the round's faults, and waits for the cluster to get over them.
-func (s *simulation) playRound(r Round) error {
+// meanwhile, unless it is nil, runs beside them.
+func (s *simulation) playRound(r Round, meanwhile func()) error {
 	records := make([]checker.Fault, len(r.Faults))
 	var faults sync.WaitGroup
 	for _, m := range s.machines {
@@ -151,6 +149,9 @@ func (s *simulation) playRound(r Round) error {
 	}
 	for i, f := range r.Faults {
 		faults.Go(func() { records[i] = s.inflict(f, r.Storm) })
+	}
+	if meanwhile != nil {
+		faults.Go(meanwhile)
 	}
 	faults.Wait()
 

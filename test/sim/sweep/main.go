@@ -107,7 +107,7 @@ func sweep(args []string) error {
 		return fmt.Errorf("these seeds failed, and belong in %s: %v", failedList, failed)
 	}
 	if len(seeds) >= 100 { // enough to have exercised every check
-		return verdicts.Err(checker.Deaths) // no seed has a fatal message
+		return verdicts.Err()
 	}
 	return nil
 }
