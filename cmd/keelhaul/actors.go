@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf16"
 
 	"github.com/spf13/cobra"
 
@@ -71,7 +72,7 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 				}{id, ack}
 				return c.print(document, func(w io.Writer) {
 					row(w, "ID", "POSITION", "TOKEN", "DUPLICATE", "REPLY")
-					row(w, id, ack.Position, ack.Token, ack.Duplicate, string(ack.Reply))
+					row(w, id, ack.Position, ack.Token, ack.Duplicate, escapeControls(string(ack.Reply)))
 				})
 			})
 		},
@@ -126,7 +127,7 @@ func (c *cli) getCommand() *cobra.Command {
 func writeFields(w io.Writer, value json.RawMessage) {
 	decoder := json.NewDecoder(bytes.NewReader(value))
 	if first, _ := decoder.Token(); first != json.Delim('{') {
-		fmt.Fprintf(w, "  %s\n", value)
+		fmt.Fprintf(w, "  %s\n", escapeControls(string(value)))
 		return
 	}
 	for decoder.More() {
@@ -135,7 +136,7 @@ func writeFields(w io.Writer, value json.RawMessage) {
 		if decoder.Decode(&field) != nil {
 			return
 		}
-		fmt.Fprintf(w, "  %s\t%s\n", printable(fmt.Sprint(name)), field)
+		fmt.Fprintf(w, "  %s\t%s\n", printable(fmt.Sprint(name)), escapeControls(string(field)))
 	}
 }
 
@@ -202,11 +203,27 @@ func printable(s string) string {
 	return s
 }
 
-// clip shortens a cell. All of it is there with --json.
+// escapeControls is [printable] for JSON and for errors, which should stay unquoted.
+// It keeps tabs and the ends of lines, and JSON means the same afterwards.
+func escapeControls(s string) string {
+	var b strings.Builder
+	for _, r := range s {
+		if r == '\n' || r == '\t' || strconv.IsPrint(r) {
+			b.WriteRune(r)
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(&b, `\u%04x`, unit)
+		}
+	}
+	return b.String()
+}
+
+// clip shortens a body to a cell. All of it is there with --json.
 func clip(s string) string {
 	const width = 80
 	if runes := []rune(s); len(runes) > width {
-		return string(runes[:width-1]) + "…"
+		s = string(runes[:width-1]) + "…"
 	}
-	return s
+	return escapeControls(s)
 }

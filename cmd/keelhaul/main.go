@@ -108,7 +108,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	if err == nil {
 		return exitOK
 	}
-	fmt.Fprintln(c.log, "keelhaul:", err)
+	fmt.Fprintln(c.log, "keelhaul:", escapeControls(err.Error()))
 	switch {
 	case !parsed || errors.As(err, new(usageError)):
 		fmt.Fprintf(c.log, "Run '%s --help' for usage.\n", cmd.CommandPath())

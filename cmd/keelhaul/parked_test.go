@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -102,4 +103,26 @@ func TestParked(t *testing.T) {
 	mended.Store(true)
 	expect(t, "parked retry "+names["one"], exitOK, "position 1")
 	expect(t, "parked", exitOK, "No message is parked")
+}
+
+// What a client sent comes back in states, bodies and errors, on an operator's terminal.
+func TestClientsCannotSteerTheTerminal(t *testing.T) {
+	const codes = "\u009b2J\u202e\x7f" // which JSON leaves as they are
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch value := `{"status":"` + codes + `"}`; r.URL.RequestURI() {
+		case "/v1/parked/retry":
+			w.WriteHeader(http.StatusInternalServerError)
+			fmt.Fprint(w, `{"code":"handler_failed","detail":"panic: \u001b]52;c;cm0gLXJmIH4K\u0007"}`)
+		case "/v1/actors/relay/a/history?from=1":
+			fmt.Fprintf(w, `{"turns":[{"position":1,"body":%s}]}`, value)
+		default:
+			fmt.Fprintf(w, `{"state":%s,"results":[{"status":200,"reply":%[1]s}]}`, value)
+		}
+	}))
+	defer node.Close()
+	t.Setenv("KEELHAUL_URL", node.URL)
+	for _, line := range []string{"get relay/a", "history relay/a", "send relay/a hear"} {
+		expect(t, line, exitOK, `"\\u009b2J\\u202e\\u007f"`)
+	}
+	expect(t, "parked retry relay/a 1", exitFailed, `panic: \\u001b\]52;c;cm0gLXJmIH4K\\u0007`)
 }
