@@ -269,6 +269,35 @@ func TestIdsAndHistoryExpireButNotEarly(t *testing.T) {
 	})
 }
 
+// A step of the sweep holds up all the shard's turns, on every replica.
+func TestSweepTakesLargeRepliesAFewAtATime(t *testing.T) {
+	const retention, ids = 70 * time.Second, 24
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, _ := w.host(w.Nodes[0], retention)
+		go s.Expire()
+		a := w.activate(s, box)
+		for i := range ids {
+			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, Output: app.Output{Reply: make([]byte, 512<<10)}}))
+		}
+		time.Sleep(retention)
+		before := ids
+		w.Await("the sweep", func() bool {
+			time.Sleep(100 * time.Millisecond) // less than the rest between steps
+			left := 0
+			for i := range ids {
+				if r, _ := a.Receipt(fmt.Sprint(i)); r != nil {
+					left++
+				}
+			}
+			if before-left > 8 {
+				t.Errorf("one step read %d MiB of replies", (before-left)/2)
+			}
+			before = left
+			return left == 0
+		})
+	})
+}
+
 func TestMailIsTakenInOrderAndOnce(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		n := w.Nodes[0]

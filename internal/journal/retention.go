@@ -18,9 +18,12 @@ import (
 // sweep deletes whole eras: history by one range deletion a slice, and ids, which
 // must be found without knowing their era, by a slow scan.
 const (
-	erasKept  = 7    // a day each, by default
-	sweepRows = 1000 // ids examined by one entry
-	sweepRest = 250 * time.Millisecond
+	erasKept = 7 // a day each, by default
+
+	// One entry examines only so many ids, or bytes of their replies, since the
+	// shard's turns wait meanwhile.
+	sweepRows, sweepBytes = 1000, 4 << 20
+	sweepRest             = 250 * time.Millisecond
 )
 
 // age is in whole milliseconds, as the disk has it. Were it finer, this host could
@@ -67,9 +70,9 @@ func (a *appender) sweep(meta *pb.Meta, before uint32) error {
 	}
 	var next []byte
 	err := walk(a.Read, span(kindReceipt, a.Descriptor.Range), func(it *pebble.Iterator) error {
-		rows := 0
+		rows, size := 0, 0
 		for ok := it.SeekGE(meta.SweepFrom); ok; ok = it.Next() {
-			if rows++; rows > sweepRows {
+			if rows++; rows > sweepRows || size >= sweepBytes {
 				next = bytes.Clone(it.Key())
 				break
 			}
@@ -77,6 +80,7 @@ func (a *appender) sweep(meta *pb.Meta, before uint32) error {
 			if err := current(it, &r); err != nil {
 				return err
 			}
+			size += len(r.Reply)
 			if r.Era != 0 && r.Era < meta.Sweeping {
 				_ = a.Write.Delete(it.Key(), nil)
 			}

@@ -576,6 +576,13 @@ var safeguards = []safeguard{
 		unseen: "it takes thousands of failing messages in one shard",
 	},
 	{
+		name: "bytes in a step of the sweep",
+		file: "internal/journal/retention.go",
+		find: "size >= sweepBytes", put: "!BROKEN && size >= sweepBytes",
+		test:   "TestSweepTakesLargeRepliesAFewAtATime",
+		unseen: "reading takes no virtual time",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
