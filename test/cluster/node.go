@@ -18,9 +18,10 @@ type Node struct {
 	Name         string
 	Listen, HTTP string // as given to serve
 	URL          string
-	Log          string // the file with the output of all its processes
-	Program      string // that the next Start runs
-	Cores        string // that it keeps the node to; empty for any
+	Log          string   // the file with the output of all its processes
+	Program      string   // that the next Start runs
+	Env          []string // added to the cluster's, from the next Start
+	Cores        string   // that it keeps the node to; empty for any
 
 	cluster   *Cluster
 	zone      string
@@ -29,6 +30,7 @@ type Node struct {
 	namespace *namespace // nil unless isolated
 	ip        net.IP     // if isolated
 	process   *process   // the latest
+	expected  []string   // the lines that its crashes begin with, in order
 }
 
 type process struct {
@@ -69,7 +71,7 @@ func (n *Node) Start() error {
 		command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, limit), "sh"}, command...)
 	}
 	p := &process{withSyncDelay(n.cluster.config.SyncDelay, command[0], command[1:]...), make(chan struct{})}
-	p.Env = append(os.Environ(), n.cluster.config.Env...)
+	p.Env = slices.Concat(os.Environ(), n.cluster.config.Env, n.Env)
 	p.Stdout, p.Stderr, p.SysProcAttr = log, log, dieWithParent()
 
 	started := make(chan error)
@@ -143,11 +145,16 @@ func (n *Node) signal(s os.Signal) { _ = n.process.Process.Signal(s) }
 
 var crashLine = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
 
-// Crashed reports the first panic in the node's log. No fault excuses one.
+// ExpectCrash excuses one such line in the node's log, which a test has caused on purpose.
+func (n *Node) ExpectCrash(line string) { n.expected = append(n.expected, line) }
+
+// Crashed reports the first panic in the node's log that was not expected. No fault excuses one.
 func (n *Node) Crashed() error {
 	log, err := os.ReadFile(n.Log)
-	if line := crashLine.Find(log); line != nil {
-		return fmt.Errorf("%s crashed with %q; see %s", n.Name, line, n.Log)
+	for i, line := range crashLine.FindAll(log, -1) {
+		if i >= len(n.expected) || string(line) != n.expected[i] {
+			return fmt.Errorf("%s crashed with %q; see %s", n.Name, line, n.Log)
+		}
 	}
 	return err
 }
