@@ -105,9 +105,7 @@ type Node struct {
 	// Log defaults to [slog.Default].
 	Log *slog.Logger
 
-	// Set where the process is ours.
-	resting    func() (resident int64)
-	processors node.Processors
+	resting func() // set where the process is ours
 }
 
 // Run runs the node until ctx ends; it then hands its actors to other nodes and
@@ -171,7 +169,7 @@ func (n Node) Run(ctx context.Context) error {
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,
 		OTLP: n.OTLP, TraceSample: n.TraceSample, Version: program.ThisBuild().Version,
-		Memory: n.Memory, Resting: n.resting, Processors: n.processors,
+		Memory: n.Memory, Resting: n.resting,
 		RepairAfter: n.RepairAfter, TurnTimeout: n.TurnTimeout, ClusterVersion: n.ClusterVersion,
 	})
 }

@@ -2,7 +2,6 @@ package keelhaul
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"runtime/debug"
 
@@ -60,15 +59,10 @@ func headroom(budget int64) int64 {
 }
 
 // returnMemory hands garbage back to the system. Left alone, Go collects it only
-// when the heap has doubled, and keeps room for it to double again. The result is
-// what stays resident, or zero on a system that does not say.
-func returnMemory() (resident int64) {
+// when the heap has doubled, and keeps room for it to double again.
+func returnMemory() {
 	debug.FreeOSMemory()
 	returnOutsideHeap()
-	var mapped, pages int64
-	text, _ := os.ReadFile("/proc/self/statm")
-	_, _ = fmt.Sscan(string(text), &mapped, &pages)
-	return pages * int64(os.Getpagesize())
 }
 
 // byteSize is a flag such as "512MiB".

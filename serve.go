@@ -36,7 +36,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 			}
 			limitMemory(n.Memory)
 			debug.SetMaxStack(maxStack)
-			n.resting, n.processors = returnMemory, ownProcessors()
+			n.resting = returnMemory
 			return n.Run(ctx)
 		},
 	}

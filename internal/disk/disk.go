@@ -63,8 +63,6 @@ type Disk struct {
 	claims   claims
 	lineage  lineage
 
-	renewedAt uint64 // bytes written when the write buffers were last renewed
-
 	debt     atomic.Int32
 	reshaped chan struct{} // a flush or a compaction has ended
 	watching sync.WaitGroup
@@ -84,7 +82,7 @@ type Option func(*settings)
 
 type settings struct {
 	memory  int64
-	collect func() (resident int64)
+	collect func()
 	page    string
 }
 

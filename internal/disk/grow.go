@@ -27,15 +27,15 @@ const (
 )
 
 // WithCollector has large write buffers allocated as the disk is opened. They take no
-// memory until they are written to. collect is as for [Disk.RenewBuffers], or nil.
-func WithCollector(collect func() (resident int64)) Option {
+// memory until they are written to. collect hands the process's garbage back to the system, or is nil.
+func WithCollector(collect func()) Option {
 	return func(s *settings) { s.collect = collect }
 }
 
 // growBuffers leaves db with two buffers of the full size. Pebble has no call for this.
 // But to excise a key that is in the buffer begins one of twice the size, and a flush
 // then begins another like it. Should Pebble change its ways, only time is lost.
-func (d *Disk) growBuffers(db *pebble.DB, full uint64, collect func() int64) {
+func (d *Disk) growBuffers(db *pebble.DB, full uint64, collect func()) {
 	nothing := pebble.KeyRange{Start: []byte{kindNothing}, End: []byte{kindNothing, 0}}
 	began := time.Now()
 	for range maxDoublings {

@@ -42,9 +42,8 @@ func TestGrowthDoesNotHoldUpASlowDisk(t *testing.T) {
 		e := env.System(slog.New(slog.DiscardHandler))
 		e.FS = vfs.NewMem()
 		began := time.Now()
-		d, err := Open(e, testDir, "n1", WithMemory(2*memTables*128<<20), WithCollector(func() int64 {
+		d, err := Open(e, testDir, "n1", WithMemory(2*memTables*128<<20), WithCollector(func() {
 			time.Sleep(doubling / 2) // in place of the syncs, which Pebble makes under its locks
-			return 0
 		}))
 		must(t, err)
 		defer d.Close()
@@ -55,10 +54,7 @@ func TestGrowthDoesNotHoldUpASlowDisk(t *testing.T) {
 }
 
 // settle stands in for a collection, which gives the store's own goroutines time.
-func settle() int64 {
-	synctest.Wait()
-	return 0
-}
+func settle() { synctest.Wait() }
 
 // Each write of a growth is made to fail in turn, with a power cut just before it.
 func TestGrowthMayBeCutShortAnywhere(t *testing.T) {
@@ -92,7 +88,7 @@ func TestGrowthMayBeCutShortAnywhere(t *testing.T) {
 			d, err := Open(e, testDir, "n1", WithMemory(memory))
 			must(t, err)
 			growing.Store(true)
-			d.growBuffers(d.DB, memory/(2*memTables), func() int64 { return 0 })
+			d.growBuffers(d.DB, memory/(2*memTables), func() {})
 			if err := d.Err(); err != nil && (!errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrCorrupt)) {
 				t.Fatalf("write %d: a full disk was reported as %v", nth, err)
 			}

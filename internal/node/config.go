@@ -56,11 +56,8 @@ type Config struct {
 	// Memory is the node's budget in bytes; [DefaultMemory] if zero.
 	Memory int64
 	// Resting, if set, is called while the node starts, and now and then while it has next
-	// to nothing to do, and has let go of memory. It is to hand that back to the system,
-	// and say how many bytes the process still has.
-	Resting func() (resident int64)
-	// Processors, if set, lets a node at rest run the whole process on one.
-	Processors Processors
+	// to nothing to do, and has let go of memory. It is to hand that back to the system.
+	Resting func()
 	// RepairAfter is how long a node stays dead before its replicas are rebuilt
 	// elsewhere, and TurnTimeout how long a handler may run. Zero means the default.
 	RepairAfter, TurnTimeout time.Duration

@@ -29,7 +29,6 @@ func (l *life) rest(ctx context.Context) {
 			continue
 		}
 		restore := l.disk.ShrinkCache()
-		rouse := l.doze(ctx)
 		l.store.SetResting(true)
 		for spells, quiet := 1, true; quiet; spells++ {
 			if spells == spellsToForget {
@@ -37,14 +36,10 @@ func (l *life) rest(ctx context.Context) {
 				l.store.DropCaches()
 			}
 			if l.cfg.Resting != nil {
-				if spells >= spellsToForget { // a trickle of writes wears the new ones too
-					l.disk.RenewBuffers(l.cfg.Resting)
-				}
 				l.cfg.Resting()
 			}
 			quiet = l.quietSpell(ctx)
 		}
-		rouse()
 		l.store.SetResting(false)
 		restore()
 	}

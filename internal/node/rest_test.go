@@ -80,26 +80,9 @@ func (n *lone) stopToCountCollections() *atomic.Int64 {
 	n.stop()
 	<-n.exit
 	collections := new(atomic.Int64)
-	n.config.Resting = func() int64 { collections.Add(1); return 0 }
+	n.config.Resting = func() { collections.Add(1) }
 	n.config.Env.Metrics = prometheus.NewRegistry()
 	return collections
-}
-
-func TestIdleNodeRenewsItsWriteBuffers(t *testing.T) {
-	runLone(t, false, func(n *lone) {
-		collections := n.stopToCountCollections()
-		n.config.Env.FS = vfs.NewMem()
-		n.start()
-		n.found()
-		for range 5 {
-			n.expect("POST", "/v1/actors/shipment/1/carrier_event", `{"code": "`+strings.Repeat("x", 900<<10)+`"}`, 200, "")
-		}
-		const spells = spellsToForget + 2
-		time.Sleep(spells * spell)
-		if got := collections.Load(); got <= spells {
-			t.Errorf("%d collections in %d spells leave none for a renewal", got, spells)
-		}
-	})
 }
 
 func TestLargeNodeAllocatesItsWriteBuffersAsItStarts(t *testing.T) {

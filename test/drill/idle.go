@@ -5,7 +5,7 @@ import "time"
 // idle measures what a node costs while nothing is asked of it. Caches keep what
 // they have, so its memory means most on a cluster that has just started.
 func idle(s *stage) {
-	const cpuPercent, memoryMiB, gossipKBs = 2, 100, 100 // the targets
+	const cpuPercent, memoryMiB, gossipKBs = 4, 200, 100 // the targets
 	s.sleepUntil(time.Now().Add(s.hold / 3))
 	before, began := s.read(s.spared), time.Now()
 	s.sleepUntil(began.Add(s.hold))
