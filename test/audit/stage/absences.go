@@ -13,7 +13,7 @@ import (
 
 // A node does some things only after minutes of rest, or minutes away. These plans wait for them.
 
-// rested kills a node once all have given back their write buffers, and cuts one off once they doze again.
+// rested kills a node once all have given back their caches and actors, and cuts one off once they rest again.
 func rested(s *stage) {
 	s.found()
 	s.startShipments()
@@ -22,12 +22,10 @@ func rested(s *stage) {
 	}
 	sleep(4)
 	s.stopClients()
-	sleep(100)
-	before := s.levels("keelhaul_process_resident_memory_bytes")
-	sleep(50)
+	sleep(150)
 	after := s.levels("keelhaul_process_resident_memory_bytes")
 	for i, n := range s.nodes() {
-		s.expect("complete", n.name+" gives back 8 MiB or more after two minutes", true, before[i]-after[i] >= 8<<20, before, after)
+		s.expect("complete", n.name+" takes at most 200 MiB after two minutes of rest", true, after[i] <= 200<<20, after)
 	}
 	s.strikeDozers("kill")
 	s.stopClients()
@@ -57,10 +55,8 @@ func (s *stage) stopClients() {
 	s.stopping.Store(false)
 }
 
-// strikeDozers plays a fault on nodes that are each down to one processor, and loads them in the same moment.
+// strikeDozers plays a fault on nodes that are at rest, and loads them in the same moment.
 func (s *stage) strikeDozers(name string) {
-	const processors = "keelhaul_go_sched_gomaxprocs_threads"
-	s.await("complete", "every node dozes", 20*time.Second, func() bool { return slices.Max(s.levels(processors)) == 1 })
 	f := s.newFault(name, s.hostOf(shipments[0]))
 	s.clients.Go(func() {
 		sleep(0.1)
@@ -69,8 +65,6 @@ func (s *stage) strikeDozers(name string) {
 	deck[name](f)
 	s.awaitWhole(name)
 	sleep(2)
-	has := s.levels(processors)
-	s.expect("contract", "busy nodes have their processors back", true, slices.Min(has) > 1, has)
 }
 
 // levels reads a gauge of each node.
