@@ -35,7 +35,7 @@ var (
 	clients = flag.String("clients", "clients", "the `folder` with the Python client and the built TypeScript one")
 	out     = flag.String("out", "out/audit", "the `folder` for records and logs")
 	seed    = flag.Uint64("seed", rand.Uint64N(1e6), "the order of the faults")
-	jobs    = flag.Int("jobs", max(1, runtime.NumCPU()/4), "how many clusters to run at once")
+	jobs    = flag.Int("jobs", max(1, runtime.NumCPU()/2), "how many clusters to run at once")
 	again   = flag.Bool("check", false, "take the arguments as records, and only judge them")
 	inside  = flag.Bool("inside", false, "record one plan, in namespaces that the audit has already made")
 )
