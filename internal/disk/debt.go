@@ -1,5 +1,11 @@
 package disk
 
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+)
+
 const (
 	// flushesGathered is how many lie on top of each other before they are compacted.
 	flushesGathered = 12
@@ -27,4 +33,19 @@ func (d *Disk) watchDebt() {
 			d.debt.Store(max(0, d.DB.Metrics().Levels[0].Sublevels-flushesTolerated))
 		}
 	}
+}
+
+// PaceBy makes flushes and compactions background work of a queue. Otherwise each would
+// keep a processor for 10 ms at a time, and on a small machine every commit would wait for it.
+func (d *Disk) PaceBy(q *admission.Queue) { d.guard.queue.Store(q) }
+
+// pacedFile is a table being written. Pebble writes it a block at a time, without its locks.
+type pacedFile struct {
+	vfs.File
+	slicer admission.Slicer
+}
+
+func (f *pacedFile) Write(p []byte) (int, error) {
+	f.slicer.Step()
+	return f.File.Write(p)
 }

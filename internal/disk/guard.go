@@ -6,10 +6,13 @@ import (
 	"io/fs"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
 )
 
 // stallAfter is how long a write may take before the node gives up its shards.
@@ -29,6 +32,7 @@ type guard struct {
 	fail     func(error)
 	failed   <-chan struct{}
 	logSyncs prometheus.Observer
+	queue    atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
 
 	mu      sync.Mutex
 	writes  uint64
@@ -107,7 +111,11 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasSuffix(path, ".log") {
 		return g.open("create", path, func() (vfs.File, error) { return asLog(g.FS.Create(path, c)) })
 	}
-	return g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
+	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
+	if c == "pebble-compaction" || c == "pebble-memtable-flush" {
+		file = &pacedFile{file, admission.Slicer{Queue: g.queue.Load()}}
+	}
+	return file, err
 }
 
 func (g *guard) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {

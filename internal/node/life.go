@@ -101,6 +101,7 @@ func begin(cfg Config) (*life, error) {
 	}
 	waiting := admission.NewBudget(cfg.messageMemory())
 	l.queue = admission.NewQueue(admission.Config{Env: e, Memory: waiting, Debt: d.Debt})
+	d.PaceBy(l.queue)
 	l.witness = witness.New(witness.Config{
 		Env: e, Disk: d, Send: l.members.Note, Table: l.directory.Table, Alive: l.alive,
 	})
