@@ -117,7 +117,7 @@ func TestFollowersWithSlowDisksAreNotHandedTheShard(t *testing.T) {
 // While it is being found or copied to, a replica answers but acknowledges nothing.
 // It was away, not slow, and need not prove itself for ten seconds when it is back.
 func TestReplicaThatWasAwayIsNotTakenForSlow(t *testing.T) {
-	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes, c.CopyRate = 64<<10, 1<<20 }}
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.LogBytes = 64 << 10 }}
 	inWorld(t, config, func(t *testing.T, w *world) {
 		preferred := w.Nodes[0]
 		w.Prefer(preferred, rig.Shard)
@@ -125,8 +125,10 @@ func TestReplicaThatWasAwayIsNotTakenForSlow(t *testing.T) {
 		_, lead := w.Leader(rig.Shard, w.Nodes[1:]...)
 		w.fill(lead, 64, 128<<10)
 		time.Sleep(time.Second)
+		w.Net.Degrade(ips(w.Nodes[1:]...), ips(preferred), memnet.Conditions{Delay: 250 * time.Millisecond}) // 1 MiB a second
 		preferred.Restart()
 		w.Await("a snapshot", func() bool { return snapshots(preferred) > 0 })
+		w.Net.Heal()
 
 		start := time.Now()
 		w.Leader(rig.Shard, preferred)
