@@ -87,6 +87,7 @@ const (
 func (c *Config) storeMemory() int64   { return StoreMemory(c.Memory) }
 func (c *Config) actorMemory() int64   { return c.Memory / 8 }
 func (c *Config) messageMemory() int64 { return c.Memory / 8 }
+func (c *Config) logMemory() int64     { return c.Memory / 16 }
 func (c *Config) tipMemory() int64     { return c.Memory / 16 }
 func (c *Config) requestMemory() int64 { return max(c.Memory/8, 64<<20) } // room for a full batch
 

@@ -108,8 +108,8 @@ func begin(cfg Config) (*life, error) {
 	l.backups = newBackups(l)
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport,
-		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead,
-		CacheBytes: int(cfg.tipMemory()), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery, Crowded: cfg.Crowded,
+		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
+		Memory: int(cfg.logMemory()), CacheBytes: int(cfg.tipMemory()), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery, Crowded: cfg.Crowded,
 	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
 	l.quarantine = quarantine.Open(quarantine.Config{

@@ -1,23 +1,20 @@
 package replication
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"runtime"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
-
-// yieldEvery is how many entries an applier that is behind takes before it lets
-// others run. Go would give it 10 ms at a time, and with a dozen replicas catching
-// up, each step of each request on this node would wait for all of those.
-const yieldEvery = 8
 
 // applyLoop applies committed entries, on leader and followers alike. So the
 // next host of a shard has nothing to replay.
@@ -25,32 +22,66 @@ func (g *group) applyLoop() {
 	defer close(g.applyDone)
 	var work []*raftpb.Message
 	for range g.applyWake {
-		clear(work)
 		if g.dropCache.Swap(false) {
 			g.cache = nil
 		}
-		var committed uint64
-		if !g.do(func() { work, g.toApply, committed = g.toApply, work[:0], g.hard.commit }) {
+		if !g.do(func() { work, g.toApply = g.toApply, work[:0] }) {
 			return
 		}
+		slicer := admission.Slicer{Queue: g.store.Queue}
 		for _, m := range work {
-			for _, e := range m.Entries {
-				if i := e.GetIndex(); i%yieldEvery == 0 && i+yieldEvery < committed {
-					runtime.Gosched()
-				}
-				if err := g.apply(e); errors.Is(err, errRemoved) {
-					g.do(func() { g.removed = true })
-					return
-				} else if err != nil {
-					g.do(func() { g.fail(fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)) })
-					return
-				}
+			if err := g.applyAll(m.Entries, &slicer); errors.Is(err, errRemoved) {
+				g.do(func() { g.removed = true })
+				return
+			} else if err != nil {
+				g.do(func() { g.fail(err) })
+				return
 			}
-			if !g.do(func() { g.release(m.Responses...) }) {
+			if !g.do(func() {
+				g.applying -= sizeOf(m.Entries)
+				g.release(m.Responses...)
+				wake.Up(g.progressed)
+			}) {
 				return
 			}
 		}
+		clear(work)
 	}
+}
+
+// applyAll applies consecutive entries, and reads those of which it has only stubs.
+func (g *group) applyAll(entries []*raftpb.Entry, slicer *admission.Slicer) error {
+	each := func(some []*raftpb.Entry) error {
+		for _, e := range some {
+			if g.atLeisure.Load() {
+				slicer.Step()
+			}
+			if err := g.apply(e); err != nil {
+				return fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
+			}
+		}
+		entries = entries[len(some):]
+		return nil
+	}
+	for room := pieceBytes; len(entries) > 0 && isStub(entries[0]); {
+		release, _ := g.store.memory.read.reserve(context.Background(), room) // its holders wait only for this node
+		loaded, need, err := g.entries.load(entries[0].GetIndex(), entries[0].GetIndex()+uint64(countStubs(entries)), room)
+		if room = pieceBytes; len(loaded) == 0 {
+			room = need
+		}
+		if err == nil {
+			err = each(loaded)
+		}
+		if release(); err != nil {
+			return err
+		}
+	}
+	return each(entries)
+}
+
+// countStubs counts the stubs, which come before any entry that was in memory.
+func countStubs(entries []*raftpb.Entry) int {
+	return sort.Search(len(entries), func(i int) bool { return !isStub(entries[i]) })
 }
 
 // DropCaches has every machine start again from an empty cache.

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -75,7 +76,7 @@ func (g *group) startCheck(index uint64, from []byte) {
 	s.tasks.Go(func() {
 		defer s.checking.give()
 		defer view.Close()
-		sum, next, err := checksum(view, g.machine.Spans(d), from, meta)
+		sum, next, err := checksum(view, g.machine.Spans(d), from, meta, &admission.Slicer{Queue: s.Queue})
 		if s.fatal(err) != nil {
 			return
 		}
@@ -93,7 +94,7 @@ func (g *group) startCheck(index uint64, from []byte) {
 }
 
 // checksum hashes meta and the rows from a key on, and says where it stopped.
-func checksum(r pebble.Reader, spans []Span, from, meta []byte) (sum uint64, next []byte, err error) {
+func checksum(r pebble.Reader, spans []Span, from, meta []byte, slicer *admission.Slicer) (sum uint64, next []byte, err error) {
 	hash, size := xxhash.New(), 0
 	add := func(b []byte) {
 		var length [4]byte
@@ -108,6 +109,7 @@ func checksum(r pebble.Reader, spans []Span, from, meta []byte) (sum uint64, nex
 			next = bytes.Clone(key)
 			return false
 		}
+		slicer.Step()
 		add(key)
 		add(value)
 		return true

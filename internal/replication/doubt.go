@@ -16,9 +16,6 @@ import (
 // cannot elect one has committed nothing meanwhile.
 const leaderWait tick = 100
 
-// muchMissed is more entries than a replica of a busy shard lacks in the ordinary way.
-const muchMissed = 1000
-
 // Doubt puts every replica in doubt. Call it when the node is back from an absence.
 func (s *Store) Doubt() {
 	for _, g := range s.all() {
@@ -48,14 +45,10 @@ func (g *group) needsNoWord() bool {
 	return g.leader == raft.None && g.store.now() > g.doubted+leaderWait
 }
 
-// farBehind is the leader's word on the receiver of a heartbeat, whose Commit
-// is no more than that replica has acknowledged.
+// farBehind is the leader's word that the receiver of a heartbeat lacks what was committed
+// a whole beat ago. The heartbeat's Commit is no more than that replica has acknowledged.
 func (g *group) farBehind(beat *raftpb.Message, to *peer) bool {
-	allowed := uint64(muchMissed)
-	if now := g.store.now(); now < to.replayAt || !g.responsive(beat.GetTo(), now) {
-		allowed = littleMissed // its replay is put off, or may be when it returns
-	}
-	return to.copying || beat.GetCommit()+allowed < g.hard.commit
+	return to.copying || beat.GetCommit() < g.commits[1]
 }
 
 // reassure takes that word. A node that was paused first reads heartbeats from

@@ -82,6 +82,10 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	if role != raft.StateLeader {
 		g.endLead()
 	}
+	for _, p := range g.peers {
+		p.feed = feed{window: firstWindow, check: true}
+	}
+	g.stopFetching()
 	g.resetGait(now)
 	g.role, g.leader, g.heirReady, g.roleSince = role, leader, 0, now
 }

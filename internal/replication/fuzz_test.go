@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -43,7 +42,7 @@ func (t *tape) Write(p []byte) (int, error) { return t.Buffer.Write(p) }
 func (t *tape) SetDeadline(time.Time) error { return nil }
 
 func FuzzSnapshot(f *testing.F) {
-	open := func(t *tape) *stream { return &stream{context.Background(), t, rate.NewLimiter(rate.Inf, chunkBytes)} }
+	open := func(t *tape) *stream { return &stream{context.Background(), t, newMemory(64 << 20)} }
 	var seed tape
 	_ = open(&seed).write(&pb.Chunk{Keys: [][]byte{[]byte("b"), []byte("c")}, Values: [][]byte{{1}, {2}}})
 	f.Add(seed.Bytes())
@@ -55,7 +54,7 @@ func FuzzSnapshot(f *testing.F) {
 		)
 		in.Buffer.Write(data)
 		// The frame's CRC stops most inputs, so those also go in without one.
-		if open(&in).read(&chunk) != nil && chunk.UnmarshalVT(data) != nil || len(data) > smallSnapshot {
+		if open(&in).read(&chunk, nil) != nil && chunk.UnmarshalVT(data) != nil || len(data) > smallSnapshot {
 			return
 		}
 		span := Span{[]byte("a"), []byte("m")}

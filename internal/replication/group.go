@@ -17,7 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
-// maxInflight is how many appends a follower may have unacknowledged.
+// maxInflight is how many unacknowledged appends Raft will ask for. See feed.go.
 const maxInflight = 64
 
 // group is this node's replica of one shard.
@@ -46,13 +46,16 @@ type group struct {
 	leader  uint64
 	peers   map[uint64]*peer
 
-	writing int               // writes handed to the writer and not yet done
-	toApply []*raftpb.Message // bounded by Raft's MaxCommittedSizePerReady
-	floor   uint64            // every replica has the log up to here
-	doubted tick              // since when it may be far behind, or zero; see [Store.Doubt]
+	writing  int               // writes handed to the writer and not yet done
+	written  uint64            // writes done
+	toApply  []*raftpb.Message // bounded by Raft's MaxCommittedSizePerReady
+	applying int               // the bytes of those, and of the ones that the applier has taken
+	floor    uint64            // every replica has the log up to here
+	doubted  tick              // since when it may be far behind, or zero; see [Store.Doubt]
 
 	lead *Lead // while this node may propose
 	gait gait
+	fetcher
 	election
 	audit
 	lull
@@ -60,14 +63,13 @@ type group struct {
 
 // peer is what a replica knows of another.
 type peer struct {
-	node     ident.Node
-	heard    tick   // when it last spoke
-	applied  uint64 // as it last said
-	probe    bool   // it last sent something that Raft may follow up with an empty append
-	copying  bool   // a snapshot is on its way to it
-	copyAt   tick   // the earliest time for another
-	keepLog  tick   // until when it may catch up from its last snapshot
-	replayAt tick   // when it is sent what it missed in a long absence
+	node    ident.Node
+	heard   tick   // when it last spoke
+	applied uint64 // as it last said
+	copying bool   // a snapshot is on its way to it
+	copyAt  tick   // the earliest time for another
+	keepLog tick   // until when it may catch up from its last snapshot
+	feed    feed   // of entries, while this replica leads it
 
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
@@ -107,13 +109,13 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 	g := &group{
 		store: s, machine: s.machine(shard), log: s.Env.Log.With("shard", shard),
 		shard: shard, id: self.ID, epoch: rows.desc.Epoch,
-		applyWake: make(chan struct{}, 1), applyDone: make(chan struct{}),
+		applyWake: make(chan struct{}, 1), applyDone: make(chan struct{}), fetcher: fetcher{progressed: make(chan struct{}, 1)},
 		applied: rows.applied, peers: map[uint64]*peer{},
 	}
 	g.hard.term, g.hard.vote, g.hard.commit = rows.hard.Term, rows.hard.Vote, rows.hard.Commit
 	g.describe(rows.desc)
 	g.campaignAt = s.now()
-	if g.entries, err = openLog(s.Disk.DB, shard, rows.truncated); err != nil {
+	if g.entries, err = openLog(s.Disk.DB, shard, rows.truncated, &s.memory.tails); err != nil {
 		return nil, err
 	}
 	if g.hard.commit > g.entries.last {
@@ -131,9 +133,9 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
 		MaxSizePerMsg:             limits.MessageFull,
-		MaxCommittedSizePerReady:  4 << 20,
+		MaxCommittedSizePerReady:  maxWindow,
 		MaxInflightMsgs:           maxInflight,
-		MaxInflightBytes:          4 << 20,
+		MaxInflightBytes:          4 * maxWindow,
 		Logger:                    raftLogger{g.log},
 	})
 	if err != nil {
@@ -182,11 +184,15 @@ func (g *group) stop() {
 	g.mu.Unlock()
 	<-g.applyDone
 	g.store.writer.flush()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.entries.evict(g.entries.last)
 }
 
 func (g *group) halt() {
 	g.stopped = true
 	g.endLead()
+	g.stopFetching()
 	wake.Up(g.applyWake)
 }
 
@@ -240,11 +246,18 @@ func (g *group) advance() {
 				g.persist(m, voted)
 			case raftpb.MsgStorageApply:
 				g.toApply = append(g.toApply, m)
+				g.applying += sizeOf(m.Entries)
 				wake.Up(g.applyWake)
 			case raftpb.MsgSnap:
 				g.copyTo(m.GetTo())
+			case raftpb.MsgApp:
 			default:
 				g.send(m)
+			}
+		}
+		for _, m := range rd.Messages {
+			if m.GetType() == raftpb.MsgApp {
+				g.feed(m.GetTo(), true) // now that the log has the entries
 			}
 		}
 	}
@@ -276,6 +289,21 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	g.store.writer.add(w)
 }
 
+// stored runs once a write is in the store, perhaps not yet synced.
+func (g *group) stored(w write) {
+	g.mu.Lock()
+	g.entries.unstored -= len(w.entries)
+	g.mu.Unlock()
+	if w.readable != nil {
+		g.do(func() {
+			g.release(w.readable)
+			g.advance() // so that the applier has its entries from memory
+			tails := g.store.memory.forTails
+			g.entries.shrink(tails, g.store.share(tails))
+		})
+	}
+}
+
 func (g *group) release(messages ...*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == g.id {
@@ -291,34 +319,21 @@ func (g *group) send(m *raftpb.Message) {
 	if p == nil || g.keepsBack(m) {
 		return
 	}
-	if m.GetType() == raftpb.MsgApp {
-		// Raft tells followers of each commit at once, and they answer, which doubles
-		// the packets of an append. Nobody waits for a follower to apply, so the news
-		// can ride on the next append or beat.
-		if len(m.Entries) == 0 && !p.probe || g.putsOff(m, p) {
-			return
-		}
-		p.probe = false
-	}
 	w := wireMessage(m)
 	w.Shard, w.Epoch = uint32(g.shard), g.epoch
 	switch m.GetType() {
-	case raftpb.MsgApp:
-		w.Floor = g.floor
+	case raftpb.MsgAppResp:
+		w.Window = uint32(g.window())
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
 		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
-		if !w.FarBehind {
-			p.replayAt = 0 // it counts as a copy from now on, so it must be kept one
-		}
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
+		w.Window = uint32(g.window())
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
 	}
-	if !g.store.post(p.node, w) && m.GetType() == raftpb.MsgApp {
-		g.raft.ReportUnreachable(m.GetTo())
-	}
+	g.store.post(p.node, w)
 }
 
 func (g *group) receive(from ident.Node, w *pb.Message) {
@@ -331,9 +346,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		return
 	}
 	now := g.store.now()
-	g.welcome(p, now)
 	p.heard = now
-	p.probe = w.Reject || raftpb.MessageType(w.Type) == raftpb.MsgHeartbeatResp
 	g.floor = max(g.floor, w.Floor)
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgHeartbeat:
@@ -348,6 +361,9 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		g.mayKeepBack = w.Unhurried
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
+		p.feed.window, p.feed.check = int(w.Window), true
+	case raftpb.MsgAppResp:
+		p.feed.window, p.feed.check = int(w.Window), w.Reject
 	case raftpb.MsgTimeoutNow:
 		if w.Limping {
 			p.lateness = maxLateness
@@ -358,7 +374,14 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	term := g.hard.term
 	_ = g.raft.Step(raftMessage(w)) // fails only for an answer from a replica that has left
 	g.advance()
-	if raftpb.MessageType(w.Type) == raftpb.MsgVote && g.hard.term > term && g.hard.vote == w.From {
-		g.awaitBallot(now)
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgVote:
+		if g.hard.term > term && g.hard.vote == w.From {
+			g.awaitBallot(now)
+		}
+	case raftpb.MsgApp:
+		g.noteWithheld(w)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		g.feed(w.From, false) // its window may have opened
 	}
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -13,15 +14,12 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
-// maxTailBytes bounds the entries that one log keeps in memory.
-const maxTailBytes = 4 << 20
+// onDisk is the data of a stub: an entry that is not in memory. Raft only passes entries
+// on, to the applier or to a follower, so it is given stubs and never waits for the disk.
+// Their size makes its limits in bytes bound their number.
+var onDisk = make([]byte, 4<<10)
 
-// catchUpBytes bounds what Raft gets of the disk at a time. Only a replica that is
-// behind needs anything from there, and after a long cut thousands are at once.
-// Raft repeats its first piece at every beat until that is acknowledged, and then
-// keeps maxInflight pieces on their way, which all pass through the follower's one
-// writer ahead of the entries that clients are waiting for.
-const catchUpBytes = 8 << 10
+func isStub(e *raftpb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &onDisk[0] }
 
 // entryID names a log entry.
 type entryID struct{ index, term uint64 }
@@ -37,16 +35,19 @@ type raftLog struct {
 
 	// terms holds the first entry of each term. terms[0] is the last entry
 	// truncated away.
-	terms []entryID
-	last  uint64
-	bytes int // roughly, on disk
+	terms   []entryID
+	changes []uint64 // the entries that change the membership
+	last    uint64
+	bytes   int // roughly, on disk
 
 	tail      []*raftpb.Entry // ends at last
 	tailBytes int
+	tails     *atomic.Int64 // the bytes of all the store's
+	unstored  int           // entries that the writer has yet to put in the store, which the tail keeps
 }
 
-func openLog(db pebble.Reader, shard ident.Shard, truncated *pb.Mark) (*raftLog, error) {
-	l := &raftLog{db: db, shard: shard, terms: []entryID{{truncated.Index, truncated.Term}}, last: truncated.Index}
+func openLog(db pebble.Reader, shard ident.Shard, truncated *pb.Mark, tails *atomic.Int64) (*raftLog, error) {
+	l := &raftLog{db: db, shard: shard, tails: tails, terms: []entryID{{truncated.Index, truncated.Term}}, last: truncated.Index}
 	err := l.read(l.last+1, 1<<64-1, func(e *raftpb.Entry) bool {
 		l.note(e)
 		return true
@@ -54,7 +55,8 @@ func openLog(db pebble.Reader, shard ident.Shard, truncated *pb.Mark) (*raftLog,
 	return l, err
 }
 
-// read visits the entries on disk from lo up to hi, and insists on no gaps.
+// read visits the entries on disk from lo up to hi, and insists on no gaps but at the end.
+// It needs no lock.
 func (l *raftLog) read(lo, hi uint64, visit func(*raftpb.Entry) bool) error {
 	var bad error
 	err := scan(l.db, []Span{{logKey(l.shard, lo), logKey(l.shard, hi)}}, nil, func(_, value []byte) bool {
@@ -72,15 +74,40 @@ func (l *raftLog) read(lo, hi uint64, visit func(*raftpb.Entry) bool) error {
 	return bad
 }
 
+// load reads entries from lo up to hi that fit in maxBytes, without the lock. If the first
+// does not fit it returns only that one's size.
+func (l *raftLog) load(lo, hi uint64, maxBytes int) (entries []*raftpb.Entry, need int, err error) {
+	err = l.read(lo, hi, func(e *raftpb.Entry) bool {
+		if need += entrySize(e); need <= maxBytes {
+			entries = append(entries, e)
+		}
+		return need <= maxBytes
+	})
+	if err == nil && need == 0 {
+		err = fmt.Errorf("%w: shard %d's log lacks entry %d", disk.ErrCorrupt, l.shard, lo)
+	}
+	return entries, need, err
+}
+
 func (l *raftLog) note(e *raftpb.Entry) {
 	l.last = e.GetIndex()
 	l.bytes += entrySize(e)
+	if e.GetType() == raftpb.EntryConfChange {
+		l.changes = append(l.changes, l.last)
+	}
 	if e.GetTerm() != l.lastTerm() {
 		l.terms = append(l.terms, entryID{e.GetIndex(), e.GetTerm()})
 	}
 }
 
 func entrySize(e *raftpb.Entry) int { return len(e.Data) + 32 }
+
+func sizeOf(entries []*raftpb.Entry) (bytes int) {
+	for _, e := range entries {
+		bytes += entrySize(e)
+	}
+	return bytes
+}
 
 func (l *raftLog) truncated() uint64 { return l.terms[0].index }
 
@@ -92,25 +119,67 @@ func (l *raftLog) tailStart() uint64 { return l.last + 1 - uint64(len(l.tail)) }
 func (l *raftLog) append(entries []*raftpb.Entry) {
 	if first := entries[0].GetIndex(); first <= l.last {
 		l.terms = slices.DeleteFunc(l.terms, func(id entryID) bool { return id.index >= first })
-		l.tail, l.tailBytes = nil, 0
+		l.changes = slices.DeleteFunc(l.changes, func(index uint64) bool { return index >= first })
+		for n := len(l.tail); n > 0 && l.tail[n-1].GetIndex() >= first; n-- {
+			l.hold(-entrySize(l.tail[n-1]))
+			l.tail[n-1], l.tail = nil, l.tail[:n-1]
+		}
 	}
 	for _, e := range entries {
 		l.note(e)
 		l.tail = append(l.tail, e)
-		l.tailBytes += entrySize(e)
+		l.hold(entrySize(e))
 	}
-	for l.tailBytes > maxTailBytes {
-		l.evict(l.tailStart())
-	}
+	l.unstored += len(entries)
+}
+
+func (l *raftLog) hold(bytes int) {
+	l.tailBytes += bytes
+	l.tails.Add(int64(bytes))
 }
 
 // evict drops the entries up to index from memory.
 func (l *raftLog) evict(index uint64) {
-	for len(l.tail) > 0 && l.tail[0].GetIndex() <= index {
-		l.tailBytes -= entrySize(l.tail[0])
+	for len(l.tail) > l.unstored && l.tail[0].GetIndex() <= index {
+		l.hold(-entrySize(l.tail[0]))
 		l.tail[0] = nil
 		l.tail = l.tail[1:]
 	}
+}
+
+// shrink evicts while all tails together are over their budget, and this one over its share.
+func (l *raftLog) shrink(budget, share int) {
+	for len(l.tail) > l.unstored && l.tailBytes > share && l.tails.Load() > int64(budget) {
+		l.evict(l.tailStart())
+	}
+}
+
+// recent returns the entries from lo on that fit in maxBytes, and their size. There are
+// none if the first is not in memory.
+func (l *raftLog) recent(lo uint64, maxBytes int) (entries []*raftpb.Entry, bytes int) {
+	if lo < l.tailStart() || lo > l.last {
+		return nil, 0
+	}
+	entries = l.tail[lo-l.tailStart():]
+	for i, e := range entries {
+		if bytes+entrySize(e) > maxBytes {
+			return entries[:i], bytes
+		}
+		bytes += entrySize(e)
+	}
+	return entries, bytes
+}
+
+// entry returns an entry of the log, or its stub.
+func (l *raftLog) entry(index uint64) *raftpb.Entry {
+	if start := l.tailStart(); index >= start {
+		return l.tail[index-start]
+	}
+	kind := raftpb.EntryNormal
+	if slices.Contains(l.changes, index) {
+		kind = raftpb.EntryConfChange // Raft looks for those before it campaigns
+	}
+	return &raftpb.Entry{Index: &index, Term: new(l.terms[l.run(index)].term), Type: &kind, Data: onDisk}
 }
 
 // bytesUpTo estimates the size of the entries up to index.
@@ -125,6 +194,7 @@ func (l *raftLog) bytesUpTo(index uint64) int {
 func (l *raftLog) truncate(index uint64) entryID {
 	l.evict(index)
 	l.bytes -= l.bytesUpTo(index)
+	l.changes = slices.DeleteFunc(l.changes, func(change uint64) bool { return change <= index })
 	l.terms = l.terms[l.run(index):]
 	l.terms[0].index = index
 	return l.terms[0]
@@ -164,31 +234,13 @@ func (l *raftLog) Entries(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error) {
 	case hi > l.last+1:
 		return nil, raft.ErrUnavailable
 	}
-	var (
-		entries []*raftpb.Entry
-		size    uint64
-		full    bool
-	)
-	take := func(e *raftpb.Entry) bool {
-		size += uint64(entrySize(e))
-		if full = size > maxBytes && len(entries) > 0; !full {
-			entries = append(entries, e)
-			lo++
+	var entries []*raftpb.Entry
+	for size := uint64(0); lo < hi; lo++ {
+		e := l.entry(lo)
+		if size += uint64(entrySize(e)); size > maxBytes && len(entries) > 0 {
+			break
 		}
-		return !full
-	}
-	start := l.tailStart()
-	if end := min(hi, start); lo < end {
-		maxBytes = min(maxBytes, catchUpBytes)
-		if err := l.read(lo, end, take); err != nil {
-			return nil, err
-		}
-		if !full && lo < end {
-			return nil, fmt.Errorf("%w: shard %d's log lacks entry %d", disk.ErrCorrupt, l.shard, lo)
-		}
-	}
-	for !full && lo < hi {
-		take(l.tail[lo-start])
+		entries = append(entries, e)
 	}
 	return entries, nil
 }

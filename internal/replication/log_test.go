@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,7 +28,7 @@ func TestLogAgainstAModel(t *testing.T) {
 			l         *raftLog
 		)
 		reopen := func(t *rapid.T) {
-			if l, err = openLog(db, g.shard, truncated); err != nil {
+			if l, err = openLog(db, g.shard, truncated, new(atomic.Int64)); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -53,6 +54,7 @@ func TestLogAgainstAModel(t *testing.T) {
 				}
 				l.append(w.entries)
 				commit(w)
+				l.unstored = 0
 			},
 			"truncate": func(t *rapid.T) {
 				last := l.truncate(index(t))

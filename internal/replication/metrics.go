@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	leads, snapshots, snapshotBytes, checks, divergences, paced prometheus.Counter
+	leads, snapshots, snapshotBytes, checks, divergences, fetched, paced prometheus.Counter
 }
 
 func newMetrics(s *Store) metrics {
@@ -19,10 +19,12 @@ func newMetrics(s *Store) metrics {
 	}
 	gauge("replicas", "Replicas on this node.", func() float64 { return float64(s.count()) })
 	gauge("leading", "Shards that this node leads.", func() float64 { return float64(s.leading.Load()) })
+	gauge("log_memory_bytes", "Bytes of the logs' last entries that are kept in memory.", func() float64 { return float64(s.memory.tails.Load()) })
 	return metrics{
 		leads:         counter("leads_total", "Times that this node began to lead a shard."),
 		snapshots:     counter("snapshots_installed_total", "Snapshots that this node installed."),
 		snapshotBytes: counter("snapshot_received_bytes_total", "Bytes of snapshots that this node received."),
+		fetched:       counter("fetched_bytes_total", "Bytes of log that this node fetched from leaders, being behind or because they did not fit its window."),
 		checks:        counter("checksums_compared_total", "Checksums compared with another replica's."),
 		paced:         counter("paced_rounds_total", "Writes of the log after which this node rested, because its machine is short of processor time."),
 		divergences:   counter("divergences_total", "Checksums that differed from another replica's. Always a fault."),

@@ -15,7 +15,7 @@ import (
 var errNeedless = errors.New("the replica has all that the snapshot holds")
 
 func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
-	st, closeStream := s.newStream(conn, s.receiving)
+	st, closeStream := s.newStream(conn)
 	defer closeStream()
 	verdict := new(pb.Verdict)
 	switch err := s.takeSnapshot(st, from); {
@@ -29,7 +29,7 @@ func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
 
 func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	var offer pb.Offer
-	if err := st.read(&offer); err != nil {
+	if err := st.read(&offer, nil); err != nil {
 		return err
 	}
 	if offer.Applied == nil || offer.Desc.GetStart() > offer.Desc.GetEnd() || offer.Desc.GetEnd() > ident.Slices {
@@ -53,10 +53,8 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	defer stage.discard()
 	for last := false; !last; {
 		var chunk pb.Chunk
-		if err := st.read(&chunk); err != nil {
-			return err
-		}
-		if err := stage.add(&chunk); err != nil {
+		s.Queue.Yield()
+		if err := st.read(&chunk, func() error { return stage.add(&chunk) }); err != nil {
 			return err
 		}
 		s.metrics.snapshotBytes.Add(float64(chunk.SizeVT()))

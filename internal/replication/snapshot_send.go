@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -66,7 +67,7 @@ func (g *group) sendSnapshot(to ident.Node) error {
 	if err != nil {
 		return err
 	}
-	st, closeStream := s.newStream(conn, s.sending)
+	st, closeStream := s.newStream(conn)
 	defer closeStream()
 	if needless, err := ask(st, &pb.Offer{Desc: rows.desc.proto(), Applied: rows.applied}); err != nil || needless {
 		return err
@@ -74,13 +75,21 @@ func (g *group) sendSnapshot(to ident.Node) error {
 
 	chunk, size := new(pb.Chunk), 0
 	var sendErr error
+	slicer := admission.Slicer{Queue: s.Queue}
 	err = scan(view, g.machine.Spans(rows.desc), nil, func(key, value []byte) bool {
-		chunk.Keys = append(chunk.Keys, bytes.Clone(key))
-		chunk.Values = append(chunk.Values, bytes.Clone(value))
-		if size += len(key) + len(value); size >= chunkBytes {
-			sendErr = st.write(chunk)
-			chunk, size = new(pb.Chunk), 0
+		slicer.Step()
+		if size += len(key) + len(value); size < chunkBytes {
+			chunk.Keys, chunk.Values = append(chunk.Keys, bytes.Clone(key)), append(chunk.Values, bytes.Clone(value))
+			return true
 		}
+		// The last row, which may be large, is sent from where it lies.
+		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
+		var release func()
+		if release, sendErr = s.memory.out.reserve(s.ctx, size); sendErr == nil {
+			sendErr = st.write(chunk)
+			release()
+		}
+		chunk, size = new(pb.Chunk), 0
 		return sendErr == nil
 	})
 	// Rows that could not be read must never arrive as a shorter snapshot.
@@ -98,7 +107,7 @@ func ask(st *stream, m codec.Message) (needless bool, err error) {
 	if err := st.write(m); err != nil {
 		return false, err
 	}
-	if err := st.read(&v); err != nil {
+	if err := st.read(&v, nil); err != nil {
 		return false, err
 	}
 	if v.Refusal != "" {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"golang.org/x/time/rate"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -25,6 +25,8 @@ type Config struct {
 	Disk      *disk.Disk
 	Transport *transport.Transport
 	Advisor   Advisor
+	// Queue paces catching up, snapshots and checksums.
+	Queue *admission.Queue
 
 	Directory Machine // for ident.Directory
 	Actors    Machine // for every other shard
@@ -37,9 +39,9 @@ type Config struct {
 	LogBytes int
 	// CacheBytes bounds the machines' caches, over all shards. The default is 32 MiB.
 	CacheBytes int
-	// CopyRate bounds the snapshots that a node sends, and those that it
-	// receives, in bytes a second. The default is 32 MiB.
-	CopyRate int
+	// Memory bounds the entries and snapshots that are in memory, over all shards.
+	// The default is 64 MiB. See [memory].
+	Memory int
 	// CheckEvery is how often the node has some rows of a shard that it leads
 	// compared among the replicas. The default is 10 s, and see [restingPace].
 	CheckEvery time.Duration
@@ -66,8 +68,8 @@ type Store struct {
 	leading  atomic.Int64
 	barriers atomic.Uint64
 
-	sending, receiving throttle
-	checking           slots
+	memory                                   *memory
+	sending, receiving, checking, catchingUp slots
 	// rebuilding is held while a replica is replaced or removed. That waits for
 	// the disk, so it is not a mutex.
 	rebuilding slots
@@ -80,13 +82,15 @@ type Store struct {
 func New(c Config) *Store {
 	c.LogBytes = cmp.Or(c.LogBytes, 2<<30)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 32<<20)
-	c.CopyRate = cmp.Or(c.CopyRate, 32<<20)
+	c.Memory = cmp.Or(c.Memory, 64<<20)
 	c.CheckEvery = cmp.Or(c.CheckEvery, 10*time.Second)
 	s := &Store{
 		Config:     c,
 		self:       c.Disk.Node(),
-		sending:    throttle{make(slots, maxCopies), rate.NewLimiter(rate.Limit(c.CopyRate), chunkBytes)},
-		receiving:  throttle{make(slots, maxCopies), rate.NewLimiter(rate.Limit(c.CopyRate), chunkBytes)},
+		memory:     newMemory(c.Memory),
+		sending:    make(slots, maxCopies),
+		receiving:  make(slots, maxCopies),
+		catchingUp: make(slots, maxCatchingUp),
 		checking:   make(slots, 2),
 		rebuilding: make(slots, 1),
 		groups:     map[ident.Shard]*group{},
@@ -97,6 +101,7 @@ func New(c Config) *Store {
 	s.writer = startWriter(s)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
+	c.Transport.HandleCall(transport.KindFetch, s.serveFetch)
 	c.Transport.HandleStream(transport.KindSnapshot, s.receiveSnapshot)
 	return s
 }
@@ -235,7 +240,7 @@ type Status struct {
 	Leader                ident.Node
 	Term, Commit, Applied uint64
 	LastTerm, LastIndex   uint64
-	// Trailed is set if some other replica, perhaps a dead one, may have a replay to make.
+	// Trailed is set if some other replica, perhaps a dead one, lacks what was committed a beat ago.
 	Trailed bool
 }
 
@@ -253,7 +258,7 @@ func (g *group) status() Status {
 	defer g.mu.Unlock()
 	st := Status{
 		Descriptor: g.desc, Term: g.hard.term, Commit: g.hard.commit, Applied: g.applied.Index,
-		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor+littleMissed < g.hard.commit,
+		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor < g.commits[1],
 	}
 	if g.leader == g.id {
 		st.Leader = g.store.self

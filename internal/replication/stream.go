@@ -11,7 +11,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/limits"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -22,52 +21,38 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// throttle keeps copying from crowding out the work that clients wait for. It
-// is the node's, not a shard's: a dead node brings many copies at once.
-type throttle struct {
-	slots
-	bytes *rate.Limiter
-}
-
 // stream carries the messages of one snapshot, each framed by length and CRC.
 type stream struct {
-	ctx  context.Context
-	conn net.Conn
-	pace *rate.Limiter
+	ctx    context.Context
+	conn   net.Conn
+	memory *memory
 }
 
-func (s *Store) newStream(conn net.Conn, t throttle) (st *stream, closeStream func()) {
+func (s *Store) newStream(conn net.Conn) (st *stream, closeStream func()) {
 	stop := context.AfterFunc(s.ctx, func() { conn.Close() })
-	return &stream{s.ctx, conn, t.bytes}, func() {
+	return &stream{s.ctx, conn, s.memory}, func() {
 		stop()
 		conn.Close()
 	}
 }
 
-// admit waits until n more bytes may pass.
-func (st *stream) admit(n int) error {
-	for ; n > 0; n -= chunkBytes {
-		if err := st.pace.WaitN(st.ctx, min(n, chunkBytes)); err != nil {
-			return err
-		}
-	}
-	return st.conn.SetDeadline(time.Now().Add(streamTimeout))
-}
+func (st *stream) renewDeadline() error { return st.conn.SetDeadline(time.Now().Add(streamTimeout)) }
 
 func (st *stream) write(m codec.Message) error {
 	data := codec.Encode(m)
-	if err := st.admit(len(data)); err != nil {
+	if err := st.renewDeadline(); err != nil {
 		return err
 	}
 	head := binary.BigEndian.AppendUint32(nil, uint32(len(data)))
 	head = binary.BigEndian.AppendUint32(head, crc32.Checksum(data, castagnoli))
-	_, err := st.conn.Write(append(head, data...))
+	_, err := (&net.Buffers{head, data}).WriteTo(st.conn)
 	return err
 }
 
-func (st *stream) read(m codec.Message) error {
+// read decodes the next message. If use is set it is then called, while the message's memory is set aside.
+func (st *stream) read(m codec.Message, use func() error) error {
 	var head [8]byte
-	if err := st.admit(0); err != nil {
+	if err := st.renewDeadline(); err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(st.conn, head[:]); err != nil {
@@ -77,7 +62,14 @@ func (st *stream) read(m codec.Message) error {
 	if size > limits.Frame {
 		return errors.New("snapshot frame too large")
 	}
-	if err := st.admit(int(size)); err != nil {
+	if use != nil {
+		release, err := st.memory.in.reserve(st.ctx, int(size))
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	if err := st.renewDeadline(); err != nil {
 		return err
 	}
 	data := make([]byte, size)
@@ -87,5 +79,8 @@ func (st *stream) read(m codec.Message) error {
 	if crc32.Checksum(data, castagnoli) != binary.BigEndian.Uint32(head[4:]) {
 		return errors.New("snapshot frame damaged on its way")
 	}
-	return m.UnmarshalVT(data)
+	if err := m.UnmarshalVT(data); err != nil || use == nil {
+		return err
+	}
+	return use()
 }

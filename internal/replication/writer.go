@@ -34,7 +34,7 @@ func (wr write) mustSync() bool { return wr.hard != nil || len(wr.entries) > 0 }
 const maxUnsynced = 64
 
 // writer makes the log writes of all groups durable. Its queue is bounded by what
-// Raft lets each group have in flight.
+// followers let in (see fetch.go), and what leaders' journals propose.
 //
 // It has two stages. The first puts all that is queued into the store, as one round,
 // and does not wait for the sync. The second waits, and releases the votes and
@@ -117,8 +117,8 @@ func (w *writer) writeLoop() {
 			return
 		}
 		for _, wr := range r.writes {
-			if wr.readable != nil {
-				wr.g.do(func() { wr.g.release(wr.readable) })
+			if wr.g != nil {
+				wr.g.stored(wr)
 			}
 		}
 		rest := w.restAfter(began, r)
@@ -165,7 +165,9 @@ func (w *writer) acknowledgeLoop() {
 			} else if failure == nil {
 				wr.g.do(func() {
 					wr.g.writing--
+					wr.g.written++
 					wr.g.release(wr.then...)
+					wake.Up(wr.g.progressed)
 				})
 			}
 		}

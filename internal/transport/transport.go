@@ -46,6 +46,7 @@ const (
 	KindStats
 	KindDetour
 	KindQuarantine
+	KindFetch
 )
 
 // MaxPayload is the size of the largest post, call or answer.

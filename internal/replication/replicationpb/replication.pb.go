@@ -709,7 +709,13 @@ type Message struct {
 	// On a heartbeat: the receiver lacks much of what is committed.
 	FarBehind bool `protobuf:"varint,21,opt,name=far_behind,json=farBehind,proto3" json:"far_behind,omitempty"`
 	// On a heartbeat: the answer may wait for the receiver's own next beat.
-	Unhurried     bool `protobuf:"varint,22,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	Unhurried bool `protobuf:"varint,22,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	// On a follower's answer: how many bytes of entries it may be sent beyond those that it has acknowledged.
+	Window uint32 `protobuf:"varint,23,opt,name=window,proto3" json:"window,omitempty"`
+	// On an append without entries: the leader has some after index, which the receiver must fetch.
+	Withheld *Withheld `protobuf:"bytes,24,opt,name=withheld,proto3" json:"withheld,omitempty"`
+	// On a heartbeat or its answer: the sender is being kept waiting for a processor.
+	Starved       bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -898,6 +904,164 @@ func (x *Message) GetUnhurried() bool {
 	return false
 }
 
+func (x *Message) GetWindow() uint32 {
+	if x != nil {
+		return x.Window
+	}
+	return 0
+}
+
+func (x *Message) GetWithheld() *Withheld {
+	if x != nil {
+		return x.Withheld
+	}
+	return nil
+}
+
+func (x *Message) GetStarved() bool {
+	if x != nil {
+		return x.Starved
+	}
+	return false
+}
+
+type Withheld struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         uint32                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`   // to set aside for them, as far as the leader knows
+	Needed        bool                   `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"` // the group is waiting for this replica
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Withheld) Reset() {
+	*x = Withheld{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Withheld) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Withheld) ProtoMessage() {}
+
+func (x *Withheld) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
+func (*Withheld) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Withheld) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Withheld) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
+}
+
+// Fetch asks a leader for the entries after one. The answer is an append, or empty.
+type Fetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	From          uint64                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"` // the replica that asks
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	After         uint64                 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
+	Bytes         uint32                 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"` // at most
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fetch) Reset() {
+	*x = Fetch{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fetch) ProtoMessage() {}
+
+func (x *Fetch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
+func (*Fetch) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Fetch) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Fetch) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Fetch) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Fetch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Fetch) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Fetch) GetBytes() uint32 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // A snapshot is an Offer, a Verdict, Chunks, and a second Verdict.
 type Offer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -909,7 +1073,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -921,7 +1085,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1098,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Offer) GetDesc() *Descriptor {
@@ -961,7 +1125,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1137,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1150,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Verdict) GetRefusal() string {
@@ -1014,7 +1178,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1190,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1203,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Chunk) GetKeys() [][]byte {
@@ -1075,7 +1239,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1251,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1264,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -1183,7 +1347,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xc4\x04\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xb2\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1209,7 +1373,20 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\rfollower_beat\x18\x14 \x01(\x03R\ffollowerBeat\x12\x1d\n" +
 	"\n" +
 	"far_behind\x18\x15 \x01(\bR\tfarBehind\x12\x1c\n" +
-	"\tunhurried\x18\x16 \x01(\bR\tunhurried\"s\n" +
+	"\tunhurried\x18\x16 \x01(\bR\tunhurried\x12\x16\n" +
+	"\x06window\x18\x17 \x01(\rR\x06window\x12:\n" +
+	"\bwithheld\x18\x18 \x01(\v2\x1e.keelhaul.replication.WithheldR\bwithheld\x12\x18\n" +
+	"\astarved\x18\x19 \x01(\bR\astarved\"8\n" +
+	"\bWithheld\x12\x14\n" +
+	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x16\n" +
+	"\x06needed\x18\x02 \x01(\bR\x06needed\"\x87\x01\n" +
+	"\x05Fetch\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x04R\x04from\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\rR\x05bytes\"s\n" +
 	"\x05Offer\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\"?\n" +
@@ -1238,7 +1415,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil), // 0: keelhaul.replication.Descriptor
 	(*Replica)(nil),    // 1: keelhaul.replication.Replica
@@ -1251,26 +1428,29 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Split)(nil),      // 8: keelhaul.replication.Split
 	(*Check)(nil),      // 9: keelhaul.replication.Check
 	(*Message)(nil),    // 10: keelhaul.replication.Message
-	(*Offer)(nil),      // 11: keelhaul.replication.Offer
-	(*Verdict)(nil),    // 12: keelhaul.replication.Verdict
-	(*Chunk)(nil),      // 13: keelhaul.replication.Chunk
-	(*Checksum)(nil),   // 14: keelhaul.replication.Checksum
+	(*Withheld)(nil),   // 11: keelhaul.replication.Withheld
+	(*Fetch)(nil),      // 12: keelhaul.replication.Fetch
+	(*Offer)(nil),      // 13: keelhaul.replication.Offer
+	(*Verdict)(nil),    // 14: keelhaul.replication.Verdict
+	(*Chunk)(nil),      // 15: keelhaul.replication.Chunk
+	(*Checksum)(nil),   // 16: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
-	1, // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
-	0, // 1: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
-	3, // 2: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
-	5, // 3: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
-	8, // 4: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
-	9, // 5: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
-	5, // 6: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
-	0, // 7: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
-	3, // 8: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
+	0,  // 1: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
+	3,  // 2: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
+	5,  // 3: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
+	8,  // 4: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
+	9,  // 5: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
+	5,  // 6: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
+	11, // 7: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
+	0,  // 8: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
+	3,  // 9: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1289,7 +1469,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

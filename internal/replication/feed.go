@@ -1,0 +1,193 @@
+package replication
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/transport"
+)
+
+// The follower decides how much it is sent. Each of its answers has a window, and the leader
+// pushes entries that are in memory and fit. It withholds any others and says so, and the
+// follower fetches them when it has the memory and the time: see fetch.go. Fetches use the
+// connection for calls, so a heartbeat waits behind no more than the windows.
+//
+// Raft cannot be told to withhold. So its appends are only cues, and those that are sent are
+// made here, from the same log. That is safe, since any run of a leader's entries is a valid
+// append in its term. Raft still finds where the logs agree, and counts the acknowledgements.
+
+// firstWindow is assumed until a follower has acknowledged something. It is for a new leader's first entries.
+const firstWindow = 4 << 10
+
+// feed is what a leader has sent to one follower.
+type feed struct {
+	window  int
+	sent    uint64   // the follower has the log up to here, or will if nothing is lost
+	flights []flight // not yet acknowledged
+	flying  int      // their bytes
+	offered uint64   // the entry that it was last told to fetch
+	// check is set by the answer to a heartbeat, and by a rejection. Raft's next cue is then
+	// followed even with nothing to send, since the answer to an empty append shows what was lost.
+	check bool
+}
+
+type flight struct {
+	last  uint64
+	bytes int
+}
+
+func (f *feed) acknowledged(index uint64) {
+	f.sent = max(f.sent, index)
+	for len(f.flights) > 0 && f.flights[0].last <= index {
+		f.flying -= f.flights[0].bytes
+		f.flights = f.flights[1:]
+	}
+}
+
+func (g *group) progress(id uint64) (found tracker.Progress, ok bool) {
+	g.raft.WithProgress(func(of uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if of == id {
+			found, ok = pr, true
+		}
+	})
+	return found, ok
+}
+
+// feed sends a follower what it lacks and has room for.
+//
+// Raft would also tell it of each commit at once, and it would answer, which doubles the packets
+// of an append. Nobody waits for a follower to apply, so that news rides on the next append or beat.
+func (g *group) feed(id uint64, cued bool) {
+	p := g.peers[id]
+	if g.role != raft.StateLeader || p == nil {
+		return
+	}
+	f, last := &p.feed, g.entries.last
+	pr, ok := g.progress(id)
+	probing, check := pr.State == tracker.StateProbe, cued && f.check
+	if !ok || pr.State == tracker.StateSnapshot || probing && !check {
+		return
+	}
+	if probing { // whatever was on its way is lost, or will be rejected
+		*f = feed{window: min(f.window, firstWindow), sent: pr.Next - 1}
+	}
+	f.acknowledged(pr.Match)
+	if f.sent < g.entries.truncated() {
+		g.raft.ReportUnreachable(id) // Raft goes back to what is acknowledged, and asks for a snapshot
+		return
+	}
+
+	entries, bytes := g.entries.recent(f.sent+1, f.window-f.flying)
+	offer := len(entries) == 0 && f.flying == 0 && f.sent < last && !probing
+	if len(entries) == 0 && !check && (!offer || f.offered == f.sent+1) {
+		return
+	}
+	w := g.appendAfter(f.sent, id, entries)
+	if f.check = false; offer {
+		f.offered, w.Withheld = f.sent+1, g.withheld(id, f.sent+1)
+	} else if len(entries) > 0 {
+		f.sent += uint64(len(entries))
+		f.flights, f.flying = append(f.flights, flight{f.sent, bytes}), f.flying+bytes
+	}
+	if !g.store.post(p.node, w) {
+		g.raft.ReportUnreachable(id)
+	}
+}
+
+// appendAfter makes an append of entries that follow an index in the log.
+func (g *group) appendAfter(index, to uint64, entries []*raftpb.Entry) *pb.Message {
+	term, _ := g.entries.Term(index)
+	w := &pb.Message{
+		Shard: uint32(g.shard), Epoch: g.epoch, Floor: g.floor, Type: int32(raftpb.MsgApp),
+		From: g.id, To: to, Term: g.hard.term, Index: index, LogTerm: term, Commit: g.hard.commit,
+	}
+	for _, e := range entries {
+		w.Entries = append(w.Entries, wireEntry(e))
+	}
+	return w
+}
+
+func (g *group) withheld(id, index uint64) *pb.Withheld {
+	return &pb.Withheld{Bytes: uint32(entrySize(g.entries.entry(index))), Needed: g.needs(id, index)}
+}
+
+// needs reports whether anything waits for a replica that lacks the log from index on: that
+// very entry, a hand-over, or a quorum that cannot be counted on without it.
+func (g *group) needs(id, index uint64) bool {
+	now := g.store.now()
+	return index > g.hard.commit || g.raft.BasicStatus().LeadTransferee == id || !g.desc.hasQuorum(func(other uint64) bool {
+		pr, _ := g.progress(other)
+		return other == g.id || other != id && pr.Match >= g.hard.commit &&
+			g.responsive(other, now) && g.store.Advisor.Willing(g.peers[other].node)
+	})
+}
+
+// serveFetch answers a [pb.Fetch]. It leaves the connection's reader first, since it may read the disk.
+func (s *Store) serveFetch(from ident.Node, payload []byte, answer func([]byte)) {
+	var ask pb.Fetch
+	if ask.UnmarshalVT(payload) == nil {
+		// Close stops each replica before it waits for the tasks, so none is added too late.
+		if g := s.group(ident.Shard(ask.Shard)); g != nil && g.do(func() { s.tasks.Go(func() { g.serve(from, &ask, answer) }) }) {
+			return
+		}
+	}
+	answer(nil)
+}
+
+func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
+	s, first, room := g.store, ask.After+1, int(min(ask.Bytes, transport.MaxPayload/2))
+	// While that holds the entries are the ones asked for: a leader never overwrites its own log.
+	ifValid := func(f func()) (valid bool) {
+		g.do(func() {
+			p := g.peers[ask.From]
+			valid = g.role == raft.StateLeader && g.hard.term == ask.Term && g.epoch == ask.Epoch &&
+				p != nil && p.node == from && ask.After >= g.entries.truncated() && ask.After <= g.entries.last
+			if valid {
+				f()
+			}
+		})
+		return valid
+	}
+	var (
+		reply     []byte
+		needed    bool
+		entries   []*raftpb.Entry
+		need      int
+		tailStart uint64
+		w         *pb.Message
+	)
+	defer func() { answer(reply) }()
+	if ifValid(func() { needed = g.needs(ask.From, first) }) && !needed {
+		s.Queue.Yield()
+	}
+	release, err := s.memory.read.reserve(s.ctx, room)
+	if err != nil {
+		return
+	}
+	defer release()
+	ifValid(func() {
+		if tailStart = g.entries.tailStart(); first >= tailStart && first <= g.entries.last {
+			entries, _ = g.entries.recent(first, room)
+			entries, need = slices.Clone(entries), entrySize(g.entries.entry(first))
+		}
+	})
+	if first < tailStart {
+		entries, need, err = g.entries.load(first, tailStart, room)
+	}
+	if ifValid(func() {
+		if w = g.appendAfter(ask.After, ask.From, entries); err != nil {
+			g.fail(err)
+		} else if len(entries) == 0 && need > 0 {
+			w.Withheld = &pb.Withheld{Bytes: uint32(need), Needed: needed}
+		}
+	}) && err == nil {
+		w.Syncs = s.Disk.Syncs()
+		reply = codec.Encode(w)
+	}
+}

@@ -1,0 +1,165 @@
+package replication
+
+import (
+	"context"
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+// A follower fetches what its leader has withheld (see feed.go) a piece at a time. It sets the
+// memory aside before it asks, and asks again only when the piece is synced and applied. Unless
+// the group is waiting for it, that is background work: as fast as can be on an idle node, and
+// a small share of a busy one. So a node that returns to many leaders is never buried.
+
+const (
+	// maxWindow bounds a window, and the committed entries that an applier holds.
+	maxWindow = limits.MessageFull
+	// pieceBytes is how much of a log is read or fetched at once, unless one entry is more.
+	pieceBytes = limits.EntryFull
+	// maxCatchingUp is how many pieces a node fetches at once in the background. They pass
+	// through its one writer, ahead of entries that clients are waiting for.
+	maxCatchingUp = 4
+)
+
+// window is how many bytes this replica's leader may send beyond those that are synced.
+// It closes while the applier is behind.
+func (g *group) window() int {
+	return max(min(g.store.share(g.store.memory.forWindows), maxWindow)-g.applying, 0)
+}
+
+// fetcher is a follower's part in that.
+type fetcher struct {
+	offer      *pb.Message        // the latest word of withheld entries, until it is taken up
+	fetched    entryID            // where the last piece ended, and its leader's term
+	endFetch   context.CancelFunc // set while the goroutine runs
+	progressed chan struct{}      // a write is synced or applied, or an offer has come
+	atLeisure  atomic.Bool        // it is catching up, and nothing waits for it
+}
+
+// noteWithheld runs once Raft has seen an append.
+func (g *group) noteWithheld(w *pb.Message) {
+	if g.stopped || w.Withheld == nil || w.Term != g.hard.term || w.From != g.leader {
+		return
+	}
+	g.offer = w
+	g.atLeisure.Store(!w.Withheld.Needed)
+	wake.Up(g.progressed)
+	if g.endFetch == nil {
+		var ctx context.Context
+		ctx, g.endFetch = context.WithCancel(g.store.ctx)
+		leader := g.peers[g.leader].node
+		g.store.tasks.Go(func() {
+			for g.fetch(ctx, leader) {
+			}
+		})
+	}
+}
+
+// stopFetching runs when the leader changes, and when nothing is left to fetch.
+func (g *group) stopFetching() {
+	if g.endFetch != nil {
+		g.endFetch()
+	}
+	g.offer, g.endFetch = nil, nil
+	g.atLeisure.Store(false)
+}
+
+// fetch takes up the latest offer, and reports whether there is another. If it fails,
+// the leader repeats the offer within a beat.
+func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
+	s := g.store
+	// ctx ends under the lock, so while it lasts the leader is the same.
+	locked := func(f func()) (ran bool) {
+		g.do(func() {
+			if ran = ctx.Err() == nil; ran {
+				f()
+			}
+		})
+		return ran
+	}
+	// settle waits until what the replica has now is synced, and applied as far as it is committed.
+	settle := func() {
+		var writes, commit uint64
+		locked(func() { writes, commit = g.written+uint64(g.writing), g.hard.commit })
+		for done := false; locked(func() { done = g.written >= writes && g.applied.Index >= commit }) && !done; {
+			select {
+			case <-g.progressed:
+			case <-ctx.Done():
+			}
+		}
+	}
+
+	settle()
+	defer g.awaitTurn(ctx)()
+	var ask pb.Fetch
+	if !locked(func() {
+		o := g.offer
+		if g.offer = nil; g.fetched.term != o.Term {
+			g.fetched = entryID{term: o.Term}
+		}
+		ask = pb.Fetch{
+			Shard: o.Shard, Epoch: o.Epoch, From: g.id, Term: o.Term,
+			After: max(o.Index, g.fetched.index), Bytes: max(o.Withheld.Bytes, pieceBytes),
+		}
+	}) {
+		return false
+	}
+	if release, err := s.memory.in.reserve(ctx, int(ask.Bytes)); err == nil {
+		defer release()
+		if w := s.call(ctx, leader, &ask); w != nil && locked(func() {
+			g.receive(leader, w)
+			if n := len(w.Entries); n > 0 {
+				if term, _ := g.entries.Term(w.Entries[n-1].Index); term == w.Entries[n-1].Term {
+					g.fetched.index = w.Entries[n-1].Index // an offer may be repeated before the leader knows
+				}
+			}
+		}) {
+			settle()
+		}
+	}
+	locked(func() {
+		if again = g.offer != nil; !again {
+			g.stopFetching()
+		}
+	})
+	return again
+}
+
+// awaitTurn waits for a turn at catching up, or until the group needs this replica.
+func (g *group) awaitTurn(ctx context.Context) (done func()) {
+	s := g.store
+	for g.atLeisure.Load() && ctx.Err() == nil {
+		select {
+		case s.catchingUp <- struct{}{}:
+			s.Queue.Yield()
+			return s.catchingUp.give
+		case <-g.progressed:
+		case <-ctx.Done():
+		}
+	}
+	return func() {}
+}
+
+// call returns the leader's append, or nil.
+func (s *Store) call(ctx context.Context, leader ident.Node, ask *pb.Fetch) *pb.Message {
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	defer cancel()
+	payload, err := s.Transport.Call(ctx, leader, transport.KindFetch, codec.Encode(ask))
+	if err != nil || len(payload) == 0 {
+		return nil
+	}
+	w, err := decodeMessage(payload)
+	if err != nil || w.To != ask.From || w.Term != ask.Term {
+		s.Env.Log.Warn("dropped a malformed answer to a fetch", "from", leader, "err", err)
+		return nil
+	}
+	s.Disk.Witness(leader, w.Syncs)
+	s.metrics.fetched.Add(float64(len(payload)))
+	return w
+}
