@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"encoding/json"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 // trio is three nodes with one shard, whose replicas are listed in order of preference.
@@ -48,42 +51,74 @@ func (r trio) pay() (took time.Duration) {
 	return time.Since(began)
 }
 
-// carryOn makes an absence so long that the replay is put off, by 7 s at least.
+// carryOn makes a long absence, in which 12 MB are written.
 func (r trio) carryOn() {
 	time.Sleep(5 * time.Minute)
+	body := fmt.Appendf(nil, `{"cents": 1, "note": "%s"}`, strings.Repeat("x", 12e6/r.missed))
 	for range r.missed {
-		r.pay()
+		_, err := r.Client.Send(r.t.Context(), client.Message{Type: "shipment", Key: "1", Name: "payment", Body: body})
+		r.Must(err)
 	}
+}
+
+// narrow leaves the absentee links over which those take more than 7 s.
+func (r trio) narrow() {
+	r.Net.Degrade([]string{r.host.IP, r.second.IP}, []string{r.absentee.IP}, memnet.Conditions{Delay: 150 * time.Millisecond})
 }
 
 func (r trio) cut() { r.Net.Cut([]string{r.absentee.IP}, []string{r.host.IP, r.second.IP}) }
 
+var absences = map[string]struct{ begin, end func(trio) }{
+	"cut":     {trio.cut, func(r trio) { r.Net.Heal() }},
+	"restart": {func(r trio) { r.Must(r.absentee.Stop()) }, func(r trio) { r.absentee.Start() }},
+}
+
+// wholeAfter watches for 45 s, and says when the first and the last of the others called the shard whole.
+func (r trio) wholeAfter() (first, last time.Duration) {
+	back := time.Now()
+	after := map[string]time.Duration{}
+	for ; time.Since(back) < 45*time.Second; time.Sleep(20 * time.Millisecond) {
+		for _, n := range []*memcluster.Node{r.host, r.second} {
+			_, was := after[n.IP]
+			switch is := r.view(n).Shards.UnderReplicated == 0; {
+			case was && !is:
+				r.t.Fatalf("%s called the shard whole after %v, and has taken that back", n.IP, after[n.IP])
+			case is && !was:
+				after[n.IP] = time.Since(back)
+			}
+		}
+	}
+	if len(after) < 2 {
+		r.t.Fatalf("the shard was never whole for both: %v", after)
+	}
+	return min(after[r.host.IP], after[r.second.IP]), max(after[r.host.IP], after[r.second.IP])
+}
+
 func TestShardIsUnderReplicatedUntilItsReplicaHasCaughtUp(t *testing.T) {
-	for name, absence := range map[string]struct{ begin, end func(trio) }{
-		"cut":     {trio.cut, func(r trio) { r.Net.Heal() }},
-		"restart": {func(r trio) { r.Must(r.absentee.Stop()) }, func(r trio) { r.absentee.Start() }},
-	} {
+	for name, absence := range absences {
 		t.Run(name, func(t *testing.T) {
 			runTrio(t, func(r trio) {
 				absence.begin(r)
 				r.carryOn()
 				absence.end(r)
-
-				back := time.Now()
-				wholeAfter := map[string]time.Duration{}
-				for ; time.Since(back) < 45*time.Second; time.Sleep(20 * time.Millisecond) {
-					for _, n := range []*memcluster.Node{r.host, r.second} {
-						_, was := wholeAfter[n.IP]
-						switch is := r.view(n).Shards.UnderReplicated == 0; {
-						case was && !is:
-							r.t.Fatalf("%s called the shard whole after %v, and has taken that back", n.IP, wholeAfter[n.IP])
-						case is && !was:
-							wholeAfter[n.IP] = time.Since(back)
-						}
-					}
+				r.narrow()
+				if first, _ := r.wholeAfter(); first < 7*time.Second {
+					r.t.Errorf("the shard was whole too soon: after %v", first)
 				}
-				if min(wholeAfter[r.host.IP], wholeAfter[r.second.IP]) < 7*time.Second {
-					r.t.Errorf("the shard was whole too soon, or never: %v", wholeAfter)
+			})
+		})
+	}
+}
+
+func TestShardIsSoonWholeOnIdleMachines(t *testing.T) {
+	for name, absence := range absences {
+		t.Run(name, func(t *testing.T) {
+			runTrio(t, func(r trio) {
+				absence.begin(r)
+				r.carryOn()
+				absence.end(r)
+				if _, last := r.wholeAfter(); last > 4*time.Second { // most of it is gossip's
+					r.t.Errorf("the shard was whole only after %v", last)
 				}
 			})
 		})
@@ -97,6 +132,7 @@ func TestNodeThatIsBehindIsReadyOnceItCanPassSendsOn(t *testing.T) {
 		r.cut()
 		r.carryOn()
 		r.Net.Heal()
+		r.narrow()
 		for !r.view(r.absentee).InMajority {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -112,6 +148,7 @@ func TestStopWhileAReplicaIsBehindStallsNothing(t *testing.T) {
 		r.cut()
 		r.carryOn()
 		r.Net.Heal()
+		r.narrow()
 		time.Sleep(5 * time.Second)
 		if n := r.view(r.host).Nodes[2]; n.State != api.NodeAlive || !n.Behind {
 			r.t.Fatalf("the absentee is %+v", n)
@@ -119,6 +156,7 @@ func TestStopWhileAReplicaIsBehindStallsNothing(t *testing.T) {
 
 		stopped := make(chan error, 1)
 		go func() { stopped <- r.second.Stop() }()
+		time.AfterFunc(time.Second, r.Net.Heal)
 		var longest time.Duration
 		for began := time.Now(); time.Since(began) < 4*time.Second; time.Sleep(10 * time.Millisecond) {
 			longest = max(longest, r.pay())

@@ -7,18 +7,17 @@ import (
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-func TestReplayAfterALongAbsenceWaitsUnlessItIsNeeded(t *testing.T) {
+func TestReturningReplicaCatchesUpAtOnce(t *testing.T) {
 	for name, story := range map[string]struct {
-		away        time.Duration
-		missed      int
-		needed      bool
-		least, most time.Duration
+		away   time.Duration
+		missed int
+		needed bool
 	}{
-		"a short absence":    {away: 20 * time.Second, missed: 2048, most: 2 * time.Second},
-		"a long one":         {away: 5 * time.Minute, missed: 2048, least: 7 * time.Second, most: 32 * time.Second},
-		"from a quiet shard": {away: 5 * time.Minute, missed: 128, least: 7 * time.Second, most: 46 * time.Second},
-		"from an idle one":   {away: 5 * time.Minute, missed: 16, most: 2 * time.Second},
-		"but it is needed":   {away: 5 * time.Minute, missed: 2048, needed: true, most: 3 * time.Second},
+		"a short absence":    {away: 20 * time.Second, missed: 2048},
+		"a long one":         {away: 5 * time.Minute, missed: 2048},
+		"from a quiet shard": {away: 5 * time.Minute, missed: 128},
+		"from an idle one":   {away: 5 * time.Minute, missed: 16},
+		"and it is needed":   {away: 5 * time.Minute, missed: 2048, needed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, three, func(t *testing.T, w *world) {
@@ -31,17 +30,14 @@ func TestReplayAfterALongAbsenceWaitsUnlessItIsNeeded(t *testing.T) {
 
 				w.Net.Heal()
 				healed := time.Now()
-				if time.Sleep(time.Second); story.needed {
+				if story.needed {
 					w.Nodes[1].Crash()
 					w.set(l, 1, []byte("the leader never loses its quorum"))
 				}
-				for laggard.Store.Replicas()[0].Applied < uint64(story.missed) && time.Since(healed) < time.Minute {
-					time.Sleep(100 * time.Millisecond)
-				}
-				if took := time.Since(healed); took < story.least || took > story.most {
+				w.converge(laggard)
+				if took := time.Since(healed); took > 1500*time.Millisecond {
 					t.Errorf("it caught up after %v", took)
 				}
-				w.converge(laggard)
 			})
 		})
 	}
