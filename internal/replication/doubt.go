@@ -46,9 +46,10 @@ func (g *group) needsNoWord() bool {
 }
 
 // farBehind is the leader's word that the receiver of a heartbeat lacks what was committed
-// a whole beat ago. The heartbeat's Commit is no more than that replica has acknowledged.
+// a whole beat ago. The heartbeat's Commit is no more than that replica has acknowledged,
+// which to a new leader may be nothing.
 func (g *group) farBehind(beat *raftpb.Message, to *peer) bool {
-	return to.copying || beat.GetCommit() < g.commits[1]
+	return to.copying || max(beat.GetCommit(), to.applied) < g.commits[1]
 }
 
 // reassure takes that word. A node that was paused first reads heartbeats from
