@@ -34,14 +34,30 @@ func (q *fairQueue) bytes(key Flow) int {
 	return 0
 }
 
-func (q *fairQueue) push(t *Task) {
-	f := q.flows[t.Flow]
+func (q *fairQueue) flow(key Flow) *flow {
+	f := q.flows[key]
 	if f == nil {
 		if f = new(flow); q.flows == nil {
 			q.flows = map[Flow]*flow{}
 		}
-		q.flows[t.Flow] = f
+		q.flows[key] = f
 	}
+	return f
+}
+
+// charge accounts for a task that is not to wait, if its flow has none waiting and has
+// not had more than its share.
+func (q *fairQueue) charge(t *Task) bool {
+	f := q.flow(t.Flow)
+	if !f.empty() || f.time > q.now+1 {
+		return false
+	}
+	f.time = max(f.time, q.now) + t.Cost
+	return true
+}
+
+func (q *fairQueue) push(t *Task) {
+	f := q.flow(t.Flow)
 	if f.empty() {
 		q.arrived++
 		f.time, f.arrived = max(f.time, q.now), q.arrived

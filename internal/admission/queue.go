@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -173,7 +174,7 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 	tasks := []*Task{s.nextBackground()}
 	for {
 		if q.closed {
-			s.credit = maxQuantum // to empty the queue
+			s.credit = math.Inf(1) // to empty the queue
 		}
 		for t := s.next(r.now); t != nil; t = s.next(r.now) {
 			tasks = append(tasks, t)

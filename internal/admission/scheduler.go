@@ -6,9 +6,13 @@ const (
 	// roundTarget is how long the processors should take over one round's work. It is the
 	// delay that overload adds to each step of a commit, a heartbeat or a light caller's request.
 	roundTarget = 3 * time.Millisecond
-	// A round lets out between these, in small sends. The least is what a node still does
-	// when its rounds are long for reasons of others' making.
-	minQuantum, maxQuantum = 16, 4096
+	// A round lets out at least minQuantum small sends, which is what a node still does when its
+	// rounds are long for reasons of others' making. The most is about twice what a core gets
+	// through in roundTarget, or a spell of cheap work would open the door to a flood.
+	minQuantum, maxQuantumPerCore = 16, 128
+
+	// spareCost is what idle flows may start in a round beyond its quantum.
+	spareCost = 4
 
 	// MaxWait is how long a client's task may wait. It is refused then and not on arrival, since
 	// to answer at once would only bring a caller that ignores Retry-After straight back.
@@ -28,6 +32,7 @@ type scheduler struct {
 
 	quantum float64 // what a round may let out
 	credit  float64 // what this one still may; its last task can overdraw it
+	spare int // what idle flows may still start at once in this round
 	limited bool    // something has had to wait in this round
 
 	foreground [Background]fairQueue
@@ -42,13 +47,20 @@ func newScheduler(cores int) scheduler {
 
 func (s *scheduler) foregroundWaits() bool { return s.waiting[Client]+s.waiting[Promised] > 0 }
 
-// pass reports whether a task may start without waiting, and if so charges for it.
+// pass reports whether a task may start without waiting, and if so charges for it. Beside a
+// backlog, the first task of an idle flow may: it would be next anyway, a round later.
 func (s *scheduler) pass(t *Task) bool {
-	if t.Class == Background || s.credit <= 0 || s.foregroundWaits() {
+	switch {
+	case t.Class == Background:
 		return false
+	case s.credit > 0 && !s.foregroundWaits():
+		s.credit -= float64(t.Cost)
+		return true
+	case t.Cost <= s.spare && s.foreground[t.Class].charge(t):
+		s.spare -= t.Cost
+		return true
 	}
-	s.credit -= float64(t.Cost)
-	return true
+	return false
 }
 
 // add has a task wait.
@@ -86,10 +98,10 @@ type round struct {
 
 // endRound gives the next round its credit, and returns the tasks that have waited too long.
 func (s *scheduler) endRound(r round) (refused []*Task) {
-	if s.limited && r.debt == 0 {
+	if r.debt == 0 && (s.limited || r.busy > roundTarget) {
 		// A quarter of the way to what would have met the target, so that one pause changes little.
 		ratio := min(max(float64(roundTarget)/float64(max(r.busy, 1)), 0.5), 2)
-		s.quantum = min(max(s.quantum*(3+ratio)/4, minQuantum), maxQuantum)
+		s.quantum = min(max(s.quantum*(3+ratio)/4, minQuantum), float64(maxQuantumPerCore*s.cores))
 	}
 	if r.debt > 0 {
 		// Idle processors are then no reason to go faster: the disk may be what is short.
@@ -98,7 +110,7 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 	} else {
 		s.credit = s.quantum
 	}
-	s.limited = false
+	s.limited, s.spare = false, spareCost
 
 	for class := range Background {
 		s.foreground[class].expire(
