@@ -55,7 +55,7 @@ func System(log *slog.Logger) Env {
 		Now:     time.Now,
 		Rand:    rand.New(systemSource{}),
 		Net:     sockets{},
-		FS:      vfs.Default,
+		FS:      realFS,
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
 		Waited:  func() time.Duration { return threadsWaited(threads) },

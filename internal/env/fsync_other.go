@@ -1,0 +1,8 @@
+//go:build !linux
+
+package env
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// realFS is the real file system. See fsync_linux.go.
+var realFS = vfs.Default
