@@ -32,7 +32,7 @@ type scheduler struct {
 
 	quantum float64 // what a round may let out
 	credit  float64 // what this one still may; its last task can overdraw it
-	spare int // what idle flows may still start at once in this round
+	spare   int     // what idle flows may still start at once in this round
 	limited bool    // something has had to wait in this round
 
 	foreground [Background]fairQueue
@@ -114,7 +114,9 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 
 	for class := range Background {
 		s.foreground[class].expire(
-			func(t *Task) bool { return t.expired(r.now) || class == Client && r.now.Sub(t.queued) >= MaxWait },
+			func(t *Task) bool {
+				return t.expired(r.now) || class == Client && !t.Patient && r.now.Sub(t.queued) >= MaxWait
+			},
 			func(t *Task) { s.waiting[class], refused = s.waiting[class]-1, append(refused, t) })
 	}
 	return refused

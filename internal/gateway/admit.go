@@ -22,6 +22,26 @@ func (g *Gateway) admit(x *exchange, bytes int) *api.Error {
 	return refusal
 }
 
+// A TLS handshake is as much work as handshakeCost small sends, and waits for up to handshakeWait.
+const handshakeCost, handshakeWait = 8, 10 * time.Second
+
+// AdmitHandshake waits until the node has time for a TLS handshake. Callers whose requests
+// are slow open more connections, so unpaced handshakes would make overload feed itself.
+// Nobody has shown a token yet, so together they are one flow.
+func (f *Front) AdmitHandshake() error {
+	g, _ := f.current()
+	if g == nil {
+		return nil
+	}
+	_, refusal := g.Queue.Wait(context.Background(), admission.Task{
+		Flow: admission.Flow{Class: admission.Client}, Cost: handshakeCost, Patient: true, Deadline: time.Now().Add(handshakeWait),
+	})
+	if refusal == admission.ErrProcessors {
+		return refusal
+	}
+	return nil
+}
+
 // maxRetryAfter, in seconds, is how long a refused caller may still stay away once the overload is over.
 const maxRetryAfter = 4
 

@@ -22,7 +22,7 @@ type front struct {
 	serving sync.WaitGroup
 }
 
-func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handler) (*front, error) {
+func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handler, admitHandshake func() error) (*front, error) {
 	e := cfg.Env
 	listener, err := e.Net.Listen(addr)
 	if err != nil {
@@ -40,7 +40,7 @@ func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handle
 	listener = limitConnections(listener, maxConnections, e.Log)
 	if cfg.ring != nil {
 		// A full lobby leaves room to accept the newcomer for whom it will close its oldest.
-		listener = sealed.HTTPS(f.server, listener, cfg.ring, min(e.Files.Lobby(), maxConnections-1), e.Log)
+		listener = sealed.HTTPS(f.server, listener, cfg.ring, min(e.Files.Lobby(), maxConnections-1), admitHandshake, e.Log)
 	}
 	f.lane = express.New(listener, f.server, gateway.Brief)
 	f.serving.Go(func() { _ = f.server.Serve(f.lane) }) // it retries what can be retried

@@ -35,7 +35,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer stopFollowing()
 	if cfg.Profiler != "" {
-		profiles, err := listenHTTP(cfg, cfg.Profiler, profilerConnections, profiler(cfg.ring))
+		profiles, err := listenHTTP(cfg, cfg.Profiler, profilerConnections, profiler(cfg.ring), func() error { return nil })
 		if err != nil {
 			return fmt.Errorf("--pprof: %w", err)
 		}
@@ -44,7 +44,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// The API is up before the disk is opened, which may take a while after a
 	// crash, so that a health check does not restart the node then.
 	handler := gateway.NewFront(cfg.Types, cfg.gatewayKeys())
-	front, err := listenHTTP(cfg, cfg.HTTP, cfg.maxConnections(), handler)
+	front, err := listenHTTP(cfg, cfg.HTTP, cfg.maxConnections(), handler, handler.AdmitHandshake)
 	if err != nil {
 		return fmt.Errorf("cannot serve the API on --http %s: %w", cfg.HTTP, err)
 	}

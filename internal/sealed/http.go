@@ -18,8 +18,8 @@ import (
 // HTTPS prepares a server for the open network, and returns the listener to
 // serve it on. That speaks TLS, and keeps a connection in a [Lobby] until it has
 // carried a good token. The lobby has lobbySize places. What a request may do is still
-// for the server's handler to decide.
-func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize int, out *slog.Logger) net.Listener {
+// for the server's handler to decide. Each handshake calls admit before its costly part.
+func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize int, admit func() error, out *slog.Logger) net.Listener {
 	d := &door{Listener: inner, lobby: Lobby{size: lobbySize}, out: out, warnings: rate.Sometimes{Interval: warnEvery}}
 	server.ErrorLog = log.New(d, "", 0)
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
@@ -33,7 +33,9 @@ func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize i
 		}
 		next.ServeHTTP(w, r)
 	})
-	return tls.NewListener(d, ring.APIConfig())
+	config := ring.APIConfig()
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, admit() }
+	return tls.NewListener(d, config)
 }
 
 // visit is one connection. Its requests come one at a time.
