@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -16,10 +18,18 @@ import (
 // syntaxOnly leaves what is inside a body or a reply to those who read it.
 var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 
-// post makes one attempt at each call, in one request. It needs no lock: what it
-// reads of a call does not change while that is in flight.
-func (c *Client) post(n *node, calls []*call, patience time.Duration) []outcome {
-	answer, retryAfter, err := c.exchange(c.ctx, n, http.MethodPost, "/v1/batch", encodeBatch(calls), patience)
+// post makes one attempt at each call, in one request, and also returns how long that waited
+// in the node's queues. It needs no lock: what it reads of a call does not change while
+// that is in flight. It counts in connecting until it has a connection.
+func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []outcome, waited time.Duration) {
+	var counted atomic.Int32
+	count := func(n int32) { connecting.Add(n - counted.Swap(n)) }
+	ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
+		GetConn: func(string) { count(1) },
+		GotConn: func(httptrace.GotConnInfo) { count(0) },
+	})
+	answer, advice, err := c.exchange(ctx, n, http.MethodPost, "/v1/batch", encodeBatch(calls))
+	count(0)
 	outcomes := make([]outcome, len(calls))
 	if err == nil {
 		if err = decodeResults(answer, outcomes); err != nil {
@@ -33,10 +43,10 @@ func (c *Client) post(n *node, calls []*call, patience time.Duration) []outcome 
 		}
 		if o.err != nil {
 			o.uncertain = uncertain(o.err)
-			o.retryAfter = pauseAsked(o.err, retryAfter)
+			o.retryAfter = pauseAsked(o.err, advice.retryAfter)
 		}
 	}
-	return outcomes
+	return outcomes, advice.waited
 }
 
 // uncertain reports whether a message may have been applied although its

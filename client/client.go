@@ -43,9 +43,8 @@ type Config struct {
 
 	// AttemptTimeout is how long a node may stay silent before the Client turns
 	// to another. The default, 1.4 s, suits a cluster up to 200 ms away. A node
-	// whose answers have been slow, or that is sent a backlog, gets up to three
-	// times as long. When requests to all nodes have slowed by a quarter of it, the
-	// Client takes the cluster for congested, and makes fewer and larger ones.
+	// that has been slow to answer, by distance or by its disk, gets up to three
+	// times as long.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP.
@@ -68,15 +67,14 @@ type Client struct {
 	credentials    atomic.Pointer[api.Credentials]
 	maxPending     int
 	attemptTimeout time.Duration
-	randN          func(int64) int64
+	jitter         jitter
 	lateReads      chan struct{} // a slot for each that is under way
-	congestion     congestion
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	// mu guards the rest, and every line, call, lane and node. It is never held
+	// mu guards the rest, and every line, call, shard, sender and node. It is never held
 	// across I/O, encoding or a caller's function.
 	mu         sync.Mutex
 	closed     bool
@@ -87,10 +85,9 @@ type Client struct {
 	blocked    int                // lines that are; see doubt.go
 	delivering int                // goroutines that are calling done functions
 	room       chan struct{}      // if not nil, closed when one of those four changes
-	hopes      []hope             // of all that waits for a stranded shard
-	holds      map[ident.Shard]*hold
-	worked     map[ident.Shard]time.Time // when each last took a turn for us
-	nodes      map[string]*node          // by URL
+	broken     []*shard           // those with an open breaker that something waits for
+	stirred    []*sender          // those that may have something to send
+	nodes      map[string]*node   // by URL
 	seeds      []*node
 	routing    routing
 }
@@ -107,19 +104,17 @@ func New(config Config) (*Client, error) {
 		transport:      config.Transport,
 		maxPending:     cmp.Or(config.MaxPendingBytes, 64<<20),
 		attemptTimeout: cmp.Or(config.AttemptTimeout, 1400*time.Millisecond),
-		randN:          rand.Int64N,
+		jitter:         rand.Int64N,
 		lateReads:      make(chan struct{}, maxLateReads),
 		ordered:        map[ident.Actor]*line{},
 		lines:          map[*line]struct{}{},
-		holds:          map[ident.Shard]*hold{},
-		worked:         map[ident.Shard]time.Time{},
+		routing:        newRouting(),
 		nodes:          map[string]*node{},
 	}
-	c.congestion.threshold = c.attemptTimeout / 4
 	credentials := api.Credentials{TLS: config.TLS, Token: config.Token}
 	c.credentials.Store(&credentials)
 	if config.Rand != nil {
-		c.randN = config.Rand.Int64N
+		c.jitter = config.Rand.Int64N
 	}
 	if len(config.Types) > 0 {
 		registry, err := actor.Registry(config.Types...)
@@ -230,20 +225,4 @@ func (c *Client) after(d time.Duration, f func()) {
 			f()
 		}
 	})
-}
-
-const (
-	firstBackoff = 20 * time.Millisecond
-	// maxBackoff is added to the wait of any actor whose shard has been down for
-	// a while, so it is short. Lanes, not long pauses, keep retries few.
-	maxBackoff = 500 * time.Millisecond
-)
-
-// backoff is the pause after so many failures in a row: at least what the
-// cluster asked for, and jittered so that clients who failed together do not
-// return together.
-func (c *Client) backoff(failures int, asked time.Duration) time.Duration {
-	d := min(firstBackoff<<min(failures-1, 10), maxBackoff)
-	floor := max(d/2, asked)
-	return floor + time.Duration(c.randN(int64(floor)))
 }

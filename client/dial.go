@@ -3,10 +3,8 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"net/http"
-	"net/http/httptrace"
 	"time"
 )
 
@@ -17,8 +15,6 @@ const rememberedSessions = 1024
 type dialError struct{ error }
 
 func (e dialError) Unwrap() error { return e.error }
-
-var errUnneeded = errors.New("the request has found another connection")
 
 // dialer opens a Client's connections.
 type dialer struct {
@@ -43,33 +39,17 @@ func (c *Client) newTransport(config Config) *http.Transport {
 		d.tls.ClientSessionCache = tls.NewLRUClientSessionCache(rememberedSessions)
 	}
 	return &http.Transport{
-		DialContext:         sparingly(d.plain),
-		DialTLSContext:      sparingly(d.secure),
+		DialContext:         forTransport(d.plain),
+		DialTLSContext:      forTransport(d.secure),
 		MaxIdleConnsPerHost: 4 * maxRequests,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}
 }
 
-// preferShared has a request wait a while for a busy connection to come free, before
-// one is opened for it. The context must end when the request does.
-func preferShared(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
-	waiting, served := context.WithTimeout(ctx, wait)
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { served() }}
-	return httptrace.WithClientTrace(context.WithValue(ctx, waitingKey{}, waiting), trace), served
-}
-
-// waitingKey is that of a context which lasts for that wait.
-type waitingKey struct{}
-
-// sparingly makes a dial function for net/http that keeps to [preferShared].
-func sparingly(open func(address string) (net.Conn, error)) func(context.Context, string, string) (net.Conn, error) {
-	return func(ctx context.Context, _, address string) (net.Conn, error) {
-		if waiting, ok := ctx.Value(waitingKey{}).(context.Context); ok {
-			if <-waiting.Done(); waiting.Err() == context.Canceled {
-				return nil, dialError{errUnneeded}
-			}
-		}
+// forTransport makes a dial function for net/http.
+func forTransport(open func(address string) (net.Conn, error)) func(context.Context, string, string) (net.Conn, error) {
+	return func(_ context.Context, _, address string) (net.Conn, error) {
 		conn, err := open(address)
 		if err != nil {
 			return nil, dialError{err}

@@ -47,15 +47,15 @@
 //
 // # How it works
 //
-// A message joins its actor's line (line.go). A line with something to send
-// waits in a lane (lane.go), which turns lines into requests (batch.go). A batch
-// is answered only when its slowest message is, so lanes keep apart what might
-// be slow: each node has one for the actors that it hosts, one for those that it
-// would forward to, and one for retries. What a node cannot take soon waits in its
-// lane, and not at the node. The lines of a shard that fails wait apart (hold.go),
-// in silence if it is cut off (stranded.go). When it is back they go by a fourth
-// lane, in batches of a size that the host answers in good time. Routes and the
-// nodes' health (routes.go, node.go) only choose between lanes. They may be wrong at
-// no cost but time, since every node answers for every actor. When all of them are
-// slow, the Client spends time to save them work (congestion.go).
+// A message joins its actor's line (line.go), which keeps the order and backs off
+// after a failure (backoff.go). A line with something to send waits in its shard
+// (shard.go), and the shards of one host take turns at its sender (sender.go). That
+// makes batches, as far as the host's window allows. Every answer says how long it
+// waited in the node's queue, and the window follows, so what a host cannot take
+// soon waits here, within [Config.MaxPendingBytes]. A shard that fails has its circuit
+// breaker open, and takes no turns until a trial or the routes close it (breaker.go).
+//
+// Routes and the nodes' health (routes.go, node.go) choose the node by which a batch
+// goes (dispatch.go). They may be wrong at no cost but time, since every node answers
+// for every actor.
 package client

@@ -24,38 +24,38 @@ const (
 
 var errSilent = errors.New("it stayed silent for too long")
 
-// exchange makes one request, and returns the body of a good answer and any
-// Retry-After. The error is an *api.Error, unwrapped, if and only if a Keelhaul
-// node gave it; any other means that the node is not to be counted on.
+// advice is what an answer's headers say of the node's load.
+type advice struct {
+	waited     time.Duration // in its queues
+	retryAfter time.Duration
+}
+
+func adviceOf(h http.Header) advice {
+	number := func(name string, most int) time.Duration {
+		n, _ := strconv.Atoi(h.Get(name)) // zero if there is none
+		return time.Duration(min(max(n, 0), most))
+	}
+	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, number("Retry-After", maxRetryAfter) * time.Second}
+}
+
+// exchange makes one request, and returns the body of a good answer. The error is an
+// *api.Error, unwrapped, if and only if a Keelhaul node gave it; any other means that
+// the node is not to be counted on.
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, patience time.Duration) ([]byte, time.Duration, error) {
+func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte) ([]byte, advice, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	over := ctx.Done()
-	upload := time.Duration(len(body)) * time.Second / slowestUpload
-	watchdog := time.AfterFunc(patience+upload, func() {
-		// If things have slowed down meanwhile, the silence says less.
-		select {
-		case <-time.After(c.patience(n) - patience):
-			cancel(errSilent)
-		case <-over:
-		}
-	})
+	patience, upload := c.patience(n), time.Duration(len(body))*time.Second/slowestUpload
+	watchdog := time.AfterFunc(patience+upload, func() { cancel(errSilent) })
 	defer watchdog.Stop()
 	// The time to connect is not silence, or a far node could never answer a first request.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { watchdog.Reset(patience + upload) }})
-	if delay := c.congestion.delay(); n.exchanges.Add(1) > 1 && delay > 0 {
-		var stop context.CancelFunc
-		ctx, stop = preferShared(ctx, delay)
-		defer stop()
-	}
-	defer n.exchanges.Add(-1)
 
 	req, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, 0, err
+		return nil, advice{}, err
 	}
 	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(1, (patience*5/7+upload).Milliseconds()), 10))
 	c.credentials.Load().Authorize(req)
@@ -64,30 +64,26 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	}
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
-		return nil, 0, fmt.Errorf("no answer from %s: %w", n.url, err)
+		return nil, advice{}, fmt.Errorf("no answer from %s: %w", n.url, err)
 	}
 	defer resp.Body.Close()
 
 	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), api.MaxBatchBytes)+bytes.MinRead))
 	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, limits.Response), watchdog, patience}); err != nil {
-		return nil, 0, fmt.Errorf("half an answer from %s: %w", n.url, err)
+		return nil, advice{}, fmt.Errorf("half an answer from %s: %w", n.url, err)
 	}
 	if resp.StatusCode == http.StatusOK {
-		return answer.Bytes(), 0, nil
+		return answer.Bytes(), adviceOf(resp.Header), nil
 	}
-	retryAfter, err := failureOf(n.url, resp, answer.Bytes())
-	return nil, retryAfter, err
+	return nil, adviceOf(resp.Header), failureOf(n.url, resp, answer.Bytes())
 }
 
 // failureOf interprets an answer that is not 200.
-func failureOf(base string, resp *http.Response, answer []byte) (retryAfter time.Duration, err error) {
-	if seconds, err := strconv.Atoi(resp.Header.Get("Retry-After")); err == nil && seconds > 0 {
-		retryAfter = time.Duration(min(seconds, maxRetryAfter)) * time.Second
-	}
+func failureOf(base string, resp *http.Response, answer []byte) error {
 	if problem := api.DecodeError(answer); problem != nil {
-		return retryAfter, problem
+		return problem
 	}
-	return retryAfter, fmt.Errorf("%s answered %q, and not as a Keelhaul node would", base, resp.Status)
+	return fmt.Errorf("%s answered %q, and not as a Keelhaul node would", base, resp.Status)
 }
 
 // pauseAsked is how much of a Retry-After concerns a message that failed with
@@ -113,9 +109,9 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
-	answer, retryAfter, err := c.exchange(ctx, n, http.MethodGet, path, nil, c.patience(n))
+	answer, advice, err := c.exchange(ctx, n, http.MethodGet, path, nil)
 	if err != nil {
-		return retryAfter, err
+		return advice.retryAfter, err
 	}
 	if err := json.Unmarshal(answer, document); err != nil {
 		return 0, fmt.Errorf("the answer of %s is malformed: %w", n.url, err)

@@ -23,7 +23,6 @@ type call struct {
 	Message
 	done    func(Ack, error) // nil once the caller has been answered
 	unwatch func() bool      // stops watching the caller's context
-	taken   time.Time
 
 	line       *line // nil once settled
 	prev, next *call
@@ -74,7 +73,10 @@ type line struct {
 	inFlight   int
 	bytes      int
 
-	queued    bool // it waits in a lane, or on hold
+	shard   *shard // for which it was last queued
+	counted *shard // among whose actors it counts, while something is in flight
+
+	queued    bool // it waits for its shard's turn, or among the retries
 	resting   bool // it waits for a back-off to end
 	restUntil time.Time
 	failures  int  // since it last settled a call
@@ -109,7 +111,18 @@ func (l *line) launch(k *call) {
 	if k.prev != nil {
 		k.after = k.prev.ID
 	}
-	l.inFlight++
+	if l.inFlight++; l.inFlight == 1 {
+		l.counted = l.shard
+		l.counted.actors++
+	}
+}
+
+// landed undoes launch.
+func (l *line) landed(k *call) {
+	k.inFlight = false
+	if l.inFlight--; l.inFlight == 0 {
+		l.counted.actors--
+	}
 }
 
 func (l *line) push(k *call) {
@@ -228,17 +241,10 @@ type outcome struct {
 	retryAfter time.Duration
 }
 
-// shed reports whether a node that works had too much to do.
-func (o outcome) shed() bool {
-	problem, ok := o.err.(*api.Error)
-	return ok && problem.Code == api.CodeOverloaded
-}
-
 // land takes in the outcome of a call's attempt. The caller wakes the line.
 func (c *Client) land(k *call, o outcome, out *results) {
 	l := k.line
-	k.inFlight = false
-	l.inFlight--
+	l.landed(k)
 
 	problem, _ := o.err.(*api.Error)
 	if problem != nil && problem.Code == api.CodeHandlerFailed {
@@ -272,7 +278,7 @@ func (c *Client) rest(l *line, asked time.Duration) {
 	} else if time.Until(l.restUntil) >= asked {
 		return
 	}
-	pause := c.backoff(max(l.failures, 1), asked)
+	pause := c.jitter.backoff(max(l.failures, 1), asked)
 	until := time.Now().Add(pause)
 	l.resting, l.restUntil = true, until
 	c.after(pause, func() {

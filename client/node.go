@@ -15,15 +15,11 @@ import (
 // advertised starts out as not up, since it may be unreachable from here, or
 // even lead to some other cluster.
 type node struct {
-	url            string
-	up             bool
-	direct, detour lane // for actors that it hosts, and that it would forward to
-	retry, backlog lane
-	worked         time.Time    // when a message last took its turn through it
-	latency        atomic.Int64 // of requests that wholly succeeded, smoothed; a time.Duration
-	exchanges      atomic.Int32 // under way
-	met            time.Time
-	distance       distance
+	url     string
+	up      bool
+	sender  *sender      // for the shards that it hosts
+	worked  time.Time    // when a message last took its turn through it
+	latency atomic.Int64 // of requests that succeeded, less their wait in its queues, smoothed; a time.Duration
 
 	probing   bool
 	failures  int // probes in a row
@@ -37,9 +33,7 @@ const maxProbeGap = 2 * time.Second
 func (c *Client) node(url string) *node {
 	n := c.nodes[url]
 	if n == nil {
-		n = &node{url: url, met: time.Now()}
-		n.direct, n.detour = lane{kind: fresh, node: n, stride: batchSends}, lane{kind: fresh, node: n, stride: batchSends}
-		n.retry, n.backlog = lane{kind: retry, node: n, stride: batchSends}, lane{kind: backlog, node: n, stride: leastStride}
+		n = &node{url: url, sender: newSender()}
 		c.nodes[url] = n
 	}
 	return n
@@ -49,10 +43,10 @@ func (c *Client) node(url string) *node {
 // The host is best, and next the other replicas, of which one will replace it.
 // Failures go round all of these and one node more, in case it is only they that
 // cannot be asked. That is any node and not a seed, since all clients share those.
-func (c *Client) pick(r route, failures int) *node {
+func (c *Client) pick(sh *shard, failures int) *node {
 	var buffer [8]*node
 	candidates := buffer[:0]
-	for _, n := range r.nodes {
+	for _, n := range sh.nodes {
 		if c.usable(n) {
 			if failures == 0 {
 				return n
@@ -66,18 +60,17 @@ func (c *Client) pick(r route, failures int) *node {
 		}
 	}
 	for _, n := range c.seeds {
-		if c.usable(n) && failures == 0 && !r.stranded {
+		if c.usable(n) && failures == 0 && !sh.stranded {
 			return n
 		}
 	}
 	return c.anyNode()
 }
 
-// patience is how long a node has for a request. It grows with the time that the
-// node has been taking. Under a fixed limit, an overloaded node comes to finish
-// everything just too late, is sent it all again, and never recovers.
+// patience is how long a node has for a request. It grows for a node that is far, or slow
+// to commit, but not for one that is busy: the window keeps that one's answers in time.
 func (c *Client) patience(n *node) time.Duration {
-	return min(max(4*time.Duration(n.latency.Load()), 4*c.congestion.delay(), c.attemptTimeout), c.mostPatience())
+	return min(max(4*time.Duration(n.latency.Load()), c.attemptTimeout), c.mostPatience())
 }
 
 func (c *Client) mostPatience() time.Duration { return 3 * c.attemptTimeout }
@@ -93,7 +86,7 @@ func (c *Client) anyNode() *node {
 		if len(group) == 0 {
 			continue
 		}
-		start := int(c.randN(int64(len(group))))
+		start := int(c.jitter(int64(len(group))))
 		for i := range group {
 			if n := group[(start+i)%len(group)]; n.up {
 				return n
@@ -103,7 +96,7 @@ func (c *Client) anyNode() *node {
 	for _, n := range c.routing.nodes {
 		c.usable(n) // for the probe: the seeds may be gone for good
 	}
-	return c.seeds[c.randN(int64(len(c.seeds)))]
+	return c.seeds[c.jitter(int64(len(c.seeds)))]
 }
 
 // usable reports whether a node is up, and has it probed if it is not.
@@ -119,15 +112,10 @@ func (c *Client) usable(n *node) bool {
 // probe finds out whether a node takes sends for the given cluster, or for any
 // if that is empty.
 func (c *Client) probe(n *node, cluster string) {
-	left := time.Now()
 	standing, err := c.standing(n)
-	took := time.Since(left)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n.probing = false
-	if err == nil {
-		n.distance.note(took)
-	}
 	if err == nil && standing.InMajority && standing.Waiting == "" && (cluster == "" || standing.ID == cluster) {
 		n.up, n.failures = true, 0
 		c.routing.doubt() // it may have taken its shards back
@@ -135,7 +123,7 @@ func (c *Client) probe(n *node, cluster string) {
 	}
 	n.failures++
 	gap := min(firstBackoff<<min(n.failures, 10), maxProbeGap)
-	n.nextProbe = time.Now().Add(gap + time.Duration(c.randN(int64(gap/2))))
+	n.nextProbe = time.Now().Add(gap + time.Duration(c.jitter(int64(gap/2))))
 }
 
 func (c *Client) standing(n *node) (standing api.Standing, err error) {

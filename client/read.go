@@ -58,6 +58,28 @@ func (c *Client) get(ctx context.Context, of ident.Actor, suffix string, documen
 	return c.persist(ctx, of.Slice(), "reading "+of.String(), c.fetch(api.ActorPath(of)+suffix, document))
 }
 
+// maxLateReads of the reads that have waited for a breaker go at a time. They cannot be
+// batched, and all at once would each open a connection to a node that has least to spare.
+const maxLateReads = 32
+
+// attempt is one try at a read. It is late if the read has waited for a breaker.
+type attempt func(ctx context.Context, n *node, late bool) (retryAfter time.Duration, err error)
+
+// fetch makes attempts at getting a document.
+func (c *Client) fetch(path string, document any) attempt {
+	return func(ctx context.Context, n *node, late bool) (time.Duration, error) {
+		if late {
+			select {
+			case c.lateReads <- struct{}{}:
+				defer func() { <-c.lateReads }()
+			case <-ctx.Done():
+				return 0, ctx.Err()
+			}
+		}
+		return c.getJSON(ctx, n, path, document)
+	}
+}
+
 // persist tries a read at one node after another, those of the slice first, until
 // it succeeds, fails for good, or ctx ends.
 func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, try attempt) error {
@@ -76,7 +98,14 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		n := c.pick(c.route(slice), failures)
 		c.mu.Unlock()
 
+		left := time.Now()
 		retryAfter, err := try(ctx, n, late)
+		if err == nil && failures > 0 { // it may have been a breaker's trial
+			c.mu.Lock()
+			c.succeeded(c.routing.find(slice), time.Now())
+			c.dispatch()
+			c.mu.Unlock()
+		}
 		if problem, ok := err.(*api.Error); err == nil || (ok && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed)) {
 			return err
 		}
@@ -88,10 +117,10 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		c.blame(n, err)
 		c.mu.Unlock()
 		select {
-		case <-time.After(c.backoff(failures+1, pauseAsked(err, retryAfter))):
+		case <-time.After(c.jitter.backoff(failures+1, pauseAsked(err, retryAfter))):
 		case <-ctx.Done():
 		}
-		if failures > 0 && c.awaitHope(ctx, slice) {
+		if failures > 0 && c.awaitBreaker(ctx, slice, left) {
 			failures, late = -1, true // begin again, at the host
 		}
 	}

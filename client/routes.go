@@ -21,48 +21,44 @@ const (
 
 // routing is the Client's copy of who hosts what.
 type routing struct {
-	cluster string  // its id
-	routes  []route // by start; empty until the first fetch
-	nodes   []*node
+	cluster  string   // its id
+	shards   []*shard // by start; until the first fetch, one stands for all
+	nodes    []*node
+	hostless *sender // for the shards whose host is not known
 
 	fetching bool
 	fetched  time.Time // when the last attempt ended
 	doubted  bool
 }
 
-// route is where one shard lives. The zero route stands for all shards while
-// none is known.
-type route struct {
-	shard    ident.Shard
-	start    ident.Slice
-	host     *node   // nil if it has none
-	nodes    []*node // the host, and then the other replicas
-	stranded bool    // the cluster expects it not to work
+func newRouting() routing {
+	hostless := newSender()
+	return routing{shards: []*shard{{sender: hostless}}, hostless: hostless}
 }
 
-func (r *routing) find(slice ident.Slice) route {
-	i := sort.Search(len(r.routes), func(i int) bool { return r.routes[i].start > slice })
-	if i == 0 {
-		return route{}
-	}
-	return r.routes[i-1]
+func (r *routing) find(slice ident.Slice) *shard {
+	return r.shards[max(sort.Search(len(r.shards), func(i int) bool { return r.shards[i].start > slice })-1, 0)]
 }
 
 func (r *routing) doubt() { r.doubted = true }
 
 // route looks a slice up, and has the routes fetched anew if they are due.
-func (c *Client) route(slice ident.Slice) route {
+func (c *Client) route(slice ident.Slice) *shard {
+	c.refreshRoutes()
+	return c.routing.find(slice)
+}
+
+func (c *Client) refreshRoutes() {
 	r := &c.routing
 	life := routesLife
 	if r.doubted {
-		life = max(doubtedRoutesLife, time.Duration(len(r.routes))*lifePerRoute)
+		life = max(doubtedRoutesLife, time.Duration(len(r.shards))*lifePerRoute)
 	}
-	if !r.fetching && time.Since(r.fetched) >= life {
+	if !c.closed && !r.fetching && time.Since(r.fetched) >= life {
 		r.fetching, r.doubted = true, false
 		from, cluster := c.anyNode(), r.cluster
 		c.workers.Go(func() { c.fetchRoutes(from, cluster) })
 	}
-	return r.find(slice)
 }
 
 func (c *Client) fetchRoutes(from *node, cluster string) {
@@ -82,7 +78,9 @@ func (c *Client) fetchRoutes(from *node, cluster string) {
 		return
 	}
 	c.routing.cluster = cluster
-	c.adopt(table)
+	if len(table.Shards) > 0 {
+		c.adopt(table)
+	}
 }
 
 // adopt replaces the routes, and forgets the nodes that have left.
@@ -100,22 +98,54 @@ func (c *Client) adopt(table api.Routes) {
 		c.nodes[n.url] = n
 	}
 
-	routes := make([]route, len(table.Shards))
-	for i, shard := range table.Shards {
-		r := route{shard: shard.Shard, start: shard.Start, host: named[shard.Host], stranded: shard.Stranded}
-		if r.host != nil {
-			r.nodes = append(r.nodes, r.host)
-			if !r.stranded && c.routing.find(r.start).stranded {
-				r.host.nextProbe, r.host.failures = time.Time{}, 0
-			}
+	old := c.routing.shards
+	shards := make([]*shard, len(table.Shards))
+	for i, route := range table.Shards {
+		sh := c.routing.find(route.Start)
+		if sh.start != route.Start || sh.end != route.End {
+			sh = &shard{start: route.Start, end: route.End, sender: c.routing.hostless}
 		}
-		for _, name := range shard.Replicas {
-			if n := named[name]; n != nil && n != r.host {
-				r.nodes = append(r.nodes, n)
-			}
-		}
-		routes[i] = r
+		c.place(sh, route, named)
+		shards[i] = sh
 	}
-	c.routing.routes, c.routing.nodes = routes, nodes
-	c.wake(c.release(route{}.shard)...) // its failures will be put down to real shards from now on
+	c.routing.shards, c.routing.nodes = shards, nodes
+	for _, sh := range old {
+		if c.routing.find(sh.start) != sh {
+			c.dissolve(sh)
+		}
+	}
+	c.dispatch()
+}
+
+// place brings a shard up to date. What waits for it follows it to a new host.
+func (c *Client) place(sh *shard, route api.Route, named map[string]*node) {
+	to := c.routing.hostless
+	if sh.host, sh.nodes = named[route.Host], sh.nodes[:0]; sh.host != nil {
+		to, sh.nodes = sh.host.sender, append(sh.nodes, sh.host)
+		if sh.stranded && !route.Stranded {
+			sh.host.nextProbe, sh.host.failures = time.Time{}, 0
+		}
+	}
+	for _, name := range route.Replicas {
+		if n := named[name]; n != nil && n != sh.host {
+			sh.nodes = append(sh.nodes, n)
+		}
+	}
+	if to != sh.sender && !sh.breaker.open && len(sh.lines) > 0 {
+		sh.sender.suspend(sh)
+		to.resume(sh)
+		c.stir(to)
+	}
+	sh.sender, sh.stranded = to, route.Stranded
+}
+
+// dissolve hands what waits for a shard to those that have replaced it.
+func (c *Client) dissolve(sh *shard) {
+	sh.sender.suspend(sh)
+	sh.resumeReads(len(sh.reads), true)
+	for len(sh.lines) > 0 {
+		l := pop(&sh.lines)
+		l.queued, l.failures = false, 0
+		c.queue(l)
+	}
 }

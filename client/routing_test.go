@@ -3,8 +3,10 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -262,5 +264,65 @@ func TestCloseAnswersEveryone(t *testing.T) {
 		sent[0].want(ended(client.ErrClosed, true))
 		sent[2].want(ended(client.ErrClosed, false))
 		w.chain("box", "late")[0].want(ended(client.ErrClosed, false))
+	})
+}
+
+func TestRetryAfterOfABatchIsHonouredByThoseRefused(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Play(failing("a", 1, scripted(api.CodeOverloaded)))
+		refused := w.send(w.Context(), "one", "a", client.InOrder)
+		time.Sleep(prompt)
+		w.sendToAll("b")
+		if refused.want(nil).took < time.Second {
+			w.Errorf("it came back after %v", refused.took)
+		}
+	})
+}
+
+// The sends that a replica forwards to a dead host hang until the failover.
+func TestFailoverSlowsNoSendToAnotherHost(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Net.Crash(standin.IP(0))
+		w.Play(standin.Script{Before: func(_ int, s *api.Send) *api.Error {
+			if standin.HostOf(s.Actor()) == 0 {
+				return standin.Hang
+			}
+			return nil
+		}})
+		var bystanders []*sent
+		for i := range 2000 {
+			w.send(w.Context(), keyOn(i%3*standin.Nodes, i), "a", client.InOrder)
+			bystanders = append(bystanders, w.send(w.Context(), keyOn(1+i%2, i), "a", client.InOrder))
+			time.Sleep(time.Millisecond)
+		}
+		for _, s := range bystanders {
+			s.want(nil).within(prompt)
+		}
+	})
+}
+
+func TestSlowHandshakesDoNotMultiply(t *testing.T) {
+	var cluster *standin.Cluster
+	var slow atomic.Bool
+	var dials atomic.Int32
+	transport := &http.Transport{IdleConnTimeout: time.Second, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+		if slow.Load() {
+			dials.Add(1)
+			time.Sleep(time.Second)
+		}
+		return cluster.Dial(ctx, address)
+	}}
+	inWorld(t, client.Config{Transport: transport}, func(w *world) {
+		cluster = w.Cluster
+		w.warm()
+		time.Sleep(2 * time.Second) // for the connections to expire
+		slow.Store(true)
+		w.trickle("a", time.Second)
+		if n := dials.Load(); n > 5*standin.Nodes {
+			w.Errorf("a hundred messages began %d handshakes", n)
+		}
+		time.Sleep(5 * time.Second) // for the last of them
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
-	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -103,7 +102,6 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	if err := c.admit(ctx, to, slice, patient); err != nil {
 		return err
 	}
-	k.taken = time.Now()
 	c.enqueue(k, to, slice)
 	if ctx.Done() != nil {
 		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
@@ -122,7 +120,7 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 			return nil // nothing but a new message can free the room that it holds
 		}
 		used, stalled := c.pending-c.stalled, false
-		if (l != nil && l.stalled) || c.holds[c.routing.find(slice).shard] != nil {
+		if (l != nil && l.stalled) || c.routing.find(slice).breaker.open {
 			used, stalled = c.stalled, true
 		}
 		if used < c.maxPending && c.pending < 3*c.maxPending {

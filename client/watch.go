@@ -76,7 +76,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
 		answer, _ := io.ReadAll(io.LimitReader(resp.Body, api.MaxBodyBytes)) // half of one does not decode
-		return failureOf(base, resp, answer)
+		return adviceOf(resp.Header).retryAfter, failureOf(base, resp, answer)
 	}
 
 	err = w.events(watchedReader{resp.Body, watchdog, patience}, watchdog)

@@ -37,6 +37,9 @@ func (w *Window) Room(now time.Time) int {
 	return w.size - w.inFlight
 }
 
+// Size is how many requests may be under way.
+func (w *Window) Size() int { return w.size }
+
 // Send counts n requests, and returns how many are now under way.
 func (w *Window) Send(n int) (inFlight int) {
 	w.inFlight += n
@@ -63,5 +66,5 @@ func (w *Window) Answered(n, inFlight int, waited time.Duration, now time.Time) 
 // Lost ends n requests that got no answer.
 func (w *Window) Lost(n int) { w.inFlight -= n }
 
-// Restart takes a window that has grown back to its first size, for a receiver that has been away.
-func (w *Window) Restart() { w.size = min(w.size, w.first) }
+// Restart begins a slow start from that size, for a receiver that has failed or been away.
+func (w *Window) Restart(size int) { w.first, w.size = size, min(w.size, size) }

@@ -1,0 +1,117 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+)
+
+// wake queues all the lines and then sends what can be sent, so that they leave in batches.
+func (c *Client) wake(lines ...*line) {
+	c.refreshRoutes()
+	for _, l := range lines {
+		c.queue(l)
+	}
+	c.dispatch()
+}
+
+// queue has a line wait for its turn, if it has something to send and does not already.
+func (c *Client) queue(l *line) {
+	if l.queued || l.sendable() == nil {
+		return
+	}
+	sh := c.routing.find(l.slice)
+	l.queued, l.shard = true, sh
+	switch {
+	case sh.breaker.open:
+		c.setStalled(l, true)
+		sh.lines = append(sh.lines, l)
+		c.pollLater(sh)
+		return
+	case l.failures > 0:
+		sh.sender.retries = append(sh.sender.retries, l)
+	default:
+		sh.sender.push(sh, l)
+	}
+	c.stir(sh.sender)
+}
+
+// stir notes that a sender may have something to send at the next dispatch.
+func (c *Client) stir(s *sender) {
+	if !slices.Contains(c.stirred, s) {
+		c.stirred = append(c.stirred, s)
+	}
+}
+
+// dispatch starts every request that is due.
+func (c *Client) dispatch() {
+	if c.closed {
+		return
+	}
+	now := time.Now()
+	for _, s := range c.stirred {
+		b, again := s.next(now)
+		for ; b != nil; b, again = s.next(now) {
+			c.start(s, b)
+		}
+		if !again.IsZero() && !again.Equal(s.alarm) {
+			s.alarm = again
+			c.after(again.Sub(now), func() {
+				c.stir(s)
+				c.dispatch()
+			})
+		}
+	}
+	c.stirred = c.stirred[:0]
+}
+
+// start sends a batch by the node that suits its first message.
+func (c *Client) start(s *sender, b *batch) {
+	first, failures := b.calls[0].line, 0
+	if b.retry {
+		failures = first.failures
+	}
+	n := c.pick(c.routing.find(first.slice), failures)
+	c.workers.Go(func() { c.request(s, b, n) })
+}
+
+// request makes one request, and takes in its outcomes.
+func (c *Client) request(s *sender, b *batch, n *node) {
+	left := time.Now()
+	outcomes, waited := c.post(n, b.calls, &s.connecting)
+	took := time.Since(left)
+
+	out := make(results, 0, len(b.calls))
+	c.mu.Lock()
+	defer func() { c.unlockAndDeliver(out) }()
+	if c.closed {
+		return
+	}
+	now, f := time.Now(), feedback{waited: waited}
+	lines := make([]*line, len(b.calls))
+	var failed []*shard
+	for i, o := range outcomes {
+		lines[i] = b.calls[i].line
+		sh := c.routing.find(lines[i].slice)
+		c.land(b.calls[i], o, &out)
+		switch problem, _ := o.err.(*api.Error); {
+		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:
+			f.worked, n.worked = true, now
+			c.succeeded(sh, now)
+		case problem != nil && problem.Code == api.CodeOverloaded:
+			f.refused = true
+		case c.blame(n, o.err):
+			failed = append(failed, sh)
+		}
+	}
+	for _, sh := range failed { // only now, as a success in the same batch speaks for the shard
+		c.failed(sh, left)
+	}
+	if f.worked && len(failed) == 0 && !b.retry {
+		n.noteLatency(took - waited)
+	}
+	s.done(b, f, now)
+	c.stir(s)
+	c.wake(lines...)
+}

@@ -1,0 +1,257 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/window"
+)
+
+const (
+	batchSends = 500
+	batchBytes = 512 << 10 // the message that crosses this is the last
+
+	// leastBatch may go if the window has any room at all. Smaller ones cost too much for
+	// each message, and would starve a client beside callers that keep no window.
+	leastBatch = 16
+
+	// A window counts messages. A new one lets a batch through. After a failure, when
+	// every client comes back at once, it starts again from restartWindow.
+	firstWindow, restartWindow = batchSends, 2 * leastBatch
+	// reservedActors of each shard may have a message in flight though the window is full.
+	// It may be full of messages that hang, and one prompt answer then widens it.
+	reservedActors = 2
+
+	// burst is how far sending may run ahead of an even pace. So a near host's is not paced at all.
+	burst = window.Target / 2
+
+	// eagerRequests start without any wait. Messages that arrive while so many are out form
+	// the next batch, so batches are of one when all is quiet, and grow with the load.
+	eagerRequests = 4
+	// minLinger is how long messages wait for one of those to return, if the host is not busy.
+	minLinger = 2 * time.Millisecond
+	// maxRequests bounds the connections for first attempts, and maxRetryRequests those for
+	// the rest. That is two, so that one stuck actor does not hold up all retries.
+	maxRequests, maxRetryRequests = 64, 2
+)
+
+// sender turns the lines that wait for one host into batches, as far as the window allows.
+// What the host cannot take soon waits here, where it costs the cluster nothing. A sender
+// has no clock and no lock, and does not care by which node a batch travels.
+//
+// Shards take turns, and so do the lines of each, so that a backlog keeps nobody else
+// waiting. Retries have batches of their own: they may well hang again, and a batch is
+// answered only when its slowest message is.
+type sender struct {
+	window window.Window
+	waited time.Duration // in the host's queue, by its latest answer
+	trip   time.Duration // the rest of a round trip, smoothed
+	paced  time.Time     // when what has been sent would have left, at an even rate
+
+	shards  []*shard // those with lines to send, in turn
+	queued  int      // lines in those
+	retries []*line
+
+	requests, retryRequests int          // in flight
+	connecting              atomic.Int32 // of those, the ones without a connection yet
+	lingering               time.Time    // since when, or zero
+	alarm                   time.Time    // for which the Client has set a timer
+}
+
+func newSender() *sender { return &sender{window: window.New(firstWindow)} }
+
+// batch is the calls of one request.
+type batch struct {
+	calls    []*call
+	bytes    int
+	retry    bool
+	left     time.Time
+	inFlight int // in the window, with these
+}
+
+func (b *batch) full() bool { return len(b.calls) >= batchSends || b.bytes >= batchBytes }
+
+// add launches a line's calls until the batch has so many.
+func (b *batch) add(l *line, limit int) {
+	for k := l.sendable(); k != nil && len(b.calls) < limit && !b.full(); k = l.sendable() {
+		l.launch(k)
+		b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
+	}
+}
+
+// push queues a line of a shard whose breaker is closed.
+func (s *sender) push(sh *shard, l *line) {
+	if len(sh.lines) == 0 {
+		s.shards = append(s.shards, sh)
+	}
+	sh.lines = append(sh.lines, l)
+	s.queued++
+}
+
+// resume gives turns to a shard whose lines have waited apart.
+func (s *sender) resume(sh *shard) {
+	if len(sh.lines) > 0 {
+		s.shards, s.queued = append(s.shards, sh), s.queued+len(sh.lines)
+	}
+}
+
+// suspend takes a shard out of turn, with its lines.
+func (s *sender) suspend(sh *shard) {
+	if i := slices.Index(s.shards, sh); i >= 0 {
+		s.shards, s.queued = slices.Delete(s.shards, i, i+1), s.queued-len(sh.lines)
+	}
+}
+
+// overloaded reports whether the host is so far behind that it may refuse what it is sent.
+func (s *sender) overloaded() bool { return s.waited >= 2*window.Target }
+
+// next returns a batch to send now. If there is none, it may name a time to ask again.
+func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
+	room := s.window.Room(now)
+	if room <= 0 && s.overloaded() {
+		return nil, again
+	}
+	if s.paced.After(now) && s.queued+len(s.retries) > 0 {
+		return nil, s.paced
+	}
+	if room > 0 {
+		room = max(min(room, int(burst/s.gap())), leastBatch)
+	}
+	var b batch
+	if s.retryRequests < maxRetryRequests {
+		s.takeRetries(&b, max(room, trialActors))
+	}
+	if b.retry = len(b.calls) > 0; b.retry {
+		s.retryRequests++
+	} else if again = s.takeFresh(&b, room, now); len(b.calls) > 0 {
+		s.requests++
+	} else {
+		return nil, again
+	}
+	b.left, b.inFlight = now, s.window.Send(len(b.calls))
+	if earliest := now.Add(-burst); s.paced.Before(earliest) {
+		s.paced = earliest
+	}
+	s.paced = s.paced.Add(time.Duration(len(b.calls)) * s.gap())
+	return new(b), time.Time{}
+}
+
+// gap is the time for each message that spreads a window over most of a round trip. Sent
+// at once, a far client's window would queue behind itself, and be taken for overload.
+func (s *sender) gap() time.Duration {
+	return max(s.trip*4/5/time.Duration(max(s.window.Size(), restartWindow)), 1)
+}
+
+// takeFresh fills a batch with first attempts, or says when it might.
+func (s *sender) takeFresh(b *batch, room int, now time.Time) (again time.Time) {
+	if s.queued == 0 || s.requests >= maxRequests {
+		return again
+	}
+	if until := s.linger(room, now); until.After(now) {
+		return until
+	}
+	if room > 0 {
+		s.takeInTurn(b, room)
+	} else {
+		s.takeReserved(b)
+	}
+	if !b.full() || s.queued == 0 {
+		s.lingering = time.Time{}
+	}
+	return again
+}
+
+// linger says when another request is worth its cost, which may be a connection and a
+// handshake. At a busy host, messages that wait here for a part of what they would wait there lose little.
+func (s *sender) linger(room int, now time.Time) (until time.Time) {
+	eager, linger := eagerRequests, max(minLinger, s.waited/4)
+	if s.waited > window.Target/2 {
+		eager = 1
+	}
+	dialling := int(s.connecting.Load()) >= eager
+	if s.requests < eager || !dialling && min(room, s.queued) >= batchSends {
+		return now
+	}
+	if s.lingering.IsZero() || dialling && now.Sub(s.lingering) >= linger {
+		s.lingering = now
+	}
+	return s.lingering.Add(linger)
+}
+
+func (s *sender) takeRetries(b *batch, limit int) {
+	for len(s.retries) > 0 && len(b.calls) < limit && !b.full() {
+		l := pop(&s.retries)
+		l.queued = false
+		b.add(l, limit) // if that leaves some, the answer queues it again
+	}
+}
+
+func (s *sender) takeInTurn(b *batch, limit int) {
+	b.calls = make([]*call, 0, min(s.queued, limit, batchSends))
+	for len(s.shards) > 0 && len(b.calls) < limit && !b.full() {
+		sh := pop(&s.shards)
+		l := pop(&sh.lines)
+		// Were the message in flight refused, those behind it would sit at the host until their deadline.
+		hold := l.inFlight > 0 && s.overloaded()
+		if !hold {
+			b.add(l, limit)
+		}
+		if l.queued = !hold && l.sendable() != nil; l.queued {
+			sh.lines = append(sh.lines, l)
+		} else {
+			s.queued--
+		}
+		if len(sh.lines) > 0 {
+			s.shards = append(s.shards, sh)
+		}
+	}
+}
+
+// takeReserved takes what [reservedActors] allows. The lines keep their places.
+func (s *sender) takeReserved(b *batch) {
+	for _, sh := range s.shards {
+		for i := 0; i < len(sh.lines) && sh.actors < reservedActors; i++ {
+			if l := sh.lines[i]; l.inFlight == 0 {
+				b.add(l, len(b.calls)+1)
+			}
+		}
+	}
+}
+
+// feedback is what the answer to a batch says of the host.
+type feedback struct {
+	waited  time.Duration
+	worked  bool // some message took its turn
+	refused bool // some got 429
+}
+
+// done ends a batch.
+func (s *sender) done(b *batch, f feedback, now time.Time) {
+	if b.retry {
+		s.retryRequests--
+	} else {
+		s.requests--
+	}
+	if trip := now.Sub(b.left) - f.waited; f.worked && (trip < s.trip || s.trip == 0) {
+		s.trip = max(trip, 1)
+	} else if f.worked {
+		s.trip += (trip - s.trip) / 8 // slowly, as it may be one actor that is slow
+	}
+	if f.refused {
+		f.waited = max(f.waited, 2*window.Target)
+		s.window.Restart(restartWindow)
+	}
+	if !f.worked && f.waited <= window.Target {
+		s.window.Lost(len(b.calls)) // a quick failure is no reason to send more
+		return
+	}
+	s.waited = f.waited
+	s.window.Answered(len(b.calls), b.inFlight, f.waited, now)
+}
+
+func pop[T any](queue *[]*T) *T {
+	first := (*queue)[0]
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return first
+}

@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// shard is where a range of actors lives, and what waits for it.
+type shard struct {
+	start, end ident.Slice
+	host       *node   // nil if it has none
+	nodes      []*node // the host, and then the other replicas
+	stranded   bool    // the cluster expects it not to work
+
+	sender  *sender // its host's, which gives it turns while the breaker is closed
+	breaker breaker
+	lines   []*line // that have something to send
+	actors  int     // lines with something in flight
+	reads   []waitingRead
+	polled  bool // it is in Client.broken
+}
+
+// waitingRead is a read that waits for an open breaker.
+type waitingRead struct {
+	ctx    context.Context
+	closed chan bool // true if the breaker is, and false for a trial
+}
+
+// resumeReads lets so many reads go, of those that still wait.
+func (sh *shard) resumeReads(n int, closed bool) {
+	for ; n > 0 && len(sh.reads) > 0; sh.reads = sh.reads[1:] {
+		if r := sh.reads[0]; r.ctx.Err() == nil {
+			r.closed <- closed
+			n--
+		}
+	}
+}
+
+// succeeded tells a shard's breaker so.
+func (c *Client) succeeded(sh *shard, now time.Time) {
+	if sh.breaker.succeeded(now) {
+		c.resume(sh)
+	}
+}
+
+// failed tells a shard's breaker of a request that left at that time.
+func (c *Client) failed(sh *shard, left time.Time) {
+	if !sh.breaker.failed(left, time.Now(), c.jitter) {
+		return
+	}
+	sh.sender.suspend(sh)
+	for _, l := range sh.lines {
+		c.setStalled(l, true)
+	}
+	c.pollLater(sh)
+}
+
+// resume lets go of all that waited for a breaker, in a slow start.
+func (c *Client) resume(sh *shard) {
+	for _, l := range sh.lines {
+		l.failures = 0 // they were the shard's
+	}
+	sh.resumeReads(len(sh.reads), true)
+	sh.sender.window.Restart(restartWindow)
+	sh.sender.resume(sh)
+	c.stir(sh.sender)
+}
+
+// pollLater has a shard's open breaker polled, for as long as something waits for it. One
+// timer serves all, so that their trials share requests. Nodes that are merely overloaded
+// fail every shard alike, and a request for each would keep them so.
+func (c *Client) pollLater(sh *shard) {
+	if sh.polled {
+		return
+	}
+	sh.polled = true
+	if c.broken = append(c.broken, sh); len(c.broken) == 1 {
+		c.after(firstBackoff, c.pollBreakers)
+	}
+}
+
+func (c *Client) pollBreakers() {
+	now, waiting := time.Now(), len(c.broken)
+	c.broken = slices.DeleteFunc(c.broken, func(sh *shard) bool {
+		if sh.polled = sh.breaker.open && len(sh.lines)+len(sh.reads) > 0; !sh.polled {
+			return true
+		}
+		switch sh.breaker.poll(c.stranded(sh), waiting, now, c.jitter) {
+		case nowClosed:
+			c.resume(sh)
+		case makeTrial:
+			c.try(sh)
+		}
+		return false
+	})
+	if len(c.broken) > 0 {
+		c.after(firstBackoff, c.pollBreakers)
+	}
+	c.refreshRoutes()
+	c.dispatch()
+}
+
+// stranded reports whether the routes call a shard so. If they do they are kept fresh, since
+// it is they that will tell of the heal. It lasts until the host has had the chance to
+// answer a probe, or the backlog would go round by other nodes.
+func (c *Client) stranded(sh *shard) bool {
+	if sh.stranded {
+		c.routing.doubt()
+		return true
+	}
+	return sh.breaker.stranded && sh.host != nil && !c.usable(sh.host) && sh.host.probing
+}
+
+// try lets a few of a shard's reads go, and the first message of a few of its lines.
+func (c *Client) try(sh *shard) {
+	sh.resumeReads(trialActors, false)
+	for range min(len(sh.lines), trialActors) {
+		l := pop(&sh.lines)
+		l.failures = sh.breaker.trials // by which they go round the nodes
+		sh.sender.retries = append(sh.sender.retries, l)
+	}
+	c.stir(sh.sender)
+}
+
+// awaitBreaker holds back a read that left at that time and failed, if its shard is
+// stranded. It reports whether the shard has come back meanwhile.
+func (c *Client) awaitBreaker(ctx context.Context, slice ident.Slice, left time.Time) bool {
+	closed := make(chan bool, 1)
+	c.mu.Lock()
+	sh := c.route(slice)
+	if sh.stranded {
+		c.failed(sh, left)
+	}
+	if sh.stranded && sh.breaker.open {
+		sh.reads = append(sh.reads, waitingRead{ctx, closed})
+		c.pollLater(sh)
+	} else {
+		closed <- false
+	}
+	c.mu.Unlock()
+	select {
+	case back := <-closed:
+		return back
+	case <-ctx.Done():
+		return false
+	}
+}
