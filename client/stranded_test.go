@@ -150,6 +150,7 @@ func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.mu.Lock()
 	wait := max(time.Until(s.busyUntil), 0) + time.Duration(bytes.Count(body, []byte(`"key"`)))*s.perSend
 	s.busyUntil, s.open, s.mostOpen = time.Now().Add(wait), s.open+1, max(s.mostOpen, s.open+1)
+	queued := wait
 	wait += s.away[r.URL.Hostname()]
 	s.mu.Unlock()
 	defer func() {
@@ -158,7 +159,11 @@ func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 		s.open--
 	}()
 	time.Sleep(wait)
-	return s.RoundTripper.RoundTrip(r)
+	resp, err := s.RoundTripper.RoundTrip(r)
+	if err == nil {
+		resp.Header.Set(api.HeaderQueue, strconv.FormatInt(queued.Milliseconds(), 10))
+	}
+	return resp, err
 }
 
 func behindSlowNodes(t *testing.T, test func(*world, *slowNodes)) {
@@ -226,7 +231,7 @@ func TestBacklogOfABusyActorKeepsItsPaceAndLetsOthersIn(t *testing.T) {
 // A second request could only wait at the host for the first.
 func TestBacklogOfOneActorGoesInOneGrowingBatchAtATime(t *testing.T) {
 	oneAtATime(t, 490, 100*time.Microsecond, 6) // too few for a full batch
-	oneAtATime(t, 3000, 2*time.Millisecond, 15) // too slow for one
+	oneAtATime(t, 3000, 2*time.Millisecond, 62) // too slow for one: 6 s of work, in batches of the window's 100 ms
 }
 
 func oneAtATime(t *testing.T, messages int, perSend time.Duration, requests int) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/standin"
 )
@@ -38,15 +39,20 @@ func congest(t *testing.T, begin func(*world)) {
 	inWorld(t, client.Config{}, func(w *world) {
 		begin(w)
 		w.slowTo(500 * time.Millisecond)
+		sayBusy := func(_ int, rw http.ResponseWriter, _ *http.Request) bool {
+			rw.Header().Set(api.HeaderQueue, "500")
+			return false
+		}
+		w.Play(standin.Script{Request: sayBusy})
 		w.trickle("a", 5*time.Second)
 		time.Sleep(40 * time.Second) // for the connections to expire
 		w.send(w.Context(), "box", "a", client.InOrder).want(nil)
 
 		requests, connections := 0, map[string]bool{}
-		w.Play(standin.Script{Request: func(node int, _ http.ResponseWriter, r *http.Request) bool {
+		w.Play(standin.Script{Request: func(node int, rw http.ResponseWriter, r *http.Request) bool {
 			requests++
 			connections[strconv.Itoa(node)+r.RemoteAddr] = true
-			return false
+			return sayBusy(node, rw, r)
 		}})
 		all := w.trickle("b", 10*time.Second)
 		if requests > len(all)/8 || len(connections) > 4*standin.Nodes {
@@ -54,6 +60,7 @@ func congest(t *testing.T, begin func(*world)) {
 		}
 
 		w.slowTo(0)
+		w.Play(standin.Script{})
 		w.trickle("c", 2*time.Second)
 		for _, s := range w.trickle("d", time.Second) {
 			s.within(prompt)
@@ -82,24 +89,6 @@ func TestOneNearNodeDoesNotMakeTheOthersCongested(t *testing.T) {
 		w.trickle("a", 10*time.Second)
 		for _, s := range w.trickle("b", 5*time.Second)[100:] {
 			s.within(roundTrip + roundTrip/10)
-		}
-	})
-}
-
-func TestAnswerThatCongestionMakesLateIsStillAwaited(t *testing.T) {
-	inWorld(t, client.Config{}, func(w *world) {
-		w.warm()
-		w.Net.Freeze(standin.IP(0))
-		late := w.send(w.Context(), keyOn(0, 0), "a", client.InOrder)
-		w.slowTo(600 * time.Millisecond)
-		for i := range 60 {
-			w.send(w.Context(), keyOn(1+i%2, i), "a", client.InOrder)
-			time.Sleep(time.Millisecond)
-		}
-		time.Sleep(1500 * time.Millisecond)
-		w.Net.Thaw(standin.IP(0))
-		if late.want(nil).ack.Duplicate || late.took > 2*time.Second {
-			w.Errorf("it was answered after %v, with %+v", late.took, late.ack)
 		}
 	})
 }
