@@ -30,7 +30,7 @@ func defaultMemory() int64 {
 // limitMemory has the collector work harder as the process nears its budget,
 // unless the operator has set a limit of their own.
 func limitMemory(budget int64) {
-	heap := budget - headroom(budget) - reserveOutsideHeap(budget)
+	heap := node.Memory(budget).Heap() - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)
 	}
@@ -43,20 +43,6 @@ func sandboxMemory(budget int64) int64 { return max(budget/4, 128<<20) }
 // maxStack ends a runaway recursion well before Go's own limit of 1 GB, which is more than
 // many nodes have. The deepest JSON that can be decoded needs about a tenth of it.
 const maxStack = 128 << 20
-
-// headroom is the part of a budget that the collector is not told about. Garbage
-// fills whatever limit Go is given, and that limit leaves out the program's own
-// code, and is overrun by what a burst allocates while a collection is under way.
-func headroom(budget int64) int64 {
-	const (
-		code = 32 << 20
-		// The queues between the parts are as long under any budget. Up to this one, a
-		// flood can fill the heap with them, and the collector would run without a pause.
-		tight = 512 << 20
-	)
-	burst := max(0, min((budget-tight)/4, budget/8))
-	return min(code, budget/4) + burst
-}
 
 // returnMemory hands garbage back to the system. Left alone, Go collects it only
 // when the heap has doubled, and keeps room for it to double again.

@@ -24,7 +24,7 @@ import "github.com/keelhaul/keelhaul/internal/node"
 // see, and keeps it to that. With cgo, the store takes its memory from malloc.
 func reserveOutsideHeap(budget int64) int64 {
 	C.return_large_blocks()
-	return node.StoreMemory(budget)
+	return node.Memory(budget).Store()
 }
 
 // returnOutsideHeap hands back what the store's cache has freed, which malloc would keep.

@@ -13,18 +13,22 @@ import (
 // grow only while it has less than is still free. So n greedy holders leave one part in
 // n+1 to the modest ones, and no holder needs a limit of its own.
 //
+// Work that keeps its bytes for a while takes them through a [Claim].
+//
 // A nil Budget has no limit.
 type Budget struct {
 	limit int64
 	used  atomic.Int64
 
-	awaited atomic.Bool // spares Release the lock
+	awaited atomic.Bool   // spares Release the lock
+	waiting atomic.Int32  // claims in [Claim.Wait]
+	first   chan struct{} // held by the first of them; Go lets the others have it in order
 	mu      sync.Mutex
 	freed   chan struct{} // closed by the next Release
 }
 
 // NewBudget returns a budget of that many bytes.
-func NewBudget(bytes int64) *Budget { return &Budget{limit: bytes} }
+func NewBudget(bytes int64) *Budget { return &Budget{limit: bytes, first: make(chan struct{}, 1)} }
 
 // Limit is in bytes.
 func (b *Budget) Limit() int64 { return b.limit }

@@ -94,7 +94,7 @@ func (q *Queue) add(t *Task) {
 	switch {
 	case q.closed:
 		refusal = ErrStopping
-	case t.Bytes > 0 && !q.memory.Take(t.Class, q.scheduler.bytes(t.Flow), t.Bytes):
+	case t.Bytes > 0 && !q.memory.Take(t.Class, q.scheduler.bytes(t.Flow)/CallerShare, t.Bytes):
 		refusal = ErrMemory
 	default:
 		q.scheduler.add(t, time.Now())
@@ -131,6 +131,16 @@ func (q *Queue) Wait(ctx context.Context, t Task) (waited time.Duration, refusal
 // Yield waits for background work's next turn. Such work calls it about once a
 // millisecond, and holds no lock that other work needs. See [Slicer].
 func (q *Queue) Yield() { _, _ = q.Wait(context.Background(), Task{Flow: Flow{Class: Background}}) }
+
+// Charge takes from the round the cost of work that has turned out larger than its task said.
+func (q *Queue) Charge(cost int) {
+	if q != nil {
+		q.mu.Lock()
+		q.scheduler.credit -= float64(cost)
+		q.mu.Unlock()
+		wake.Up(q.wake)
+	}
+}
 
 // Refused counts a refusal, which may be the caller's own.
 func (q *Queue) Refused(refusal *api.Error) {

@@ -54,6 +54,20 @@ func CallerOf(ctx context.Context) Caller {
 	return c
 }
 
+type roomKey struct{}
+
+// WithRoom returns a context for reads whose answers are kept only if room, given their
+// size, says so. It is called on any goroutine, as each arrives.
+func WithRoom(ctx context.Context, room func(bytes int) bool) context.Context {
+	return context.WithValue(ctx, roomKey{}, room)
+}
+
+// HasRoom asks the function of [WithRoom], if there is one.
+func HasRoom(ctx context.Context, bytes int) bool {
+	room, ok := ctx.Value(roomKey{}).(func(int) bool)
+	return !ok || room(bytes)
+}
+
 // Send is one message from a client.
 type Send struct {
 	Type    string          `json:"type"`
@@ -124,6 +138,8 @@ type Resumed struct {
 // History is a page of an actor's turns, oldest first.
 type History struct {
 	Turns []Turn `json:"turns"`
+	// Full says that a host ended the page for its size. Clients do not see it.
+	Full bool `json:"full,omitempty"`
 }
 
 // Encode writes a document as one line of JSON. Unlike [json.Marshal] it does not

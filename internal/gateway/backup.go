@@ -65,7 +65,7 @@ func (g *Gateway) readCut(x *exchange) error {
 	if page.Epoch == 0 {
 		return invalid("there is no cut of epoch 0")
 	}
-	if err := x.claim.grow(limits.PageFull); err != nil {
+	if err := x.memory.growBulk(limits.PageFull); err != nil {
 		return err
 	}
 	rows, err := g.Backups.ReadCut(page)

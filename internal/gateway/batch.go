@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"net/http"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -13,7 +12,7 @@ import (
 
 // batch serves POST /v1/batch.
 func (g *Gateway) batch(x *exchange) error {
-	if err := x.claim.grow(requestCost); err != nil {
+	if err := x.memory.growBulk(requestCost); err != nil {
 		return err
 	}
 	body, err := x.readBody(api.MaxBatchBytes)
@@ -28,9 +27,7 @@ func (g *Gateway) batch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if err := x.claim.grow(len(sends) * sendCost); err != nil {
-		return err
-	}
+	held := requestCost
 	for i, s := range sends {
 		if s == nil {
 			continue
@@ -40,11 +37,17 @@ func (g *Gateway) batch(x *exchange) error {
 		}
 		if err != nil {
 			sends[i], results[i].Err = nil, err
+		} else {
+			held += len(s.Body)
 		}
+	}
+	x.memory.setBulk(held) // the request's own bytes, which may be mostly padding, are garbage now
+	if err := x.memory.growBulk(len(results) * sendCost); err != nil {
+		return err
 	}
 	g.dispatch(x, sends, results)
 	g.metrics.countSends(results...)
-	x.write(http.StatusOK, typeJSON, encodeResults(results))
+	x.respondInParts(encodeResults(results), "]}\n")
 	return nil
 }
 
@@ -189,19 +192,21 @@ func (p *batchParser) expect(kind jsontext.Kind) error {
 	return err
 }
 
-// encodeResults writes an [api.BatchResults].
-func encodeResults(results []api.Result) []byte {
-	b := append(make([]byte, 0, (len(results)+1)*ackBytes), `{"results":[`...)
+// encodeResults writes an [api.BatchResults], but for its end.
+func encodeResults(results []api.Result) parts {
+	p := parts{last: append(make([]byte, 0, (len(results)+1)*ackBytes), `{"results":[`...)}
 	for i, r := range results {
 		if i > 0 {
-			b = append(b, ',')
+			p.last = append(p.last, ',')
 		}
 		if r.Err != nil {
 			failure, _ := api.Encode(r.Err) // strings and numbers always encode
-			b = append(b, bytes.TrimSpace(failure)...)
+			p.last = append(p.last, bytes.TrimSpace(failure)...)
 			continue
 		}
-		b = append(appendAck(append(b, `{"status":200,`...), r.Ack), '}')
+		p.last = append(p.last, `{"status":200,`...)
+		p.addAck(r.Ack)
+		p.last = append(p.last, '}')
 	}
-	return append(b, "]}\n"...)
+	return p
 }

@@ -20,11 +20,7 @@ type Browser interface {
 	Items(ctx context.Context, a ident.Actor, collection, after string, limit int) (api.Items, error)
 }
 
-const (
-	listCost  = 512 << 10 // a page of the longest keys
-	itemsCost = 2 << 20
-	maxCursor = 1 << 10
-)
+const maxCursor = 1 << 10
 
 // listActors serves GET /v1/actors/{type}.
 func (g *Gateway) listActors(x *exchange) error {
@@ -35,7 +31,7 @@ func (g *Gateway) listActors(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return respondWith(x, listCost, func(ctx context.Context) (api.ActorList, error) {
+	return respondWith(x, func(ctx context.Context) (api.ActorList, error) {
 		return g.Browser.ListActors(ctx, x.actor.Type, after, limit)
 	})
 }
@@ -45,7 +41,7 @@ func (g *Gateway) pending(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
 	}
-	return respondWith(x, listCost, func(ctx context.Context) (api.Pending, error) { return g.Browser.Pending(ctx, x.actor) })
+	return respondWith(x, func(ctx context.Context) (api.Pending, error) { return g.Browser.Pending(ctx, x.actor) })
 }
 
 // items serves GET /v1/actors/{type}/{key}/collections/{name}.
@@ -61,7 +57,7 @@ func (g *Gateway) items(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return respondWith(x, itemsCost, func(ctx context.Context) (api.Items, error) {
+	return respondWith(x, func(ctx context.Context) (api.Items, error) {
 		return g.Browser.Items(ctx, x.actor, x.collection, after, limit)
 	})
 }

@@ -1,51 +1,74 @@
 package gateway
 
 import (
-	"sync/atomic"
+	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 )
 
-// Costs are estimates in bytes, so that one number bounds requests, sends and
-// bodies alike: the default admits 32,000 small requests, or 250 full batches.
+// Costs are estimates in bytes, so that one number bounds requests, sends, bodies and answers alike.
 const (
 	defaultBudget = 256 << 20
-	requestCost   = 8 << 10 // a goroutine's stack and the parsed request
+	requestCost   = 8 << 10 // a goroutine's stack and the parsed request, with a small response
 	sendCost      = 1 << 10 // a send's bookkeeping, here and on its way to the host
 )
 
-var errOverloaded = api.Errorf(api.CodeOverloaded, "this node has too many requests in flight; retry after a pause, or on another node")
+// account is what one token has of the budget. Its bulk counts apart, so that its own
+// batches and slow readers leave room for its small requests.
+type account struct{ small, bulk admission.Holder }
 
-// budget bounds the memory held for requests in flight. Nothing waits for it: a
-// queue in front of an overloaded node would only make every answer late.
-type budget struct {
-	limit int64
-	used  atomic.Int64
+// footprint is the memory of one request. Nothing waits for it: a queue in front of an
+// overloaded node would only make every answer late. The zero value has no limit.
+type footprint struct {
+	queue *admission.Queue // is told of refusals
+	small admission.Claim
+
+	mu   sync.Mutex // answers arrive on other goroutines, and perhaps too late
+	bulk admission.Claim
+	over bool
 }
 
-// claim is one request's share of the budget.
-type claim struct {
-	budget *budget
-	bytes  int64
+func (g *Gateway) openFootprint(x *exchange) {
+	a := g.accounts.Of(x.caller.Token)
+	x.memory.queue, x.memory.small, x.memory.bulk = g.Queue, g.Memory.Claim(&a.small), g.Memory.Claim(&a.bulk)
 }
 
-// grow claims n bytes more, if there is room.
-func (c *claim) grow(n int) *api.Error {
-	if c.budget.used.Add(int64(n)) > c.budget.limit {
-		c.budget.used.Add(-int64(n))
-		return errOverloaded
+// grow claims n bytes for the request itself.
+func (f *footprint) grow(n int) *api.Error { return f.judge(f.small.Grow(n)) }
+
+// growBulk claims n bytes for a batch, a large body or an answer.
+func (f *footprint) growBulk(n int) *api.Error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.over {
+		return admission.ErrMemory
 	}
-	c.bytes += int64(n)
-	return nil
+	return f.judge(f.bulk.Grow(n))
 }
 
-// force claims n bytes that are already in use, so that others are shed instead.
-func (c *claim) force(n int) {
-	c.budget.used.Add(int64(n))
-	c.bytes += int64(n)
+// hasRoom claims an answer's bytes as it arrives.
+func (f *footprint) hasRoom(n int) bool { return n <= smallResponse || f.growBulk(n) == nil }
+
+// setBulk says what is in use now.
+func (f *footprint) setBulk(n int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bulk.Set(n)
 }
 
-func (c *claim) release() {
-	c.budget.used.Add(-c.bytes)
-	c.bytes = 0
+func (f *footprint) judge(fits bool) *api.Error {
+	if fits {
+		return nil
+	}
+	f.queue.Refused(admission.ErrMemory)
+	return admission.ErrMemory
+}
+
+func (f *footprint) release() {
+	f.small.Release()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bulk.Release()
+	f.over = true
 }

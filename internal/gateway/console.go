@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 )
@@ -36,7 +37,7 @@ func consoleFile(f console.File) func(*exchange) error {
 		header.Set("Content-Security-Policy", console.Policy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-cache")
-		x.claim.budget = new(budget)
+		x.memory.bulk = admission.Claim{}
 		x.write(http.StatusOK, []string{f.ContentType}, body)
 		return nil
 	}

@@ -32,8 +32,8 @@ type exchange struct {
 	r     *http.Request
 	start time.Time
 	timing
-	claim claim
-	grant *api.Grant // nil without a good token
+	memory footprint
+	grant  *api.Grant // nil without a good token
 
 	caller   api.Caller
 	demand   *demand
@@ -77,8 +77,15 @@ func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 	var body []byte
 	for len(body) < most {
 		if len(body) == cap(body) {
-			size := min(max(4*cap(body), firstRead), most)
-			if err := x.claim.grow(size - cap(body)); err != nil {
+			size := max(4*cap(body), firstRead)
+			if size >= most/2 { // a last small step would need the whole body twice
+				size = most
+			}
+			grow := x.memory.grow
+			if size > firstRead {
+				grow = x.memory.growBulk
+			}
+			if err := grow(size - cap(body)); err != nil {
 				return nil, err
 			}
 			body = append(make([]byte, 0, size), body...)
@@ -107,7 +114,7 @@ func (x *exchange) discardBody() {
 	if !x.unread {
 		return
 	}
-	x.claim.release()
+	x.memory.release()
 	_ = http.NewResponseController(x.w).Flush()
 	if _, err := io.CopyN(io.Discard, x.r.Body, maxDiscard); err != io.EOF {
 		panic(http.ErrAbortHandler) // hang up: the rest must not be taken for the next request
@@ -116,7 +123,11 @@ func (x *exchange) discardBody() {
 
 // workContext ends when the cluster should give up, or the client has left.
 func (x *exchange) workContext() (context.Context, context.CancelFunc) {
-	return context.WithDeadline(api.WithCaller(x.r.Context(), x.caller), x.work)
+	return context.WithDeadline(x.readContext(), x.work)
+}
+
+func (x *exchange) readContext() context.Context {
+	return api.WithRoom(api.WithCaller(x.r.Context(), x.caller), x.memory.hasRoom)
 }
 
 // Shared header values save an allocation a response. The server only reads them.
@@ -125,7 +136,12 @@ var (
 	typeProblem = []string{"application/problem+json"}
 )
 
-func (x *exchange) write(status int, contentType []string, body []byte) {
+// write answers with a body that may be in parts, so that a large one need not be copied.
+func (x *exchange) write(status int, contentType []string, body ...[]byte) {
+	size := 0
+	for _, part := range body {
+		size += len(part)
+	}
 	x.status = status
 	x.advise(x.shed || status == http.StatusTooManyRequests)
 	header := x.w.Header()
@@ -133,15 +149,43 @@ func (x *exchange) write(status int, contentType []string, body []byte) {
 	if x.unread {
 		_ = http.NewResponseController(x.w).EnableFullDuplex() // or the server would wait for the body first
 	}
-	if len(body) > smallResponse {
-		x.claim.force(len(body))
+	if size > smallResponse {
+		x.memory.setBulk(size)
 		_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(writeTimeout))
 	}
-	if x.unread || len(body) > smallResponse { // otherwise the server counts for itself
-		header.Set("Content-Length", strconv.Itoa(len(body)))
+	if x.unread || size > smallResponse { // otherwise the server counts for itself
+		header.Set("Content-Length", strconv.Itoa(size))
 	}
 	x.w.WriteHeader(status)
-	_, _ = x.w.Write(body) // a client that has left cannot be told so
+	for _, part := range body {
+		_, _ = x.w.Write(part) // a client that has left cannot be told so
+	}
+}
+
+// parts builds a body. It copies what is small, and refers to what is large.
+type parts struct {
+	done [][]byte
+	last []byte
+}
+
+// addJSON adds a value that is encoded already. None is null.
+func (p *parts) addJSON(value []byte) {
+	switch {
+	case len(value) == 0:
+		p.last = append(p.last, "null"...)
+	case len(value) <= firstRead:
+		p.last = append(p.last, value...)
+	default:
+		p.done, p.last = append(p.done, p.last, value), nil
+	}
+}
+
+func (x *exchange) respondInParts(p parts, end string) {
+	if p.last = append(p.last, end...); p.done == nil {
+		x.write(http.StatusOK, typeJSON, p.last)
+	} else {
+		x.write(http.StatusOK, typeJSON, append(p.done, p.last)...)
+	}
 }
 
 // respond answers 200 with a document.
@@ -154,9 +198,9 @@ func (x *exchange) respond(document any) error {
 	return nil
 }
 
-// respondWith claims room for a document, fetches it in time, and answers with it.
-func respondWith[T any](x *exchange, cost int, fetch func(context.Context) (T, error)) error {
-	if err := x.claim.grow(cost); err != nil {
+// respondWith fetches a document in time, and answers with it.
+func respondWith[T any](x *exchange, fetch func(context.Context) (T, error)) error {
+	if err := x.memory.grow(requestCost); err != nil {
 		return err
 	}
 	ctx, cancel := x.workContext()
@@ -189,7 +233,7 @@ func encodeProblem(e *api.Error) []byte {
 // refusals are encoded once, since they are wanted most when there is least time.
 var refusals = map[*api.Error][]byte{
 	admission.ErrProcessors: encodeProblem(admission.ErrProcessors), admission.ErrWindow: encodeProblem(admission.ErrWindow),
-	errOverloaded: encodeProblem(errOverloaded),
+	admission.ErrMemory: encodeProblem(admission.ErrMemory),
 }
 
 func (x *exchange) fail(err error) {

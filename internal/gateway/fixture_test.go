@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/gateway"
@@ -70,12 +71,14 @@ func (f *fake) Read(ctx context.Context, a ident.Actor) (api.State, error) {
 	return api.State{Position: 1, State: state}, err
 }
 
-func (f *fake) History(_ context.Context, a ident.Actor, from ident.Position, limit int) (h api.History, _ error) {
-	if a.Key == "slow" {
-		time.Sleep(time.Minute)
-	}
+func (f *fake) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (h api.History, _ error) {
 	for p := from; p <= ident.Position(f.turns) && len(h.Turns) < min(limit, api.MaxHistory); p++ {
 		h.Turns = append(h.Turns, api.Turn{Position: p, Body: []byte(`{}`)})
+	}
+	if page, _ := api.Encode(h); !api.HasRoom(ctx, len(page)) {
+		return api.History{}, admission.ErrMemory
+	} else if a.Key == "slow" {
+		time.Sleep(time.Minute)
 	}
 	return h, nil
 }

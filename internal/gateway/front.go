@@ -61,7 +61,7 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 
-	x := &exchange{w: w, r: r, start: start, claim: claim{budget: new(budget)}}
+	x := &exchange{w: w, r: r, start: start}
 	switch err := f.judge(x); {
 	case err != nil:
 		x.fail(err)

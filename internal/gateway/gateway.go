@@ -7,7 +7,7 @@
 //   - What it hands on is valid: a known type, a message open to clients, a good
 //     key and id, and a body in one normal form (see normalize).
 //   - It answers within the request's time-out, with 503 if need be (see timing).
-//   - Its memory is bounded, and what does not fit gets 429 (see budget).
+//   - Its memory is bounded, and what does not fit gets 429 (see footprint).
 //   - It takes no more work than the node can do in time (see admit).
 package gateway
 
@@ -15,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -59,8 +60,10 @@ type Config struct {
 	Backups  Backups
 	// Keys is nil if the node is insecure, and then anyone may do anything.
 	Keys Keys
-	// MemoryBudget bounds the bytes held for requests in flight; 256 MiB if zero.
-	MemoryBudget int64
+	// Memory is for requests in flight and their answers; 256 MiB if nil.
+	Memory *admission.Budget
+	// Watchers is how many there may be, each with its connection; 1,024 if zero.
+	Watchers int
 	// Queue is the node's admission queue, and Self its identity.
 	Queue *admission.Queue
 	Self  ident.Node
@@ -69,23 +72,19 @@ type Config struct {
 // Gateway is the API's handler.
 type Gateway struct {
 	Config
-	budget  budget
-	demand  demand
-	metrics *metrics
-	routes  routes
-
-	pageFetches chan struct{} // a semaphore
-
-	watchers, watchPages budget
+	accounts admission.Accounts[string, account] // by token
+	watchers atomic.Int64
+	demand   demand
+	metrics  *metrics
+	routes   routes
 }
 
 // New returns a gateway. Give it, or its [Front], to the server directly: an
 // [http.ServeMux] between them would redirect the paths of keys such as "..".
 func New(c Config) *Gateway {
-	g := &Gateway{Config: c, pageFetches: make(chan struct{}, maxPageFetches)}
-	g.budget.limit = cmp.Or(c.MemoryBudget, defaultBudget)
-	g.watchers.limit, g.watchPages.limit = g.budget.limit/watchShare, g.budget.limit/watchShare
-	g.metrics = newMetrics(c.Env.Metrics, &g.budget)
+	c.Memory, c.Watchers = cmp.Or(c.Memory, admission.NewBudget(defaultBudget)), cmp.Or(c.Watchers, 1024)
+	g := &Gateway{Config: c}
+	g.metrics = newMetrics(c.Env.Metrics, c.Memory)
 	g.routes = g.newRoutes()
 	return g
 }
@@ -93,11 +92,12 @@ func New(c Config) *Gateway {
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.serve(w, r, time.Now()) }
 
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time) {
-	x := &exchange{w: w, r: r, start: start, claim: claim{budget: &g.budget}, demand: &g.demand}
-	defer x.claim.release()
+	x := &exchange{w: w, r: r, start: start, demand: &g.demand}
+	defer x.memory.release()
 
 	route, err := g.receive(x)
 	if err == nil {
+		g.openFootprint(x)
 		err = route.serve(x)
 	}
 	if err != nil {

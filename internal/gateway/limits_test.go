@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/test/memnet"
@@ -54,7 +55,7 @@ func TestShedsAndRecovers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := new(fake)
 		c := config(t, f)
-		c.MemoryBudget = 1 << 20
+		c.Memory = admission.NewBudget(1 << 20)
 		h := gateway.New(c)
 		for range 1000 {
 			go call(h, "POST /v1/actors/shipment/silent/payment", `{}`, withID...)
@@ -83,12 +84,14 @@ func TestShedsAndRecovers(t *testing.T) {
 func TestHistoriesAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := config(t, &fake{turns: 10_000})
-		c.MemoryBudget = 1 << 20
+		c.Memory = admission.NewBudget(1 << 20)
 		h := gateway.New(c)
-		expectProblem(t, call(h, "GET /v1/actors/shipment/box/history?limit=10000", "").Result(), 429, "overloaded")
+		if w := call(h, "GET /v1/actors/shipment/box/history?limit=10000", ""); w.Code != 200 || w.Body.Len() >= 1<<20 || strings.Count(w.Body.String(), "position") == 10_000 {
+			t.Errorf("got %d with %d bytes, and want a page that is cut short", w.Code, w.Body.Len())
+		}
 
 		for range 50 {
-			go call(h, "GET /v1/actors/shipment/slow/history?limit=1", "")
+			go call(h, "GET /v1/actors/shipment/slow/history", "")
 		}
 		synctest.Wait()
 		expectProblem(t, call(h, "GET /v1/actors/shipment/box/history", "").Result(), 429, "overloaded")

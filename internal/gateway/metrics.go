@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 )
 
@@ -22,7 +23,7 @@ type metrics struct {
 	exporter           http.Handler
 }
 
-func newMetrics(registry *prometheus.Registry, b *budget) *metrics {
+func newMetrics(registry *prometheus.Registry, b *admission.Budget) *metrics {
 	prefixed := prometheus.WrapRegistererWithPrefix("keelhaul_", registry)
 	prefixed.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 
@@ -30,7 +31,7 @@ func newMetrics(registry *prometheus.Registry, b *budget) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keelhaul_http_in_flight_bytes",
 		Help: "Memory claimed by requests in flight. Requests are shed when it reaches the budget.",
-	}, func() float64 { return float64(b.used.Load()) })
+	}, func() float64 { return float64(b.Used()) })
 	m := &metrics{
 		requests: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "keelhaul_http_requests_total",

@@ -14,12 +14,8 @@ type Parking interface {
 	Unpark(ctx context.Context, a ident.Actor, id string, skip bool) (api.Unparked, error)
 }
 
-const (
-	// stuckCost is claimed for a list or a parked message, before its size is known.
-	stuckCost = 2 << 20
-	// maxStuckName bounds a cursor, an address or an id. Real ones are far shorter.
-	maxStuckName = 1 << 10
-)
+// maxStuckName bounds a cursor, an address or an id. Real ones are far shorter.
+const maxStuckName = 1 << 10
 
 // listStuck serves GET /v1/parked, or GET /v1/refused.
 func (g *Gateway) listStuck(refused bool) func(*exchange) error {
@@ -28,7 +24,7 @@ func (g *Gateway) listStuck(refused bool) func(*exchange) error {
 		if len(after) > maxStuckName {
 			return invalid(`"after" must be the "next" of an earlier page`)
 		}
-		return respondWith(x, stuckCost, func(ctx context.Context) (api.StuckList, error) {
+		return respondWith(x, func(ctx context.Context) (api.StuckList, error) {
 			return g.Parking.ListStuck(ctx, refused, after)
 		})
 	}
@@ -41,7 +37,7 @@ func (g *Gateway) showParked(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return respondWith(x, stuckCost, func(ctx context.Context) (api.Stuck, error) {
+	return respondWith(x, func(ctx context.Context) (api.Stuck, error) {
 		return g.Parking.Parked(ctx, actor, query.Get("id"))
 	})
 }

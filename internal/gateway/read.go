@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"net/url"
 	"strconv"
 
@@ -12,11 +11,8 @@ import (
 
 const (
 	turnCost = 256 // a turn apart from what its sender and its handler chose
-	// maxPageFetches bounds the pages of history on their way here. The budget
-	// cannot, since a page's size is known only once it has come.
-	maxPageFetches = 32
 	// maxHistoryBytes is where a response stops growing by further pages.
-	maxHistoryBytes = limits.ResponseFull
+	maxHistoryBytes = limits.HistoryFull
 )
 
 // read serves GET /v1/actors/{type}/{key}.
@@ -24,7 +20,7 @@ func (g *Gateway) read(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
 	}
-	if err := x.claim.grow(requestCost + sendCost); err != nil {
+	if err := x.memory.grow(requestCost + sendCost); err != nil {
 		return err
 	}
 	if err := g.admit(x, 0); err != nil {
@@ -36,7 +32,11 @@ func (g *Gateway) read(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	return x.respond(state)
+	body := parts{last: append(make([]byte, 0, ackBytes+min(len(state.State), firstRead)), `{"position":`...)}
+	body.last = append(strconv.AppendUint(body.last, uint64(state.Position), 10), `,"state":`...)
+	body.addJSON(state.State)
+	x.respondInParts(body, "}\n")
+	return nil
 }
 
 // history serves GET /v1/actors/{type}/{key}/history. Pages join up without a
@@ -49,7 +49,7 @@ func (g *Gateway) history(x *exchange) error {
 	if bad != nil {
 		return bad
 	}
-	if err := x.claim.grow(requestCost); err != nil {
+	if err := x.memory.grow(requestCost); err != nil {
 		return err
 	}
 	// A limit says little of how many turns there are, so one page is all that counts.
@@ -59,38 +59,30 @@ func (g *Gateway) history(x *exchange) error {
 	ctx, cancel := x.workContext()
 	defer cancel()
 
-	turns := []api.Turn{}
-	for size := 0; len(turns) < limit && size < maxHistoryBytes; {
-		want := min(limit-len(turns), api.MaxHistory)
-		page, err := g.fetchPage(ctx, x.actor, from, want)
+	body := parts{last: []byte(`{"turns":[`)}
+	for n, size := 0, 0; n < limit && size < maxHistoryBytes; {
+		want := min(limit-n, api.MaxHistory)
+		page, err := g.Actors.History(ctx, x.actor, from, want)
+		if err != nil && (n == 0 || problemOf(err).Code != api.CodeOverloaded) {
+			return err
+		} else if len(page.Turns) == 0 {
+			break // a short page is better than none, and gives its memory back
+		}
+		list, err := api.Encode(page.Turns)
 		if err != nil {
 			return err
 		}
-		pageSize := 0
-		for _, turn := range page {
-			pageSize += costOf(turn)
-			from = turn.Position + 1
+		if n > 0 {
+			body.last = append(body.last, ',')
 		}
-		if err := x.claim.grow(pageSize); err != nil {
-			return err
-		}
-		turns, size = append(turns, page...), size+pageSize
-		if len(page) < want {
+		body.addJSON(list[len("[") : len(list)-len("]\n")])
+		n, size, from = n+len(page.Turns), size+len(list), page.Turns[len(page.Turns)-1].Position+1
+		if len(page.Turns) < want && !page.Full {
 			break
 		}
 	}
-	return x.respond(api.History{Turns: turns})
-}
-
-func (g *Gateway) fetchPage(ctx context.Context, a ident.Actor, from ident.Position, limit int) ([]api.Turn, error) {
-	select {
-	case g.pageFetches <- struct{}{}:
-		defer func() { <-g.pageFetches }()
-	case <-ctx.Done():
-		return nil, errOverloaded
-	}
-	page, err := g.Actors.History(ctx, a, from, limit)
-	return page.Turns, err
+	x.respondInParts(body, "]}\n")
+	return nil
 }
 
 func costOf(t api.Turn) int {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -13,8 +12,8 @@ import (
 
 var errTimedOut = api.Errorf(api.CodeUnavailable, "no answer in time, so the message may or may not be applied; retry with the same id")
 
-// errReplyLeftOut is for a send whose reply would take a batch's response past its limit.
-var errReplyLeftOut = api.Errorf(api.CodeUnavailable, "the batch's other replies left no room for this one; send the message again, with the same id, to get it")
+// errReplyLeftOut is for a send whose reply would take a batch's response past its limit, or the node past its budget.
+var errReplyLeftOut = api.Errorf(api.CodeUnavailable, "other replies left no room for this one; send the message again, with the same id, to get it")
 
 // send serves POST /v1/actors/{type}/{key}/{message}.
 func (g *Gateway) send(x *exchange) error {
@@ -23,8 +22,9 @@ func (g *Gateway) send(x *exchange) error {
 	if result.Err != nil {
 		return result.Err
 	}
-	body := append(make([]byte, 0, ackBytes+len(result.Ack.Reply)), '{')
-	x.write(http.StatusOK, typeJSON, append(appendAck(body, result.Ack), "}\n"...))
+	body := parts{last: append(make([]byte, 0, ackBytes+min(len(result.Ack.Reply), firstRead)), '{')}
+	body.addAck(result.Ack)
+	x.respondInParts(body, "}\n")
 	return nil
 }
 
@@ -40,7 +40,7 @@ func (g *Gateway) sendOne(x *exchange) api.Result {
 
 // parseSend leaves the body for last, so that most failures cost no reading.
 func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
-	if err := x.claim.grow(requestCost + sendCost); err != nil {
+	if err := x.memory.grow(requestCost + sendCost); err != nil {
 		return nil, err
 	}
 	id, idErr := optionalHeader(x.r.Header, api.HeaderID)
@@ -63,7 +63,7 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 // dispatch hands on the sends, in order, and returns when each has a result or
 // it is time to answer. A nil send has its result already.
 func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result) {
-	f := &flight{results: results, landed: make(chan struct{})}
+	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}
 	for i, s := range sends {
 		if s != nil {
 			results[i].Err = errTimedOut // until we hear better
@@ -98,6 +98,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result)
 // once, however many there are.
 type flight struct {
 	landed chan struct{} // closed when none is missing
+	memory *footprint
 
 	mu      sync.Mutex
 	results []api.Result // nil once abandoned
@@ -111,7 +112,7 @@ func (f *flight) record(i int, r api.Result) {
 	if f.results == nil {
 		return
 	}
-	if f.replies+len(r.Ack.Reply) > limits.Answer {
+	if f.replies+len(r.Ack.Reply) > limits.Answer || !f.memory.hasRoom(len(r.Ack.Reply)) {
 		r = api.Result{Err: errReplyLeftOut}
 	}
 	f.results[i], f.replies = r, f.replies+len(r.Ack.Reply)
@@ -130,16 +131,13 @@ func (f *flight) abandon() {
 // ackBytes is room for a typical acknowledgement, apart from its reply.
 const ackBytes = 96
 
-// appendAck writes the members of an [api.Ack], without braces. It is spelled
+// addAck writes the members of an [api.Ack], without braces. It is spelled
 // out because it runs once for every event, and an encoder would parse the reply
 // again.
-func appendAck(b []byte, ack api.Ack) []byte {
-	b = strconv.AppendUint(append(b, `"position":`...), uint64(ack.Position), 10)
+func (p *parts) addAck(ack api.Ack) {
+	b := strconv.AppendUint(append(p.last, `"position":`...), uint64(ack.Position), 10)
 	b = strconv.AppendUint(append(b, `,"token":`...), uint64(ack.Token), 10)
 	b = strconv.AppendBool(append(b, `,"duplicate":`...), ack.Duplicate)
-	b = append(b, `,"reply":`...)
-	if len(ack.Reply) == 0 {
-		return append(b, "null"...)
-	}
-	return append(b, ack.Reply...)
+	p.last = append(b, `,"reply":`...)
+	p.addJSON(ack.Reply)
 }

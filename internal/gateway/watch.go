@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// Watchers stay, and so have budgets of their own, where they cannot keep sends
-	// out. One is for being there and one for pages, each this part of the main
-	// budget. That admits one for each 512 KiB of the node's memory.
-	watchShare = 8
-
 	maxWatchPage   = 256 // turns
 	watchPageBytes = 256 << 10
 
@@ -43,8 +38,7 @@ type watcher struct {
 	silence time.Duration
 	next    ident.Position
 	reached ident.Position // by the actor, as last heard
-	page    claim
-	limit   int // of the next page
+	limit   int            // of the next page
 }
 
 // watch serves GET /v1/actors/{type}/{key}/watch.
@@ -56,16 +50,15 @@ func (g *Gateway) watch(x *exchange) error {
 	if bad != nil {
 		return bad
 	}
-	seat := claim{budget: &g.watchers}
-	defer seat.release()
-	if seat.grow(requestCost) != nil {
+	// Watchers stay, so they are counted among the connections, where they keep no send out.
+	defer g.watchers.Add(-1)
+	if g.watchers.Add(1) > int64(g.Watchers) {
 		return api.Errorf(api.CodeOverloaded, "this node has too many watchers; try another, or give it more --memory")
 	}
 	w := &watcher{
 		Gateway: g, x: x, silence: min(max(x.work.Sub(x.start), minSilence), maxSilence),
-		next: next, page: claim{budget: &g.watchPages}, limit: maxWatchPage,
+		next: next, limit: maxWatchPage,
 	}
-	defer w.page.release()
 
 	// What goes wrong from the start is told by the status.
 	turns, err := w.open()
@@ -140,7 +133,7 @@ func (w *watcher) await() ([]api.Turn, error) {
 	if err := w.authorize(w.x, typeReaders); err != nil {
 		return nil, err // the token has been revoked or narrowed since the stream began
 	}
-	ctx, cancel := context.WithTimeout(api.WithCaller(w.x.r.Context(), w.x.caller), w.silence)
+	ctx, cancel := context.WithTimeout(w.x.readContext(), w.silence)
 	defer cancel()
 	if w.reached < w.next {
 		var err error
@@ -157,11 +150,11 @@ func (w *watcher) fetch(ctx context.Context) ([]api.Turn, error) {
 	if w.reached < w.next {
 		return nil, nil
 	}
-	turns, err := w.fetchPage(ctx, w.x.actor, w.next, w.limit)
+	page, err := w.Actors.History(ctx, w.x.actor, w.next, w.limit)
 	if err != nil {
 		return nil, err
 	}
-	oldest := w.reached + 1
+	turns, oldest := page.Turns, w.reached+1
 	if len(turns) > 0 {
 		oldest = turns[0].Position
 	}
@@ -170,30 +163,28 @@ func (w *watcher) fetch(ctx context.Context) ([]api.Turn, error) {
 		expired.Position = oldest
 		return nil, expired
 	}
-	return w.hold(turns)
+	return w.hold(turns), nil
 }
 
 // hold keeps as much of a page as the watcher may while its client reads. The
 // rest is fetched again, in pages of about the size that fitted.
-func (w *watcher) hold(turns []api.Turn) ([]api.Turn, error) {
+func (w *watcher) hold(turns []api.Turn) []api.Turn {
 	n := 0
-	for n < len(turns) && w.page.bytes < watchPageBytes && w.page.grow(costOf(turns[n])) == nil {
-		n++
+	for size := 0; n < len(turns) && size < watchPageBytes; n++ {
+		size += costOf(turns[n])
 	}
-	if n == 0 {
-		return nil, errOverloaded
-	} else if n < len(turns) {
+	if n < len(turns) {
 		w.limit = n
 	} else {
 		w.limit = min(2*w.limit, maxWatchPage)
 	}
 	clear(turns[n:])
-	return turns[:n], nil
+	return turns[:n]
 }
 
 // send writes turns, or else a comment to show that this node lives.
 func (w *watcher) send(turns []api.Turn) (ok bool) {
-	defer w.page.release()
+	defer w.x.memory.setBulk(0)
 	if len(turns) == 0 {
 		return w.write([]byte(": idle\n\n"))
 	}
@@ -206,6 +197,8 @@ func (w *watcher) send(turns []api.Turn) (ok bool) {
 		events = fmt.Appendf(events, "id: %d\nevent: %s\ndata: %s\n", turn.Position, api.EventTurn, data)
 		w.next = turn.Position + 1
 	}
+	clear(turns)
+	w.x.memory.setBulk(len(events))
 	return w.write(events)
 }
 

@@ -2,17 +2,13 @@ package host
 
 import (
 	"container/list"
+	"sync/atomic"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
-)
-
-// Limits on one actor's unsaved turns.
-const (
-	maxPipeline      = 1024
-	maxPipelineBytes = 4 << 20
 )
 
 // activation is an actor in memory. At most one worker has it at a time, and
@@ -23,18 +19,20 @@ type activation struct {
 	actor ident.Actor
 	// journal is read by the first turn, and belongs to the worker.
 	journal *journal.Actor
+	// working has its jobs' claims on the workspace, which is what bounds its unsaved turns.
+	working admission.Holder
+	// admitted is the cost of its jobs that have not been answered, but for the postponed.
+	admitted atomic.Int64
 
 	// Guarded by shard.mu.
-	running      bool
-	mailbox      []*job
-	mailboxBytes int
-	postponed    map[string][]*job // by the id that they wait for
-	nPostponed   int
+	running    bool
+	mailbox    []*job
+	postponed  map[string][]*job // by the id that they wait for
+	nPostponed int
 
-	unsaved      int // turns appended and not yet settled
-	unsavedBytes int
-	last         *flight // the latest of them
-	lost         bool    // one was not saved
+	unsaved int     // turns appended and not yet settled
+	last    *flight // the latest of them
+	lost    bool    // one was not saved
 
 	idleAt *list.Element
 	size   int64 // while idle
@@ -42,8 +40,7 @@ type activation struct {
 
 // flight is a turn between its append and its commit.
 type flight struct {
-	bytes int
-	then  []func(error) // answers that depend on it
+	then []func(error) // answers that depend on it
 }
 
 // review gives the activation a worker if it has work, or lets it rest if it has
@@ -51,50 +48,41 @@ type flight struct {
 func (a *activation) review() {
 	switch {
 	case a.running || a.shard.over || a.idleAt != nil:
-	case a.runnable():
+	case len(a.mailbox) > 0:
 		a.running = true
+		a.shard.Memory.Force(goroutineCost)
 		a.shard.workers.start(a)
-	case len(a.mailbox)+a.nPostponed+a.unsaved == 0:
+	case a.unsaved > 0:
+	case a.nPostponed == 0:
 		a.shard.rest(a)
+	case a.journal != nil && a.journal.Bytes() > a.nPostponed*jobOverhead:
+		a.journal = nil // it may wait for minutes, and no budget counts it
 	}
-}
-
-// post adds jobs to the mailbox. The caller holds the lock.
-func (a *activation) post(jobs []*job) {
-	for _, j := range jobs {
-		a.mailboxBytes += j.cost
-	}
-	a.mailbox = append(a.mailbox, jobs...)
-}
-
-func (a *activation) runnable() bool {
-	return len(a.mailbox) > 0 && a.unsaved < maxPipeline && a.unsavedBytes < maxPipelineBytes
 }
 
 // next gives the worker a job, or takes the activation back from it.
 func (a *activation) next() *job {
 	a.shard.mu.Lock()
 	defer a.shard.mu.Unlock()
-	if !a.runnable() {
+	if len(a.mailbox) == 0 {
 		a.running = false
+		a.shard.Memory.Release(goroutineCost)
 		a.review()
 		return nil
 	}
 	j := a.mailbox[0]
 	a.mailbox[0], a.mailbox = nil, a.mailbox[1:]
-	a.mailboxBytes -= j.cost
 	return j
 }
 
 // takeOff notes a turn that is about to be appended, which consumes id.
-func (a *activation) takeOff(bytes int, id string) *flight {
-	f := &flight{bytes: bytes}
+func (a *activation) takeOff(id string) *flight {
+	f := new(flight)
 	a.shard.mu.Lock()
 	defer a.shard.mu.Unlock()
 	a.last = f
 	a.shard.appends.unsaved.Add(1)
 	a.unsaved++
-	a.unsavedBytes += bytes
 	a.recall(id)
 	return f
 }
@@ -104,7 +92,6 @@ func (a *activation) land(f *flight, err error) {
 	a.shard.mu.Lock()
 	a.shard.appends.settle(err)
 	a.unsaved--
-	a.unsavedBytes -= f.bytes
 	a.lost = a.lost || err != nil
 	if a.last == f {
 		a.last = nil
@@ -164,8 +151,6 @@ func (a *activation) load() error {
 		return nil
 	}
 	sh := a.shard
-	sh.loading <- struct{}{}
-	defer func() { <-sh.loading }()
 	actor, err := sh.session.Activate(a.actor)
 	if err == nil {
 		a.journal = actor

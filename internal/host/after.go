@@ -12,23 +12,24 @@ import (
 // postpone sets a client's message aside until the one that it comes after has had
 // its turn, or its time is up. It holds up nothing else meanwhile.
 //
-// The node's postponed jobs count as one holder of its memory, and not as part of their
+// A caller's postponed jobs count as one holder of the node's memory, and not as part of their
 // mailboxes, where they would keep out the very messages that they wait for.
 func (a *activation) postpone(j *job) error {
 	sh := a.shard
+	j.work.Release()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	switch {
 	case sh.over:
 		return ErrNotHost
-	case !sh.Memory.Fits(admission.Client, int(sh.postponed.Load())+a.nPostponed*jobOverhead, 0):
+	case !sh.Memory.Fits(admission.Client, int(j.client.postponed.Load())+a.nPostponed*jobOverhead, 0):
 		return sh.shed()
 	case a.postponed == nil:
 		a.postponed = map[string][]*job{}
 	}
 	a.postponed[j.after] = append(a.postponed[j.after], j)
 	a.nPostponed++
-	sh.postponed.Add(int64(j.cost))
+	a.setAside(j, +1)
 	j.expiry = time.AfterFunc(time.Until(j.deadline)/2, func() { a.giveUp(j) })
 	return nil
 }
@@ -91,12 +92,18 @@ func (a *activation) recall(id string) {
 		j.expiry.Stop()
 		a.forget(j)
 	}
-	a.post(jobs)
+	a.mailbox = append(a.mailbox, jobs...)
 }
 
 func (a *activation) forget(j *job) {
-	a.shard.postponed.Add(-int64(j.cost))
+	a.setAside(j, -1)
 	if a.nPostponed--; a.nPostponed == 0 {
 		a.postponed = nil
 	}
+}
+
+// setAside moves a job's cost from its actor to its caller's postponed jobs, or with -1 back.
+func (a *activation) setAside(j *job, sign int64) {
+	j.client.postponed.Add(sign * int64(j.held.Bytes()))
+	a.admitted.Add(-sign * int64(j.held.Bytes()))
 }

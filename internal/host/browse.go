@@ -8,41 +8,45 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/quarantine"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // Actors returns a page of a type's actors, which ends no later than the shard
 // that it begins in.
-func (h *Host) Actors(ctx context.Context, typ string, from journal.Cursor, limit int) ([]api.ListedActor, journal.Cursor, error) {
-	sh := h.shardOf(from.Slice())
-	if sh == nil {
-		return nil, nil, ErrNotHost
-	}
-	page, next, err := sh.session.Actors(ctx, typ, from, limit)
-	if err != nil {
-		return nil, nil, readError(err)
-	}
-	return page, next, nil
+func (h *Host) Actors(ctx context.Context, typ string, from journal.Cursor, limit int) (page []api.ListedActor, next journal.Cursor, err error) {
+	page, err = readFrom(ctx, h, from.Slice(), func(s *journal.Session) (page []api.ListedActor, size int, err error) {
+		page, next, err = s.Actors(ctx, typ, from, limit)
+		for _, a := range page {
+			size += len(a.Key)
+		}
+		return page, size, err
+	})
+	return page, next, err
 }
 
 // Pending returns an actor's timers and outbox.
 func (h *Host) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) {
-	return readFrom(h, a.Slice(), func(s *journal.Session) (api.Pending, error) {
+	return readFrom(ctx, h, a.Slice(), func(s *journal.Session) (api.Pending, int, error) {
 		pending, err := s.Pending(ctx, a)
 		for i, t := range pending.Timers {
 			if t.Service != "" { // an attempt is due by the shard's age, which means nothing outside
 				pending.Timers[i].DueMs = h.Env.Now().UnixMilli() + max(t.DueMs-s.AgeMs(), 0)
 			}
 		}
-		return pending, err
+		return pending, (len(pending.Timers) + len(pending.Outbox)) * limits.Key, err
 	})
 }
 
 // Items returns a page of one of an actor's collections.
 func (h *Host) Items(ctx context.Context, a ident.Actor, collection, after string, limit int) (api.Items, error) {
-	page, err := readFrom(h, a.Slice(), func(s *journal.Session) (api.Items, error) {
-		return s.Items(ctx, a, collection, after, limit)
+	page, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (page api.Items, size int, err error) {
+		page, err = s.Items(ctx, a, collection, after, limit)
+		for _, item := range page.Items {
+			size += len(item.Key) + len(item.Value)
+		}
+		return page, size, err
 	})
 	typ := h.Types[a.Type]
 	if err != nil || len(page.Items) == 0 {

@@ -66,6 +66,10 @@ type Config struct {
 	// its commit; the default is 96 MiB.
 	Queue  *admission.Queue
 	Memory *admission.Budget
+	// Workspace is the bytes that turns and reads may work with. The default is 64 MiB.
+	Workspace int64
+	// Reads is how many reads of the disk may be under way. The default is 32.
+	Reads int
 	// MemoryBudget bounds the bytes of idle activations. The default is 128 MiB.
 	MemoryBudget int64
 	// TurnTimeout is how long a handler may run. The default is 2 s.
@@ -82,16 +86,19 @@ type Host struct {
 	callComplaint rate.Sometimes // and a failing service
 	services      map[string]service
 
-	shards    atomic.Pointer[[]*shard] // by range; replaced whole, under mu
-	postponed atomic.Int64             // the cost of the jobs that wait for predecessors
-	nFiring   atomic.Int64             // and the number of timers that have been taken from the disk
-	requests  atomic.Uint64            // for any shard
-	loading   chan struct{}            // a slot for each activation being read
-	nLanes    atomic.Int64             // actors that have timers firing
-	workers   workers
-	hung      hung
-	heat      heat
-	progress  sync.Map // of *progress, by ident.Shard
+	workspace workspace
+	forecasts map[*app.Handler]*forecast
+	clients   admission.Accounts[api.Caller, client]
+	reads     chan struct{} // see [journal.Config]
+
+	shards   atomic.Pointer[[]*shard] // by range; replaced whole, under mu
+	nFiring  atomic.Int64             // timers that have been taken from the disk
+	requests atomic.Uint64            // for any shard
+	nLanes   atomic.Int64             // actors that have timers firing
+	workers  workers
+	hung     hung
+	heat     heat
+	progress sync.Map // of *progress, by ident.Shard
 
 	mu     sync.Mutex
 	closed bool
@@ -99,10 +106,6 @@ type Host struct {
 	quit   context.Context
 	stop   context.CancelFunc
 }
-
-// maxLoading is the node's limit, not a shard's: a dead node's actors all wake
-// at once, over many shards, and must leave the disk to the log.
-const maxLoading = 32
 
 // New makes a host that has no shards yet.
 func New(c Config) *Host {
@@ -115,8 +118,14 @@ func New(c Config) *Host {
 	}
 	h := &Host{
 		Config: c, services: map[string]service{},
-		loading:   make(chan struct{}, maxLoading),
+		workspace: newWorkspace(cmp.Or(c.Workspace, 64<<20)), forecasts: map[*app.Handler]*forecast{},
+		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
+	}
+	for _, typ := range c.Types {
+		for _, handler := range typ.Handlers {
+			h.forecasts[handler] = newForecast()
+		}
 	}
 	for name, s := range c.Services {
 		h.services[name] = newService(s)
@@ -151,7 +160,7 @@ func (h *Host) Lead(log journal.Log) {
 
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
 	for {
-		session, err := journal.Fence(h.quit, journal.Config{Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Fail: h.Fail})
+		session, err := journal.Fence(h.quit, journal.Config{Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Fail: h.Fail, Reads: h.reads})
 		if err != nil {
 			return
 		}
@@ -241,6 +250,6 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 	}
 	sh.accept(s.Actor(), admission.Client, &job{
 		message: s.Message, body: s.Body, trace: s.Trace,
-		id: s.ID, after: s.After, request: request, deadline: deadline, done: done,
+		id: s.ID, after: s.After, request: request, deadline: deadline, client: h.clients.Of(s.Caller), done: done,
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -23,6 +24,7 @@ type job struct {
 	span    *tracing.Span // of its turn, if that is traced
 
 	// A client.
+	client    *client
 	id, after string
 	request   uint64
 	deadline  time.Time
@@ -46,15 +48,17 @@ type job struct {
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
 
-	crash string // how its handler crashed a sandbox, if it did
-	slow  bool   // its handler overran, now or on an earlier try
-	cost  int    // what it was admitted at
+	crash string          // how its handler crashed a sandbox, if it did
+	slow  bool            // its handler overran, now or on an earlier try
+	held  admission.Claim // what it was admitted at
+	to    *activation     // once it is admitted
+	work  admission.Claim // on the workspace
 	done  func(api.Ack, error)
 }
 
 // jobOverhead is roughly what a job holds on to besides its body, here and in
 // the layers on either side.
-const jobOverhead = 1 << 10
+const jobOverhead = 2 << 10
 
 func (j *job) fingerprint() uint64 { return journal.Fingerprint(j.message, j.body) }
 

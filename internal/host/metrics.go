@@ -55,6 +55,8 @@ func newMetrics(h *Host) metrics {
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_host_queued_bytes", Help: "Memory held by messages that await their turn or its commit."},
 		func() float64 { return float64(h.Memory.Used()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_host_working_bytes", Help: "Memory that turns and reads work with: states, replies, pages and unsaved rows."},
+		func() float64 { return float64(h.workspace.small.Used() + h.workspace.large.Used()) })
 	sum("parked", "Messages that are parked, and wait for a mended program or an operator.", func(sh *shard) int { return int(sh.parking.count.Load()) })
 	m := metrics{
 		timerDelay: factory.NewHistogram(prometheus.HistogramOpts{

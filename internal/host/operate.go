@@ -22,7 +22,10 @@ func (h *Host) Unpark(a ident.Actor, id string, skip bool, done func(api.Ack, er
 
 // Parked returns a parked message, with its body.
 func (h *Host) Parked(ctx context.Context, a ident.Actor, id string) (api.Stuck, error) {
-	p, err := readFrom(h, a.Slice(), func(s *journal.Session) (*pb.Stuck, error) { return s.ReadParked(ctx, a, id) })
+	p, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (*pb.Stuck, int, error) {
+		p, err := s.ReadParked(ctx, a, id)
+		return p, p.SizeVT(), err
+	})
 	if err != nil {
 		return api.Stuck{}, err
 	} else if p == nil {
@@ -33,13 +36,15 @@ func (h *Host) Parked(ctx context.Context, a ident.Actor, id string) (api.Stuck,
 
 // List returns a page of a list, which ends no later than the shard that it begins in.
 func (h *Host) List(ctx context.Context, l journal.List, from journal.Cursor) (items []api.Stuck, next journal.Cursor, err error) {
-	sh := h.shardOf(from.Slice())
-	if sh == nil {
-		return nil, nil, ErrNotHost
-	}
-	page, next, err := sh.session.ReadList(ctx, l, from, parkedPage)
+	page, err := readFrom(ctx, h, from.Slice(), func(s *journal.Session) (page []journal.Listed, size int, err error) {
+		page, next, err = s.ReadList(ctx, l, from, parkedPage)
+		for _, item := range page {
+			size += item.SizeVT()
+		}
+		return page, size, err
+	})
 	if err != nil {
-		return nil, nil, readError(err)
+		return nil, nil, err
 	}
 	for _, item := range page {
 		items = append(items, showStuck(l, item.Actor, item.Stuck))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -18,22 +19,26 @@ import (
 // Read returns an actor's state, with every turn committed before the call. It
 // does not activate the actor.
 func (h *Host) Read(ctx context.Context, a ident.Actor) (api.State, error) {
-	sh, typ := h.shardOf(a.Slice()), h.Types[a.Type]
-	switch {
-	case sh == nil:
-		return api.State{}, ErrNotHost
-	case typ == nil:
+	typ := h.Types[a.Type]
+	if typ == nil && h.shardOf(a.Slice()) != nil {
 		return api.State{}, errUnknownType(a)
 	}
-	position, state, err := sh.session.Read(ctx, a)
+	type head struct {
+		position ident.Position
+		state    app.State
+	}
+	found, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (found head, size int, err error) {
+		found.position, found.state, err = s.Read(ctx, a)
+		return found, len(found.state.Data), err
+	})
 	if err != nil {
-		return api.State{}, readError(err)
+		return api.State{}, err
 	}
 	shown, err := h.view(&quarantine.Call{
-		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: typ.Name}, Input: app.Input{Actor: a, State: state}},
-		Number: uint64(position),
+		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: typ.Name}, Input: app.Input{Actor: a, State: found.state}},
+		Number: uint64(found.position),
 	}, "state")
-	return api.State{Position: position, State: shown.Output.Reply}, err
+	return api.State{Position: found.position, State: shown.Output.Reply}, err
 }
 
 // view has the application turn something of an actor's into JSON for a reader.
@@ -66,13 +71,13 @@ var outcomes = map[pb.Outcome]api.Outcome{
 
 // History returns a page of an actor's committed turns.
 func (h *Host) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (api.History, error) {
-	return readFrom(h, a.Slice(), func(s *journal.Session) (api.History, error) {
+	return readFrom(ctx, h, a.Slice(), func(s *journal.Session) (_ api.History, size int, _ error) {
 		past, err := s.History(ctx, a, from, limit)
 		turns := make([]api.Turn, len(past))
 		for i, p := range past {
-			turns[i] = showTurn(p.Position, p.Record)
+			turns[i], size = showTurn(p.Position, p.Record), size+p.SizeVT()
 		}
-		return api.History{Turns: turns}, err
+		return api.History{Turns: turns, Full: journal.Full(past)}, size, err
 	})
 }
 
@@ -99,18 +104,32 @@ func showTurn(position ident.Position, r *pb.Record) api.Turn {
 	return t
 }
 
-// readFrom runs a read on the session that holds a slice.
-func readFrom[T any](h *Host, slice ident.Slice, read func(*journal.Session) (T, error)) (T, error) {
+// readFrom runs a read on the session that holds a slice, and has what it finds counted
+// until ctx ends. If there is no room for that, it drops it, waits, and reads again.
+func readFrom[T any](ctx context.Context, h *Host, slice ident.Slice, read func(*journal.Session) (found T, size int, err error)) (T, error) {
 	var nothing T
 	sh := h.shardOf(slice)
 	if sh == nil {
 		return nothing, ErrNotHost
 	}
-	found, err := read(sh.session)
-	if err != nil {
-		return nothing, readError(err)
+	var work admission.Claim
+	for {
+		found, size, err := read(sh.session)
+		if err != nil {
+			work.Release()
+			return nothing, readError(err)
+		}
+		h.charge(size)
+		if h.workspace.reserve(&work, nil, size) {
+			keep(ctx, work)
+			return found, nil
+		}
+		patience, cancel := context.WithTimeout(ctx, admission.MaxWait)
+		room := h.workspace.wait(patience, &work, nil, size)
+		if cancel(); !room {
+			return nothing, h.shed()
+		}
 	}
-	return found, nil
 }
 
 func readError(err error) error {

@@ -17,6 +17,8 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 	}
 	if err := a.load(); err != nil {
 		return false, err
+	} else if err := a.reserve(j, len(j.body)); err != nil {
+		return false, err
 	}
 	switch {
 	case j.id != "":
@@ -43,6 +45,10 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 			"id %q was used for another message or body; give each message an id of its own", j.id))
 		return false, nil
 	default:
+		if err := a.reserve(j, len(receipt.Reply)); err != nil {
+			return false, err
+		}
+		a.shard.charge(len(receipt.Reply))
 		a.shard.metrics.duplicates.Inc()
 		ack, err := journal.Answer(receipt)
 		ack.Duplicate = receipt.Request != j.request

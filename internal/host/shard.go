@@ -67,36 +67,40 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) er
 	}
 	cost := 0
 	for _, j := range jobs {
-		j.cost = len(j.body) + jobOverhead
-		cost += j.cost
+		cost += len(j.body) + jobOverhead
+	}
+	var caller *admission.Holder
+	if client := jobs[0].client; client != nil {
+		caller = &client.working
 	}
 
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	a, held := sh.actors[actor], 0
+	a, held := sh.actors[actor], caller.Weight()
 	if a != nil {
-		held = mailboxWeight * a.mailboxBytes
+		held = max(held, mailboxWeight*int(a.admitted.Load()))
 	}
 	switch {
 	case sh.over:
 		return ErrNotHost
-	case !sh.Memory.Take(class, held, cost):
+	case !sh.Memory.Fits(class, held, cost):
 		return sh.shed()
 	case a == nil:
 		// The key may be part of a request's buffer, which must not live as long.
 		a = &activation{shard: sh, typ: typ, actor: ident.Actor{Type: typ.Name, Key: strings.Clone(actor.Key)}}
+		a.working.Share = actorShare
 		sh.actors[a.actor] = a
 	case a.idleAt != nil:
 		sh.rouse(a)
 	}
-	a.post(jobs)
+	for _, j := range jobs {
+		j.to, j.held = a, sh.Memory.Claim(caller)
+		j.held.Set(len(j.body) + jobOverhead)
+		a.admitted.Add(int64(j.held.Bytes()))
+	}
+	a.mailbox = append(a.mailbox, jobs...)
 	a.review()
 	return nil
-}
-
-func (sh *shard) shed() error {
-	sh.Queue.Refused(admission.ErrMemory)
-	return admission.ErrMemory
 }
 
 func errUnknownType(a ident.Actor) error {
@@ -105,11 +109,13 @@ func errUnknownType(a ident.Actor) error {
 
 // answer ends an admitted job. It must not be called under the lock.
 func (sh *shard) answer(j *job, ack api.Ack, err error) {
-	sh.Memory.Release(j.cost)
+	j.to.admitted.Add(-int64(j.held.Bytes()))
+	j.held.Release()
 	if j.span != nil {
 		j.span.End(failureOf(err))
 	}
 	j.done(ack, err)
+	j.work.Release() // only now has the reply been counted by whoever takes it on
 }
 
 // rest keeps an activation that has nothing to do, for as long as the shard's

@@ -16,12 +16,7 @@ import (
 // It reports false if the handler overran, and the worker was replaced.
 func (w *worker) take(a *activation, j *job) bool {
 	sh := a.shard
-	now := sh.Env.Now()
-	owed, err := a.screen(j, now)
-	if owed {
-		err = w.turn(a, j, now)
-	}
-	switch {
+	switch err := w.try(a, j); {
 	case err == errOverran:
 		return false
 	case errors.Is(err, journal.ErrEnded):
@@ -32,18 +27,49 @@ func (w *worker) take(a *activation, j *job) bool {
 	return true
 }
 
+// try screens a job and takes its turn, as often as it takes to find room for that.
+func (w *worker) try(a *activation, j *job) error {
+	for unscreened := *j; ; {
+		now := a.shard.Env.Now()
+		owed, err := a.screen(j, now)
+		if owed {
+			err = w.turn(a, j, now)
+		}
+		short, ok := err.(shortage)
+		if !ok {
+			return err
+		}
+		if j.work.Release(); j.id == "" {
+			*j = unscreened // and so without the timer or the parked message that was read for it
+		}
+		if err := a.awaitRoom(j, short); err != nil {
+			return err
+		}
+	}
+}
+
 // turn runs the handler and appends what it did. Unless it returns an error, the
 // job is answered when the journal has decided.
 func (w *worker) turn(a *activation, j *job, now time.Time) error {
-	a.traceTurn(j)
 	handler := a.typ.Handlers[j.message]
 	if handler == nil {
+		a.traceTurn(j)
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	}
+	forecast, given := a.shard.forecasts[handler], len(j.body)+len(j.result.GetData())
+	if err := a.reserve(j, given+forecast.get()); err != nil {
+		return err
+	}
+	a.traceTurn(j)
+	given += len(a.journal.State().Data)
 	out, err := w.run(a, j, app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: a.shard.Env.Rand,
 	})
+	if err == errOverran {
+		return err // the job and the activation are another goroutine's by now
+	}
+	forecast.observe(out.Size() - given)
 	if out.Ends {
 		err = a.cancelTimers(&out)
 	}
@@ -64,7 +90,7 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 	switch {
 	case sandbox.Is(err, sandbox.BadMessage) && j.id != "":
 		return api.Errorf(api.CodeInvalid, "the body does not fit message %q: %v", j.message, err)
-	case err == errOverran || errors.Is(err, journal.ErrEnded):
+	case errors.Is(err, journal.ErrEnded):
 		return err
 	case err != nil && a.shard.session.Context().Err() != nil: // which may be why it failed
 		return journal.ErrEnded
@@ -91,7 +117,10 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	} else if err != nil {
 		return err
 	}
-	f := a.takeOff(draft.Size(), j.id)
+	size := max(draft.Size(), len(t.Output.State.Data))
+	sh.workspace.settle(&j.work, &a.working, size)
+	sh.charge(size - len(j.body))
+	f := a.takeOff(j.id)
 	draft.Append(func(err error) {
 		if err != nil {
 			sh.metrics.unsaved(err).Inc()
@@ -110,7 +139,8 @@ func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
 	if err != nil {
 		return err
 	}
-	f := a.takeOff(draft.Size(), "")
+	a.shard.workspace.settle(&j.work, &a.working, draft.Size()+len(a.journal.State().Data))
+	f := a.takeOff("")
 	draft.Append(func(err error) {
 		if err != nil {
 			a.shard.answer(j, api.Ack{}, ErrLost)

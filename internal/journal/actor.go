@@ -41,7 +41,7 @@ func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 // head is empty for an actor that has never been written.
 func (s *Session) head(o owner) (*pb.Head, error) {
 	head := new(pb.Head)
-	_, err := get(s.DB, o.key(kindHead, nil, nil), head)
+	_, err := s.get(o.key(kindHead, nil, nil), head)
 	return head, err
 }
 
@@ -68,7 +68,7 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 	s.mu.Unlock()
 	switch {
 	case w == nil:
-		found, err = get(s.DB, key, m)
+		found, err = s.get(key, m)
 	case !w.Delete:
 		found, err = true, decode(key, w.Value, m)
 	}

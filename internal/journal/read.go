@@ -26,14 +26,14 @@ func (s *Session) read(ctx context.Context, f func() error) error {
 	} else if err != nil {
 		return err
 	}
-	return s.checked(f())
+	return s.checked(s.bounded(f))
 }
 
 // Read returns an actor's latest committed state.
 func (s *Session) Read(ctx context.Context, a ident.Actor) (ident.Position, app.State, error) {
 	head := new(pb.Head)
 	err := s.read(ctx, func() (err error) {
-		head, err = s.head(ownerOf(a))
+		_, err = get(s.DB, ownerOf(a).key(kindHead, nil, nil), head)
 		return err
 	})
 	return ident.Position(head.Position), app.State{Version: head.StateVersion, Data: head.State}, err
@@ -56,6 +56,15 @@ func (p Past) shownSize() int {
 	return fieldNames + verbatim + limits.Escaped*(p.SizeVT()-verbatim)
 }
 
+// Full reports whether a page of history may have ended for its size.
+func Full(page []Past) bool {
+	size := 0
+	for _, p := range page {
+		size += p.shownSize()
+	}
+	return size >= limits.TurnsFull
+}
+
 // History returns up to limit of an actor's committed turns, from a position on.
 func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (turns []Past, err error) {
 	o, size := ownerOf(a), 0
@@ -66,7 +75,7 @@ func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Positio
 			era := binary.BigEndian.Uint32(it.Key()[sliceKeyLen:])
 			prefix := o.key(kindHistory, be32(era), nil)
 			for it.SeekGE(o.key(kindHistory, be32(era), be64(uint64(from)))); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
-				if len(turns) >= limit || size >= limits.HistoryFull {
+				if len(turns) >= limit || size >= limits.TurnsFull {
 					return nil
 				}
 				p := Past{ident.Position(binary.BigEndian.Uint64(it.Key()[len(prefix):])), new(pb.Record)}

@@ -38,6 +38,9 @@ type Config struct {
 	Retention time.Duration
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
+	// Reads, unless nil, has a place for each read that may be under way on the node. A row
+	// is in memory before its size is known, so this is all that bounds those.
+	Reads chan struct{}
 }
 
 // Session is one host's hold on a shard, from its fence to the first doubt.
@@ -137,6 +140,24 @@ func (s *Session) SeeBackupEpoch(epoch uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.backupEpoch = max(s.backupEpoch, epoch)
+}
+
+// bounded runs a read of rows that may be large. It must wait for nothing but the disk.
+func (s *Session) bounded(read func() error) error {
+	if s.Reads != nil {
+		s.Reads <- struct{}{}
+		defer func() { <-s.Reads }()
+	}
+	return read()
+}
+
+// get is a bounded read of one row.
+func (s *Session) get(key []byte, m codec.Message) (found bool, err error) {
+	err = s.bounded(func() (err error) {
+		found, err = get(s.DB, key, m)
+		return err
+	})
+	return found, err
 }
 
 // checked passes judgement on a read of the disk. A replica's rows may be

@@ -62,9 +62,8 @@ const (
 	PageFull    = 512 * kib // rows in a backup's page
 	MailFull    = 1 * mib   // bodies in a delivery of mail
 	ItemsFull   = 1 * mib   // values in a page of a collection
-	HistoryFull = 24 * mib  // turns in a host's page of history, as JSON
-	// ResponseFull is for the pages of history that are joined into one response.
-	ResponseFull = 16 * mib
+	TurnsFull   = 1 * mib   // turns in a host's page of history, as JSON
+	HistoryFull = 16 * mib  // those pages, joined into one response
 )
 
 // Counts.
@@ -102,11 +101,11 @@ const (
 	_ uint = Frame - (MailFull + Body + RunOfMail*envelope)
 
 	_ uint = Answer - Output // a reply
-	_ uint = Answer - (HistoryFull + Shown)
+	_ uint = Answer - (TurnsFull + Shown)
 	_ uint = Answer - (ItemsFull + Output + PageItems*Escaped*envelope)
 	_ uint = Frame - (Answer + Reason + envelope)
 
 	_ uint = Response - (Answer + BatchSends*Escaped*(Reason+envelope)) // to a batch
-	_ uint = Response - (Escaped*ResponseFull + Answer)                 // a history
+	_ uint = Response - (HistoryFull + Answer)                          // a history
 	_ uint = Response - 2*PageItems*shownInList                         // a list, whose last shard may overshoot
 )

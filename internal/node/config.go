@@ -76,32 +76,9 @@ type Config struct {
 	ParkAfter time.Duration
 }
 
-// Bounds of the memory budget.
-const (
-	DefaultMemory = 768 << 20 // suits a machine with 1 GiB
-	MinMemory     = 64 << 20
-)
-
-// The budget's shares. They add up to about half, because Go's collector needs as
-// much again, and none of them is claimed before it is used.
-func (c *Config) storeMemory() int64   { return StoreMemory(c.Memory) }
-func (c *Config) actorMemory() int64   { return c.Memory / 8 }
-func (c *Config) messageMemory() int64 { return c.Memory / 8 }
-func (c *Config) logMemory() int64     { return c.Memory / 16 }
-func (c *Config) tipMemory() int64     { return c.Memory / 16 }
-func (c *Config) requestMemory() int64 { return max(c.Memory/8, 64<<20) } // room for a full batch
-
-// StoreMemory is the store's share of a budget.
-func StoreMemory(budget int64) int64 { return budget / 4 }
-
-// maxConnections is the API's share of the file descriptors. With keys it is also bounded by
-// memory: beside the lobby, each connection is allowed 64 KiB for TLS and its buffers.
+// maxConnections is the API's share of the file descriptors, or of the memory.
 func (c *Config) maxConnections() int {
-	files := c.Env.Files
-	if c.ring == nil {
-		return files.Clients()
-	}
-	return min(files.Clients(), files.Lobby()+int(c.Memory/4/(64<<10)))
+	return min(c.Env.Files.Clients(), Memory(c.Memory).connections())
 }
 
 // profilerConnections is so few that they need no share of their own.

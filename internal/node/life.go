@@ -66,8 +66,8 @@ func begin(cfg Config) (*life, error) {
 	l := new(life)
 	cfg.Env.Log = slog.New(naming{cfg.Env.Log.Handler(), l.nameOf})
 	cfg.Env.Pulse = new(env.Pulse)
-	e, peers := cfg.Env, cfg.peerEnv()
-	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(cfg.storeMemory()), disk.WithCollector(cfg.Resting), disk.WithPage(cfg.Page))
+	e, peers, memory := cfg.Env, cfg.peerEnv(), Memory(cfg.Memory)
+	d, err := disk.Open(e, cfg.Data, cfg.Name, disk.WithMemory(memory.Store()), disk.WithCollector(cfg.Resting), disk.WithPage(cfg.Page))
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,8 @@ func begin(cfg Config) (*life, error) {
 	}
 	l.transport, err = transport.New(transport.Config{
 		Env: peers, Listen: cfg.transportListen(), Self: d.Node(), Cluster: d.Cluster, Resolve: l.resolve,
-		Dead: func(id ident.Node) bool { return !l.members.View().Alive(id) },
+		Dead:   func(id ident.Node) bool { return !l.members.View().Alive(id) },
+		Memory: admission.NewBudget(memory.share(answersShare)),
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())
@@ -99,7 +100,7 @@ func begin(cfg Config) (*life, error) {
 		l.transport.Close()
 		return nil, errors.Join(fmt.Errorf("cannot gossip on --listen %s: %w", cfg.Listen, err), d.Close())
 	}
-	waiting := admission.NewBudget(cfg.messageMemory())
+	waiting := admission.NewBudget(memory.share(messagesShare))
 	l.queue = admission.NewQueue(admission.Config{Env: e, Memory: waiting, Debt: d.Debt})
 	d.PaceBy(l.queue)
 	l.witness = witness.New(witness.Config{
@@ -109,7 +110,7 @@ func begin(cfg Config) (*life, error) {
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport,
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
-		Memory: int(cfg.logMemory()), CacheBytes: int(cfg.tipMemory()), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery, Crowded: cfg.Crowded,
+		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery, Crowded: cfg.Crowded,
 	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
 	l.quarantine = quarantine.Open(quarantine.Config{
@@ -123,7 +124,9 @@ func begin(cfg Config) (*life, error) {
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
 		Queue:          l.queue,
 		Memory:         waiting,
-		MemoryBudget:   cfg.actorMemory(),
+		Workspace:      memory.share(workspaceShare),
+		Reads:          memory.reads(),
+		MemoryBudget:   memory.cache(idleShare),
 		TurnTimeout:    cfg.TurnTimeout,
 		ParkAfter:      cfg.ParkAfter,
 	})
@@ -134,7 +137,8 @@ func begin(cfg Config) (*life, error) {
 	l.monitor = l.newMonitor()
 	l.api = gateway.New(gateway.Config{
 		Env: e, Types: cfg.Types, Actors: l.actors(), Cluster: cluster{l.directory, l}, Operator: l.directory, Parking: l.router, Browser: l.router,
-		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), MemoryBudget: cfg.requestMemory(), Queue: l.queue, Self: d.Node(),
+		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Queue: l.queue, Self: d.Node(),
+		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: memory.watchers(),
 	})
 
 	l.transport.Start()

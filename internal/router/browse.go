@@ -11,10 +11,6 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/router/routerpb"
 )
 
-// maxAwaits is how many watchers may wait at this node's actors. They are counted
-// apart from reads, which they would otherwise starve just by being idle.
-const maxAwaits = 16384
-
 // Await returns an actor's position once it has reached want, or a lower one
 // shortly before the deadline. For want 0 it is a read.
 func (r *Router) Await(ctx context.Context, a ident.Actor, want ident.Position) (ident.Position, error) {
@@ -22,8 +18,9 @@ func (r *Router) Await(ctx context.Context, a ident.Actor, want ident.Position) 
 	return ident.Position(answer.GetPosition()), err
 }
 
-func (r *Router) serveAwait(actor ident.Actor, work *pb.Await, deadline time.Time, done func(*pb.Answer)) {
-	r.bounded(&r.awaiting, maxAwaits, deadline, done, func(ctx context.Context) *pb.Answer {
+func (r *Router) serveAwait(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	actor, work := actorOf(request), request.GetAwait()
+	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
 		patience := time.Until(deadline) * 3 / 4 // the rest is for the way back
 		position, err := r.Host.Await(ctx, actor, ident.Position(work.Position), patience)
 		return answerOf(&pb.Answer{Position: uint64(position)}, err)
@@ -58,8 +55,9 @@ func (r *Router) ListActors(ctx context.Context, typ, after string, limit int) (
 	return list, nil
 }
 
-func (r *Router) serveActors(typ string, work *pb.ListActors, deadline time.Time, done func(*pb.Answer)) {
-	r.read(deadline, done, func(ctx context.Context) *pb.Answer {
+func (r *Router) serveActors(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	typ, work := request.Type, request.GetListActors()
+	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
 		page, next, err := r.Host.Actors(ctx, typ, work.From, int(min(work.Limit, api.MaxListed)))
 		answer := document(page, err)
 		answer.Next = next
@@ -80,8 +78,9 @@ func (r *Router) Items(ctx context.Context, a ident.Actor, collection, after str
 	return page, err
 }
 
-func (r *Router) serveItems(actor ident.Actor, work *pb.Items, deadline time.Time, done func(*pb.Answer)) {
-	r.read(deadline, done, func(ctx context.Context) *pb.Answer {
+func (r *Router) serveItems(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	actor, work := actorOf(request), request.GetItems()
+	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
 		return document(r.Host.Items(ctx, actor, work.Collection, string(work.After), int(min(work.Limit, api.MaxListed))))
 	})
 }

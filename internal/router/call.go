@@ -77,6 +77,9 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 		}
 	}
 	r.ask(to, c.request, c.deadline, func(a *pb.Answer) {
+		if a.Outcome == pb.Outcome_DROPPED {
+			a = answerDropped(c.request)
+		}
 		if leave(waitOf(a), a.Outcome == pb.Outcome_DONE); a.Outcome == pb.Outcome_DONE {
 			c.finish(a)
 			return
@@ -116,12 +119,22 @@ func answerFrom(data []byte, err error) *pb.Answer {
 	switch {
 	case errors.Is(err, transport.ErrBusy):
 		return final(api.Errorf(api.CodeOverloaded, "too much is queued for the actor's host; retry shortly"))
+	case errors.Is(err, transport.ErrAnswerDropped):
+		return &pb.Answer{Outcome: pb.Outcome_DROPPED}
 	case errors.Is(err, transport.ErrNotSent):
 		return &pb.Answer{Outcome: pb.Outcome_NOT_HOST}
 	case err != nil || a.UnmarshalVT(data) != nil:
 		return &pb.Answer{Outcome: pb.Outcome_LOST}
 	}
 	return a
+}
+
+// answerDropped stands in for an answer that a node on its way had no memory for.
+func answerDropped(request *pb.Request) *pb.Answer {
+	if request.GetSend() != nil {
+		return final(api.Errorf(api.CodeUnavailable, "a node had no memory for the reply; send the message again, with the same id, to get it"))
+	}
+	return final(admission.ErrMemory) // all else that has a large answer is a read
 }
 
 func timeoutMs(deadline time.Time) uint32 { return uint32(max(time.Until(deadline).Milliseconds(), 0)) }

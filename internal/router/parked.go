@@ -85,12 +85,12 @@ func parkedRequest(a ident.Actor, id string, action pb.Parked_Action) *pb.Reques
 	return &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_Parked{Parked: &pb.Parked{Id: id, Action: action}}}
 }
 
-func (r *Router) serveList(work *pb.ListStuck, deadline time.Time, done func(*pb.Answer)) {
-	list := journal.ParkedList
+func (r *Router) serveList(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	work, list := request.GetListStuck(), journal.ParkedList
 	if work.Refused {
 		list = journal.RefusedList
 	}
-	r.read(deadline, done, func(ctx context.Context) *pb.Answer {
+	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
 		items, next, err := r.Host.List(ctx, list, work.From)
 		answer := document(items, err)
 		answer.Next = next
@@ -98,12 +98,13 @@ func (r *Router) serveList(work *pb.ListStuck, deadline time.Time, done func(*pb
 	})
 }
 
-func (r *Router) serveParked(actor ident.Actor, work *pb.Parked, deadline time.Time, done func(*pb.Answer)) {
+func (r *Router) serveParked(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	actor, work := actorOf(request), request.GetParked()
 	if work.Action != pb.Parked_SHOW {
 		r.Host.Unpark(actor, work.Id, work.Action == pb.Parked_SKIP, func(ack api.Ack, err error) {
 			done(answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token)}, err))
 		})
 		return
 	}
-	r.read(deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Parked(ctx, actor, work.Id)) })
+	r.read(request, deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Parked(ctx, actor, work.Id)) })
 }

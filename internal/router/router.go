@@ -52,8 +52,6 @@ type Router struct {
 	windows  windows
 	searches atomic.Int64
 	waiting  atomic.Int64
-	reading  atomic.Int64
-	awaiting atomic.Int64
 
 	strandings chan struct{} // tells the watch of a route that is newly stranded
 
@@ -146,7 +144,12 @@ func (r *Router) await(ctx context.Context, request *pb.Request) (*pb.Answer, er
 	}
 	request.Caller = api.CallerOf(ctx).Token
 	answered := make(chan *pb.Answer, 1)
-	r.start(request, deadline, func(a *pb.Answer) { answered <- a })
+	r.start(request, deadline, func(a *pb.Answer) {
+		if len(a.Json) > 0 && !api.HasRoom(ctx, len(a.Json)) {
+			a = final(admission.ErrMemory)
+		}
+		answered <- a
+	})
 	select {
 	case a := <-answered:
 		if err := errorOf(a); err != nil {

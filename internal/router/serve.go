@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -14,9 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/router/routerpb"
 )
-
-// maxReads is how many reads this node serves at once.
-const maxReads = 8192
 
 // handle serves another node's request.
 func (r *Router) handle(from ident.Node, payload []byte, answer func([]byte)) {
@@ -101,7 +97,7 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	switch work := request.Work.(type) {
 	case *pb.Request_Send:
 		s := work.Send
-		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, Body: s.Body, Trace: s.Trace}
+		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, Body: s.Body, Trace: s.Trace, Caller: callerOf(request)}
 		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
 			done(answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err))
 		})
@@ -112,51 +108,45 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 			done(answerOf(&pb.Answer{Saved: uint32(receipt.Saved), BackupEpoch: receipt.BackupEpoch}, err))
 		})
 	case *pb.Request_Read:
-		r.read(deadline, done, func(ctx context.Context) *pb.Answer {
+		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
 			state, err := r.Host.Read(ctx, actor)
 			return answerOf(&pb.Answer{Position: uint64(state.Position), Json: state.State}, err)
 		})
 	case *pb.Request_History:
-		r.read(deadline, done, func(ctx context.Context) *pb.Answer {
+		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
 			return document(r.Host.History(ctx, actor, ident.Position(work.History.From), int(work.History.Limit)))
 		})
 	case *pb.Request_ListStuck:
-		r.serveList(work.ListStuck, deadline, done)
+		r.serveList(request, deadline, done)
 	case *pb.Request_Parked:
-		r.serveParked(actor, work.Parked, deadline, done)
+		r.serveParked(request, deadline, done)
 	case *pb.Request_Await:
-		r.serveAwait(actor, work.Await, deadline, done)
+		r.serveAwait(request, deadline, done)
 	case *pb.Request_ListActors:
-		r.serveActors(request.Type, work.ListActors, deadline, done)
+		r.serveActors(request, deadline, done)
 	case *pb.Request_Pending:
-		r.read(deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Pending(ctx, actor)) })
+		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Pending(ctx, actor)) })
 	case *pb.Request_Items:
-		r.serveItems(actor, work.Items, deadline, done)
+		r.serveItems(request, deadline, done)
 	default:
 		done(final(api.Errorf(api.CodeUnavailable, "the actor's host runs an older version, which does not know this request")))
 	}
 }
 
 // read runs a read, which waits for its barrier, on a goroutine of its own.
-func (r *Router) read(deadline time.Time, done func(*pb.Answer), f func(context.Context) *pb.Answer) {
-	r.bounded(&r.reading, maxReads, deadline, done, f)
-}
-
-func (r *Router) bounded(running *atomic.Int64, limit int64, deadline time.Time, done func(*pb.Answer), f func(context.Context) *pb.Answer) {
-	finish := func(a *pb.Answer) {
-		running.Add(-1)
-		done(a)
-	}
-	if running.Add(1) > limit {
-		finish(final(api.Errorf(api.CodeOverloaded, "the actor's host has too many reads; retry shortly")))
-		return
-	}
-	if !r.spawn(func() {
+func (r *Router) read(request *pb.Request, deadline time.Time, done func(*pb.Answer), f func(context.Context) *pb.Answer) {
+	claim, err := r.Host.AdmitRead(callerOf(request), request.GetAwait() != nil)
+	if err != nil {
+		done(answerOf(nil, err))
+	} else if !r.spawn(func() {
 		ctx, cancel := context.WithDeadline(r.ctx, deadline)
-		defer cancel()
-		finish(f(ctx))
+		defer cancel() // after done, since the host counts what it read until then
+		answer := f(ctx)
+		claim.Release()
+		done(answer)
 	}) {
-		finish(answerOf(nil, host.ErrNotHost))
+		claim.Release()
+		done(answerOf(nil, host.ErrNotHost))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
@@ -35,6 +36,9 @@ const (
 	framePing
 	framePong
 	frameStream
+	// These stand in for a frame that its sender or its reader had no memory for.
+	frameCallDropped
+	frameAnswerDropped
 )
 
 type frame struct {
@@ -79,8 +83,9 @@ var spareBuffers = sync.Pool{New: func() any { return new([borrowedBuffer]byte) 
 // nothing, and may be tried again.
 type frameReader struct {
 	from     io.Reader
-	unread   []byte // its spare capacity takes the next read
-	busy     bool   // the last read would not have fitted own
+	memory   *admission.Budget // for large calls and answers, which no stream has
+	unread   []byte            // its spare capacity takes the next read
+	busy     bool              // the last read would not have fitted own
 	own      [ownBuffer]byte
 	borrowed *[borrowedBuffer]byte
 }
@@ -95,13 +100,20 @@ func (r *frameReader) next() (frame, error) {
 		return frame{}, fmt.Errorf("%w: a frame claims %d bytes, and the limit is %d", errProtocol, length, MaxPayload)
 	}
 	size := headerSize + int(length)
+	if standIn := dropped[frameType(r.unread[8])]; standIn != 0 && size > borrowedBuffer {
+		claim := r.memory.Claim(nil)
+		if !claim.Grow(size) {
+			return r.skip(size, standIn)
+		}
+		defer claim.Release() // the handler counts what it keeps
+	}
 	if err := r.fill(size); err != nil {
 		return frame{}, err
 	}
 	b := r.unread[:size:size]
 	r.unread = r.unread[size:]
 	if binary.BigEndian.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
-		return frame{}, fmt.Errorf("%w: a frame fails its checksum; suspect the network or the sender's memory", errProtocol)
+		return frame{}, errChecksum
 	}
 	f := frame{
 		typ:     frameType(b[8]),
@@ -112,6 +124,29 @@ func (r *frameReader) next() (frame, error) {
 	}
 	if size <= borrowedBuffer { // a larger frame had a buffer to itself
 		f.payload = bytes.Clone(f.payload)
+	}
+	return f, nil
+}
+
+var errChecksum = fmt.Errorf("%w: a frame fails its checksum; suspect the network or the sender's memory", errProtocol)
+
+var dropped = [256]frameType{frameCall: frameCallDropped, frameAnswer: frameAnswerDropped}
+
+// skip reads past a frame whose header has come, and returns a stand-in for it.
+func (r *frameReader) skip(size int, standIn frameType) (frame, error) {
+	header := r.unread[:headerSize]
+	f := frame{typ: standIn, id: binary.BigEndian.Uint64(header[10:]), cluster: ident.Cluster(binary.BigEndian.Uint64(header[18:]))}
+	want, sum := binary.BigEndian.Uint32(header), crc32.Checksum(header[4:], castagnoli)
+	r.unread = r.unread[headerSize:]
+	for left := size - headerSize; left > 0; {
+		n := min(left, borrowedBuffer)
+		if err := r.fill(n); err != nil {
+			return frame{}, err
+		}
+		sum, r.unread, left = crc32.Update(sum, castagnoli, r.unread[:n]), r.unread[n:], left-n
+	}
+	if sum != want {
+		return frame{}, errChecksum
 	}
 	return f, nil
 }
@@ -160,9 +195,12 @@ func (r *frameReader) makeRoom(size int) {
 
 // batch gathers frames for one write. The zero batch is empty and holds no memory.
 type batch struct {
-	bytes    []byte
-	frames   int
-	borrowed *[borrowedBuffer]byte
+	earlier   [][]byte // a large batch is in parts, since to grow one buffer would copy it many times
+	inEarlier int
+	bytes     []byte
+	claim     admission.Claim // for its answers
+	frames    int
+	borrowed  *[borrowedBuffer]byte
 }
 
 func (b *batch) add(f frame) {
@@ -170,9 +208,15 @@ func (b *batch) add(f frame) {
 		b.borrowed = spareBuffers.Get().(*[borrowedBuffer]byte)
 		b.bytes = b.borrowed[:0]
 	}
+	if size := headerSize + len(f.payload); len(b.bytes) > borrowedBuffer && len(b.bytes)+size > cap(b.bytes) {
+		b.earlier, b.inEarlier = append(b.earlier, b.bytes), b.size()
+		b.bytes = make([]byte, 0, max(size, 2*borrowedBuffer))
+	}
 	b.bytes = f.appendTo(b.bytes)
 	b.frames++
 }
+
+func (b *batch) size() int { return b.inEarlier + len(b.bytes) }
 
 // take empties b and returns what it held.
 func (b *batch) take() batch {
@@ -187,9 +231,16 @@ func (b batch) flush(w io.Writer, m *metrics) error {
 		return nil
 	}
 	defer spareBuffers.Put(b.borrowed)
+	defer b.claim.Release()
 	m.writes.Inc()
 	m.frames.Add(float64(b.frames))
-	m.bytes.Add(float64(len(b.bytes)))
+	m.bytes.Add(float64(b.size()))
+	for i, part := range b.earlier {
+		b.earlier[i] = nil
+		if _, err := w.Write(part); err != nil {
+			return err
+		}
+	}
 	_, err := w.Write(b.bytes)
 	return err
 }

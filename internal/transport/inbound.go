@@ -5,12 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 const (
-	// A peer that leaves this much in answers unread loses its connection.
-	maxAnswers = 2 * MaxPayload
+	// smallAnswer is never dropped. Its caller has counted more than that for the call.
+	smallAnswer = 2 << 10
 	// On a slow link a ping can wait behind bulk for longer than its sender's
 	// patience, so this many bytes earn a pong too.
 	pongEvery = 32 << 10
@@ -22,6 +23,8 @@ type inbound struct {
 	conn   *conn
 	from   ident.Node
 	queued signal
+	// answers are those in the queue and those being written.
+	answers admission.Holder
 
 	// The reader's own.
 	sincePong int
@@ -50,7 +53,7 @@ func (in *inbound) run() error {
 }
 
 func (in *inbound) read() error {
-	frames := frameReader{from: observedReader{in.conn, in.progress}}
+	frames := frameReader{from: observedReader{in.conn, in.progress}, memory: in.t.cfg.Memory}
 	for {
 		f, err := frames.next()
 		if err != nil {
@@ -68,6 +71,8 @@ func (in *inbound) read() error {
 			}
 		case frameCall:
 			in.call(f.kind, f.id, f.payload)
+		case frameCallDropped:
+			in.send(f)
 		default:
 			return f.unexpected()
 		}
@@ -103,16 +108,26 @@ func (in *inbound) send(f frame) {
 	defer in.mu.Unlock()
 	switch {
 	case in.closed:
-	case len(f.payload) > MaxPayload || len(in.queue.bytes) >= maxAnswers:
+	case len(f.payload) > MaxPayload || in.queue.size() >= MaxPayload+2*int(in.t.cfg.Memory.Limit()):
 		// The caller must not wait for ever, and no frame says "outcome
 		// unknown". A broken connection does.
 		in.t.warnings.warn("dropped a connection whose answers are too large, or are not being read",
-			"peer", in.from, "answer_bytes", len(f.payload), "queued_bytes", len(in.queue.bytes))
+			"peer", in.from, "answer_bytes", len(f.payload), "queued_bytes", in.queue.size())
 		in.conn.SetDeadline(time.Now())
 		in.closed = true
+	case len(f.payload) > smallAnswer && !in.claim(len(f.payload)):
+		in.enqueue(frame{typ: frameAnswerDropped, id: f.id})
 	default:
 		in.enqueue(f)
 	}
+}
+
+// claim counts an answer until it has been written, if it fits. It needs in.mu.
+func (in *inbound) claim(n int) bool {
+	if in.queue.claim.Bytes() == 0 {
+		in.queue.claim = in.t.cfg.Memory.Claim(&in.answers)
+	}
+	return in.queue.claim.Grow(n)
 }
 
 // enqueue needs in.mu.
@@ -142,6 +157,7 @@ func (in *inbound) write(ctx context.Context) {
 
 func (in *inbound) close() {
 	in.mu.Lock()
+	in.queue.claim.Release()
 	in.closed, in.queue = true, batch{}
 	in.mu.Unlock()
 	in.conn.Close()

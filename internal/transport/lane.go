@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// A lane takes a frame of any size while it holds less than this.
-	maxQueued = 32 << 20
-	maxCalls  = 1 << 16 // awaiting their answer from one peer
-
 	minRedial = 10 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
 	// deadRedial is the pause for a peer that gossip holds dead, which after a cut
@@ -80,7 +76,7 @@ func (l *lane) send(f frame, c call) (id uint64, err error) {
 		return 0, notSent(errClosed)
 	case l.down != nil:
 		return 0, l.down
-	case len(l.queue.bytes) >= maxQueued || len(l.calls.waiting) >= maxCalls:
+	case l.t.full(&l.queue, len(l.calls.waiting)):
 		return 0, errQueueFull
 	}
 	if f.typ == frameCall {
@@ -282,7 +278,7 @@ func (l *lane) unused() bool {
 }
 
 func (l *lane) read(c *conn) error {
-	frames := frameReader{from: observedReader{c, func(int) { l.heard() }}}
+	frames := frameReader{from: observedReader{c, func(int) { l.heard() }}, memory: l.t.cfg.Memory}
 	for {
 		f, err := frames.next()
 		if err != nil {
@@ -301,6 +297,14 @@ func (l *lane) read(c *conn) error {
 		case frameAnswer:
 			if call, ok := l.take(f.id); ok {
 				call.done(f.payload, nil)
+			}
+		case frameAnswerDropped:
+			if call, ok := l.take(f.id); ok {
+				call.done(nil, ErrAnswerDropped)
+			}
+		case frameCallDropped:
+			if call, ok := l.take(f.id); ok {
+				call.done(nil, errQueueFull)
 			}
 		case frameUnhandled:
 			if call, ok := l.take(f.id); ok {

@@ -40,7 +40,7 @@ func (p *peer) post(f frame) bool {
 	if in := p.shared.Load(); in != nil && len(f.payload) <= MaxPayload {
 		f.cluster = in.t.cfg.Cluster()
 		in.mu.Lock()
-		usable, room := !in.closed && time.Since(in.lastHeard) < shareFor, len(in.queue.bytes) < maxQueued
+		usable, room := !in.closed && time.Since(in.lastHeard) < shareFor, !in.t.full(&in.queue, 0)
 		if usable && room {
 			in.enqueue(f)
 		}

@@ -20,6 +20,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -52,12 +54,21 @@ const (
 // MaxPayload is the size of the largest post, call or answer.
 const MaxPayload = limits.Frame
 
+const (
+	defaultMemory = 32 << 20
+	// callCost is what is kept of a call that awaits its answer.
+	callCost = 512
+)
+
 var (
 	// ErrNotSent marks a call that certainly did not reach its handler. After
 	// any other error the caller cannot know.
 	ErrNotSent = errors.New("not sent")
 	// ErrBusy accompanies ErrNotSent when too much is waiting for that peer.
 	ErrBusy = errors.New("too much is queued for this peer")
+	// ErrAnswerDropped means that the call was handled, and that one of the two nodes had no
+	// memory for the answer.
+	ErrAnswerDropped = errors.New("no memory for the answer")
 
 	errClosed = errors.New("the transport is closed")
 )
@@ -76,6 +87,12 @@ type Config struct {
 	Resolve func(ident.Node) (addr string, ok bool)
 	// Dead, unless nil, is gossip's word on a peer that has not answered its dials.
 	Dead func(ident.Node) bool
+	// Memory is for answers that wait to be written, and for large calls and answers while they
+	// are read. What does not fit is dropped, and its caller told. The default is 32 MiB.
+	//
+	// Posts and calls that wait to be written are paid for by their senders. They are refused
+	// only when one connection has as much queued as all of this.
+	Memory *admission.Budget
 }
 
 // Transport is one node's end of all its connections.
@@ -107,6 +124,7 @@ func New(cfg Config) (*Transport, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen for other nodes on %s: %w", cfg.Listen, err)
 	}
+	cfg.Memory = cmp.Or(cfg.Memory, admission.NewBudget(defaultMemory))
 	t := &Transport{
 		cfg:      cfg,
 		listener: listener,
@@ -140,6 +158,12 @@ func (t *Transport) HandleStream(k Kind, h func(from ident.Node, c net.Conn)) { 
 func (t *Transport) Start() {
 	close(t.started)
 	t.spawn(t.accept)
+}
+
+// full reports whether a connection has so much queued, or so many calls awaiting an
+// answer, that it is to take no more. Until then it takes a frame of any size.
+func (t *Transport) full(queue *batch, calls int) bool {
+	return int64(max(queue.size(), calls*callCost)) >= t.cfg.Memory.Limit()
 }
 
 // Addr is the address that the transport listens on.

@@ -205,7 +205,7 @@ func TestSlowAnswerIsNotSilence(t *testing.T) {
 
 func TestQueuesAreBounded(t *testing.T) {
 	withPair(t, func(t *testing.T, network *memnet.Net, a, b *testNode) {
-		for range maxCalls {
+		for range defaultMemory / callCost {
 			a.Go(2, kindIgnore, nil, time.Time{}, func([]byte, error) {})
 		}
 		a.wantCall(t, 2, kindEcho, ErrNotSent, ErrBusy)
@@ -213,7 +213,7 @@ func TestQueuesAreBounded(t *testing.T) {
 		network.Freeze(b.ip)
 		payload, taken := make([]byte, 1<<20), 0
 		for a.Post(2, KindRaft, payload) {
-			if taken += len(payload); taken > maxQueued {
+			if taken += len(payload); taken > defaultMemory {
 				t.Fatalf("%d bytes are queued for a peer that reads nothing", taken)
 			}
 		}

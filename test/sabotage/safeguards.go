@@ -248,13 +248,13 @@ var safeguards = []safeguard{
 	{
 		name: "mail after the commit",
 		file: "internal/host/turn.go",
-		find: "f := a.takeOff(draft.Size(), j.id)",
+		find: "f := a.takeOff(j.id)",
 		put: `defer func() {
 			for i := 0; BROKEN && i < len(t.Mail); i++ {
 				sh.relay.post(journal.Route{From: a.actor, To: t.Output.Sends[i].To}, t.Mail[i])
 			}
 		}()
-		f := a.takeOff(draft.Size(), j.id)`,
+		f := a.takeOff(j.id)`,
 		test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{

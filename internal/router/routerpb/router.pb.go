@@ -28,6 +28,7 @@ const (
 	Outcome_NOT_HOST Outcome = 0 // nothing was done
 	Outcome_LOST     Outcome = 1 // something may have been
 	Outcome_DONE     Outcome = 2 // the answer is final, be it an error
+	Outcome_DROPPED  Outcome = 3 // the work was done, but there was no memory for its answer
 )
 
 // Enum value maps for Outcome.
@@ -36,11 +37,13 @@ var (
 		0: "NOT_HOST",
 		1: "LOST",
 		2: "DONE",
+		3: "DROPPED",
 	}
 	Outcome_value = map[string]int32{
 		"NOT_HOST": 0,
 		"LOST":     1,
 		"DONE":     2,
+		"DROPPED":  3,
 	}
 )
 
@@ -1237,11 +1240,12 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\fbackup_epoch\x18\t \x01(\x04R\vbackupEpoch\x12\x1b\n" +
 	"\twaited_ms\x18\n" +
 	" \x01(\rR\bwaitedMs\x12\x12\n" +
-	"\x04next\x18\x14 \x01(\fR\x04next*+\n" +
+	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +
 	"\x04LOST\x10\x01\x12\b\n" +
-	"\x04DONE\x10\x02B7Z5github.com/keelhaul/keelhaul/internal/router/routerpbb\x06proto3"
+	"\x04DONE\x10\x02\x12\v\n" +
+	"\aDROPPED\x10\x03B7Z5github.com/keelhaul/keelhaul/internal/router/routerpbb\x06proto3"
 
 var (
 	file_internal_router_routerpb_router_proto_rawDescOnce sync.Once

@@ -1,0 +1,144 @@
+package admission
+
+import (
+	"context"
+	"maps"
+	"sync/atomic"
+)
+
+// CallerShare is how many times what is still free a caller may hold of a budget. So one
+// that is alone gets three quarters, and n greedy ones leave one part in 3n+1.
+const CallerShare = 3
+
+// Holder adds up claims that count together under a budget's dynamic threshold.
+type Holder struct {
+	// Share is how many times what is still free it may hold; [CallerShare] if zero.
+	Share float64
+	held  atomic.Int64
+}
+
+// Weight is what must stay free for the holder to grow.
+func (h *Holder) Weight() int {
+	switch {
+	case h == nil:
+		return 0
+	case h.Share == 0:
+		return int(h.held.Load() / CallerShare)
+	}
+	return int(float64(h.held.Load()) / h.Share)
+}
+
+// Claim is the bytes that one piece of work has of a budget. It is for one goroutine at
+// a time. The zero Claim has no limit.
+//
+// Legal work must fit however large it is, and although small work never lets the budget
+// be empty. So one piece counts for at most three quarters of the budget, which still
+// keeps a second from fitting beside it.
+type Claim struct {
+	budget *Budget
+	holder *Holder
+	bytes  int
+}
+
+// Claim returns an empty claim. The holder may be nil.
+func (b *Budget) Claim(h *Holder) Claim { return Claim{budget: b, holder: h} }
+
+// Of reports whether the claim is on b.
+func (c *Claim) Of(b *Budget) bool { return c.budget == b }
+
+// Bytes is what the claim has.
+func (c *Claim) Bytes() int { return c.bytes }
+
+// Grow claims n bytes more, if they fit and no other claim is waiting for room.
+func (c *Claim) Grow(n int) bool {
+	return c.budget == nil || c.budget.waiting.Load() == 0 && c.take(n)
+}
+
+// GrowTo is [Claim.Grow] for a piece of n bytes in all.
+func (c *Claim) GrowTo(n int) bool {
+	n = c.counted(n) - c.bytes
+	return n <= 0 || c.Grow(n)
+}
+
+// Wait is [Claim.Grow] for work that would rather wait. It is first come, first served, so
+// that large work is not passed for ever. It reports false if ctx ends first.
+//
+// The caller must hold nothing that others have to have before they release their claims.
+func (c *Claim) Wait(ctx context.Context, n int) bool {
+	if c.Grow(n) {
+		return true
+	}
+	b := c.budget
+	b.waiting.Add(1)
+	defer b.waiting.Add(-1)
+	select {
+	case b.first <- struct{}{}:
+		defer func() { <-b.first }()
+	case <-ctx.Done():
+		return false
+	}
+	return b.Await(ctx, func() bool { return c.take(n) })
+}
+
+// Set makes the claim n bytes, whether they fit or not. It is for a size that is known
+// only once the memory is in use, and has other work wait or be refused instead.
+func (c *Claim) Set(n int) {
+	if n = c.counted(n) - c.bytes; n > 0 {
+		c.budget.Force(n)
+	}
+	if c.note(n); n < 0 {
+		c.budget.Release(-n)
+	}
+}
+
+// Release gives everything back. The claim may be used again.
+func (c *Claim) Release() { c.Set(0) }
+
+func (c *Claim) take(n int) bool {
+	b, n := c.budget, c.counted(n)
+	for {
+		used := b.used.Load()
+		if int64(n+c.holder.Weight()) > b.limit-used {
+			return false
+		} else if b.used.CompareAndSwap(used, used+int64(n)) {
+			c.note(n)
+			return true
+		}
+	}
+}
+
+func (c *Claim) note(n int) {
+	if c.bytes += n; c.holder != nil && n != 0 {
+		c.holder.held.Add(int64(n))
+	}
+}
+
+func (c *Claim) counted(n int) int {
+	if c.budget == nil {
+		return 0
+	}
+	return min(n, int(c.budget.limit/4*3))
+}
+
+// Accounts keeps an A, such as a [Holder], for each key. It is for a few keys that seldom
+// change, such as the names of tokens, and forgets none. The zero value is ready.
+type Accounts[K comparable, A any] struct {
+	all atomic.Pointer[map[K]*A] // replaced whole
+}
+
+// Of returns a key's account, which begins as the zero A.
+func (as *Accounts[K, A]) Of(key K) *A {
+	for {
+		old := as.all.Load()
+		if old != nil {
+			if a := (*old)[key]; a != nil {
+				return a
+			}
+		}
+		grown := map[K]*A{key: new(A)}
+		if old != nil {
+			maps.Copy(grown, *old)
+		}
+		as.all.CompareAndSwap(old, &grown)
+	}
+}

@@ -1,0 +1,221 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// A host's memory is in three places. A job is charged to [Config.Memory] from its
+// admission to its answer. What a turn or a read works with (states, replies, pages,
+// unsaved rows) is charged to the workspace. And idle activations are a cache.
+//
+// Only the workspace is waited for by work that has begun. Nobody waits there while holding
+// any of it, and all that is held comes back by a commit, an answer or a time-out.
+
+const (
+	// copies is how many times a turn or a read has its data in memory at once: as it was
+	// read, decoded, encoded again, and in the entry or the answer.
+	copies = 4
+	// covered is the workspace that the overhead of a job and its goroutine pay for. Most
+	// turns need no more, and never touch the workspace.
+	covered = 4 << 10
+	// largeWork waits apart, so that the rest never queues behind it.
+	largeWork = 256 << 10
+	// goroutineCost is the stack of a worker or of a read.
+	goroutineCost = 8 << 10
+	// actorShare is how much of the workspace that is free one actor's unsaved turns may hold.
+	actorShare = 1. / 4
+)
+
+// client is what one caller has of [Config.Memory].
+type client struct {
+	working   admission.Holder
+	postponed atomic.Int64     // the cost of those of its jobs that wait for predecessors
+	watching  admission.Holder // apart, or it would keep out its own sends just by being idle
+}
+
+// AdmitRead claims memory for the goroutine of a client's read, or refuses it.
+func (h *Host) AdmitRead(who api.Caller, watch bool) (admission.Claim, error) {
+	c := h.clients.Of(who)
+	holder := &c.working
+	if watch {
+		holder = &c.watching
+	}
+	claim := h.Memory.Claim(holder)
+	if !h.Memory.Fits(admission.Client, holder.Weight(), goroutineCost) {
+		return claim, h.shed()
+	}
+	claim.Set(goroutineCost)
+	return claim, nil
+}
+
+func (h *Host) shed() error {
+	h.Queue.Refused(admission.ErrMemory)
+	return admission.ErrMemory
+}
+
+// workspace is the memory that turns and reads work in. Its methods take the size of their data.
+type workspace struct{ small, large *admission.Budget }
+
+func newWorkspace(bytes int64) workspace {
+	return workspace{admission.NewBudget(bytes / 4), admission.NewBudget(bytes / 4 * 3)}
+}
+
+func (w workspace) need(size int) (*admission.Budget, int) {
+	n := max(copies*size-covered, 0)
+	if n < largeWork {
+		return w.small, n
+	}
+	return w.large, n
+}
+
+// reserve grows a claim to suit data of that size, if there is room now.
+func (w workspace) reserve(c *admission.Claim, holder *admission.Holder, size int) bool {
+	budget, n := w.need(size)
+	if n <= c.Bytes() {
+		return true
+	} else if c.Of(budget) {
+		return c.GrowTo(n)
+	}
+	moved := budget.Claim(holder)
+	if !moved.Grow(n) {
+		return false
+	}
+	c.Release()
+	*c = moved
+	return true
+}
+
+// wait gives up a claim, and waits for one that suits data of that size.
+func (w workspace) wait(ctx context.Context, c *admission.Claim, holder *admission.Holder, size int) bool {
+	c.Release()
+	budget, n := w.need(size)
+	*c = budget.Claim(holder)
+	return c.Wait(ctx, n)
+}
+
+// settle makes a claim suit data that is in memory already.
+func (w workspace) settle(c *admission.Claim, holder *admission.Holder, size int) {
+	budget, n := w.need(size)
+	old := *c
+	if c.Of(budget) {
+		c.Set(n)
+		return
+	}
+	*c = budget.Claim(holder)
+	c.Set(n)
+	old.Release()
+}
+
+// shortage means that a job has done nothing, and needs room for data of this size.
+type shortage int
+
+func (shortage) Error() string { return "no room in the workspace" }
+
+// reserve has a job claim room for the actor's state and for so much beside it.
+func (a *activation) reserve(j *job, beside int) error {
+	size := len(a.journal.State().Data) + beside
+	if !a.shard.workspace.reserve(&j.work, &a.working, size) {
+		return shortage(size)
+	}
+	return nil
+}
+
+// awaitRoom waits for what a job was short of. Any number of actors may wait, so each
+// first lets go of its state, which it can once that is saved.
+func (a *activation) awaitRoom(j *job, short shortage) error {
+	saved := make(chan error, 1)
+	a.whenSaved(func(err error) { saved <- err })
+	if <-saved != nil {
+		return journal.ErrEnded
+	}
+	session := a.shard.session.Context()
+	ctx := session
+	if j.id != "" {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, j.deadline)
+		defer cancel()
+	}
+	if a.reserve(j, int(short)-len(a.journal.State().Data)) == nil {
+		return nil // only its own turns were in the way
+	}
+	a.journal = nil
+	switch {
+	case a.shard.workspace.wait(ctx, &j.work, &a.working, int(short)):
+		return nil
+	case session.Err() != nil:
+		return journal.ErrEnded
+	}
+	return errTooLate
+}
+
+const (
+	// forecastTurns is about how many turns a forecast remembers a large one for.
+	forecastTurns = 256
+	// firstRunAlone is the longest that a handler's first run keeps its others waiting.
+	firstRunAlone = 250 * time.Millisecond
+)
+
+// forecast is how much a handler writes beyond the state and the message that it is given.
+//
+// That is known only afterwards. To reserve the limit would allow a handful of turns at
+// once, so a turn reserves the most that its handler has lately needed.
+type forecast struct {
+	bytes atomic.Int64
+
+	begun, known atomic.Bool
+	learn        func() // sets known, and closes learnt
+	learnt       chan struct{}
+}
+
+func newForecast() *forecast {
+	f := &forecast{learnt: make(chan struct{})}
+	f.learn = sync.OnceFunc(func() {
+		f.known.Store(true)
+		close(f.learnt)
+	})
+	return f
+}
+
+// get waits for the outcome of the handler's first run on this node, unless this is to be it.
+func (f *forecast) get() int {
+	if !f.known.Load() && f.begun.Swap(true) {
+		select {
+		case <-f.learnt:
+		case <-time.After(firstRunAlone):
+			f.learn()
+		}
+	}
+	return int(f.bytes.Load())
+}
+
+func (f *forecast) observe(bytes int) {
+	for {
+		old := f.bytes.Load()
+		next := max(int64(bytes), old-old/forecastTurns)
+		if next == old || f.bytes.CompareAndSwap(old, next) {
+			break
+		}
+	}
+	f.learn()
+}
+
+// keep has a read's result counted until ctx ends, by when the caller has passed it on.
+func keep(ctx context.Context, c admission.Claim) {
+	if c.Bytes() > 0 {
+		context.AfterFunc(ctx, c.Release)
+	}
+}
+
+// charge tells the queue of work on data of that size, since it knows only the size of a request.
+func (h *Host) charge(size int) {
+	if size > covered {
+		h.Queue.Charge(admission.CostOf(size))
+	}
+}
