@@ -18,6 +18,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/backup"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/node"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -160,13 +161,16 @@ func isCut(reason string) bool {
 }
 
 // found starts three nodes with one shard, so that every actor is every other's neighbour.
-func found(c *memcluster.Cluster) {
+func found(c *memcluster.Cluster) { foundWith(c, node.MinMemory) }
+
+func foundWith(c *memcluster.Cluster, memory int64) {
 	services, err := actor.Services(naysayer.Provide(func(_ context.Context, _ string, why text) (string, error) {
 		return "", &actor.Refusal{Reason: why.String()}
 	}, actor.Limits{}))
 	c.Must(err)
 	for range 3 {
-		c.Add().Config.Services = services
+		n := c.Add()
+		n.Config.Services, n.Config.Memory = services, memory
 	}
 	c.Found(3, `"shards": 1`)
 }
@@ -348,7 +352,7 @@ func TestWhatActorsTellEachOtherCanBeShownOrIsNotSaved(t *testing.T) {
 
 func TestBatchGetsItsRepliesInSeveralResponses(t *testing.T) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
-		found(c)
+		foundWith(c, 2<<30) // with less, the limit on memory would come before the one under test
 		const size, count = limits.Output / 2, 2*limits.Answer/limits.Output + 2
 		body, _ := json.Marshal(echo{repeat("x", size-2)}) // a plain struct
 		var sends []api.Send
