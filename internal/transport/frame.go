@@ -100,7 +100,7 @@ func (r *frameReader) next() (frame, error) {
 		return frame{}, fmt.Errorf("%w: a frame claims %d bytes, and the limit is %d", errProtocol, length, MaxPayload)
 	}
 	size := headerSize + int(length)
-	if standIn := dropped[frameType(r.unread[8])]; standIn != 0 && size > borrowedBuffer {
+	if standIn := dropped[frameType(r.unread[8])]; standIn != 0 && size > borrowedBuffer && Kind(r.unread[9]).droppable() {
 		claim := r.memory.Claim(nil)
 		if !claim.Grow(size) {
 			return r.skip(size, standIn)

@@ -86,7 +86,7 @@ func (in *inbound) call(k Kind, id uint64, payload []byte) {
 		return
 	}
 	handle(in.from, payload, func(answer []byte) {
-		in.send(frame{typ: frameAnswer, id: id, payload: answer})
+		in.send(frame{typ: frameAnswer, kind: k, id: id, payload: answer})
 	})
 }
 
@@ -115,7 +115,7 @@ func (in *inbound) send(f frame) {
 			"peer", in.from, "answer_bytes", len(f.payload), "queued_bytes", in.queue.size())
 		in.conn.SetDeadline(time.Now())
 		in.closed = true
-	case len(f.payload) > smallAnswer && !in.claim(len(f.payload)):
+	case len(f.payload) > smallAnswer && f.kind.droppable() && !in.claim(len(f.payload)):
 		in.enqueue(frame{typ: frameAnswerDropped, id: f.id})
 	default:
 		in.enqueue(f)

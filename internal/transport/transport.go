@@ -51,6 +51,10 @@ const (
 	KindFetch
 )
 
+// droppable reports whether a kind's calls and answers count against [Config.Memory]. The
+// others' are few, or bounded by whoever asks, and must not lose their place to clients.
+func (k Kind) droppable() bool { return k == KindActor || k == KindDetour }
+
 // MaxPayload is the size of the largest post, call or answer.
 const MaxPayload = limits.Frame
 
@@ -87,8 +91,8 @@ type Config struct {
 	Resolve func(ident.Node) (addr string, ok bool)
 	// Dead, unless nil, is gossip's word on a peer that has not answered its dials.
 	Dead func(ident.Node) bool
-	// Memory is for answers that wait to be written, and for large calls and answers while they
-	// are read. What does not fit is dropped, and its caller told. The default is 32 MiB.
+	// Memory is for actors' answers that wait to be written, and for their large calls and answers
+	// while those are read. What does not fit is dropped, and its caller told. The default is 32 MiB.
 	//
 	// Posts and calls that wait to be written are paid for by their senders. They are refused
 	// only when one connection has as much queued as all of this.
