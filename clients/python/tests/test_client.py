@@ -5,19 +5,23 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
 from typing import Any
+from unittest import mock
 
 import keelhaul
 
 Step = Callable[[BaseHTTPRequestHandler], object]
 
 
-def answer(status: int, text: str, retry_after: str = "") -> Step:
+def answer(status: int, text: str, retry_after: str = "", queue_ms: int = 0) -> Step:
     def step(h: BaseHTTPRequestHandler) -> None:
         h.send_response(status)
         h.send_header("Retry-After", retry_after)
+        h.send_header("Keelhaul-Queue-Ms", str(queue_ms))
         h.end_headers()
         h.wfile.write(text.encode())
 
@@ -42,6 +46,10 @@ def event(position: int) -> str:
 OK = answer(200, '{"position": 1, "token": 1, "duplicate": false, "reply": null}')
 
 
+class Server(ThreadingHTTPServer):
+    request_queue_size = 128
+
+
 class ClientTest(unittest.TestCase):
     def serve(self, *script: Step, **options: Any) -> keelhaul.Actor:
         steps, self.ids, self.paths = iter(script), list[str](), list[str]()
@@ -50,7 +58,7 @@ class ClientTest(unittest.TestCase):
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
-                test.ids.append(self.headers["Idempotency-Key"])
+                test.ids.append(self.headers.get("Idempotency-Key", ""))
                 test.paths.append(self.path.removeprefix("/v1/actors/t/k"))
                 next(steps)(self)
 
@@ -59,7 +67,7 @@ class ClientTest(unittest.TestCase):
             def log_message(self, *_: object) -> None:
                 pass
 
-        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        server = Server(("127.0.0.1", 0), Handler)
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -147,6 +155,56 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(keelhaul.Problem, "expired"):
             next(turns)
         self.assertEqual(self.paths, ["/watch", "/watch?from=7", "/watch?from=8", "/watch?from=9"])
+
+    def test_retry_after_is_spread_up_to_twice_as_long(self) -> None:
+        actor = self.serve(*[problem(429, "overloaded", "3")] * 30, OK)
+        with mock.patch("time.sleep") as sleep:
+            actor.send("m")
+        pauses = [call.args[0] for call in sleep.call_args_list]
+        self.assertTrue(3 <= min(pauses) < 4.5 < max(pauses) <= 6, pauses)
+
+    def test_a_long_queue_or_a_refusal_narrows_the_window(self) -> None:
+        state = '{"position": 1, "state": {}}'
+        for first in [answer(200, state, queue_ms=400), problem(429, "overloaded", "60")]:
+            gate, arrived = threading.Event(), threading.Semaphore(0)
+
+            def held(h: BaseHTTPRequestHandler) -> None:
+                arrived.release()
+                gate.wait()
+                answer(200, state)(h)
+
+            actor = self.serve(first, *[held] * 20)
+            with suppress(keelhaul.Unavailable):
+                actor.read()
+            with mock.patch("keelhaul._window.STUCK_AFTER", 3600), ThreadPoolExecutor(20) as pool:
+                try:
+                    reads = [pool.submit(actor.read) for _ in range(20)]
+                    for _ in range(4):
+                        arrived.acquire()
+                    with self.assertRaisesRegex(keelhaul.Unavailable, "behind other requests"):
+                        actor.send("m", timeout=0.3)
+                    self.assertEqual(len(self.paths), 1 + 4)
+                finally:
+                    gate.set()
+                self.assertEqual([read.result().position for read in reads], [1] * 20)
+
+    def test_requests_that_hang_keep_no_others_out(self) -> None:
+        gate, arrived = threading.Event(), threading.Semaphore(0)
+
+        def held(h: BaseHTTPRequestHandler) -> None:
+            arrived.release()
+            gate.wait()
+            answer(200, '{"position": 1, "state": {}}')(h)
+
+        actor = self.serve(*[held] * 32, OK)
+        with ThreadPoolExecutor(32) as pool:
+            try:
+                for _ in range(32):
+                    pool.submit(actor.read)
+                    arrived.acquire()
+                actor.send("m", timeout=20)
+            finally:
+                gate.set()
 
     def test_mistakes(self) -> None:
         with self.assertRaisesRegex(ValueError, "in the clear"):

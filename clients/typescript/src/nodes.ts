@@ -1,6 +1,7 @@
 // Gets a request answered by one node or another.
 
 import { Problem, problemOf, retryable, Unavailable } from "./errors.js";
+import { Window } from "./window.js";
 
 export const firstPauseMs = 25;
 const longestPauseMs = 1000;
@@ -31,12 +32,14 @@ export interface Limit {
 /** An answer other than 200, from a node or from a proxy before it. */
 class Rejected {
   readonly failure: Error;
+  readonly refused: boolean;
   readonly retryAfterMs: number = 0;
 
   constructor(response: Response, text: string) {
     this.failure = problemOf(text) ?? new Error(`got ${response.status}, and not from a Keelhaul node`);
+    this.refused = response.status === 429;
     // One node's 503 is no reason to keep away from the others.
-    if (response.status === 429 || !(this.failure instanceof Problem)) {
+    if (this.refused || !(this.failure instanceof Problem)) {
       this.retryAfterMs = Math.min(1000 * Number(response.headers.get("Retry-After")) || 0, longestRetryAfterMs);
     }
   }
@@ -45,6 +48,7 @@ class Rejected {
 /** Any node answers for any actor, so we keep to one until it fails us. */
 export class Nodes {
   #current: number;
+  readonly #window = new Window();
 
   constructor(
     private readonly urls: string[],
@@ -58,15 +62,31 @@ export class Nodes {
   /** Returns the JSON that answers a request. */
   document<T>(request: Request, limit: Limit): Promise<T> {
     return this.#persist(limit, async (url) => {
-      const patience = Math.min(this.attemptTimeoutMs, limit.deadline - performance.now());
-      return JSON.parse(await whole(await this.#open(url, request, patience, 0.75 * patience, limit.signal)));
+      const underWay = await this.#window.enter(limit.deadline, limit.signal);
+      if (underWay === undefined) {
+        throw new Unavailable("the time ran out behind other requests, as the cluster is busy");
+      }
+      let waitedMs: number | undefined;
+      try {
+        const patience = Math.min(this.attemptTimeoutMs, limit.deadline - performance.now());
+        const { body, queueMs } = await this.#open(url, request, patience, 0.75 * patience, limit.signal);
+        const document = JSON.parse(await whole(body));
+        waitedMs = queueMs;
+        return document;
+      } catch (error) {
+        // A refusal counts as the longest of waits. Other failures say nothing of the load.
+        if (error instanceof Rejected && error.refused) waitedMs = Infinity;
+        throw error;
+      } finally {
+        this.#window.leave(underWay, waitedMs);
+      }
     });
   }
 
   /** Opens a stream, which fails if the node misses its heartbeat. */
   stream(request: Request, limit: Limit): Promise<AsyncIterable<string>> {
     const beat = Math.max(this.attemptTimeoutMs, 1000); // nodes beat no faster
-    return this.#persist(limit, (url) => this.#open(url, request, 2 * beat, beat, limit.signal));
+    return this.#persist(limit, async (url) => (await this.#open(url, request, 2 * beat, beat, limit.signal)).body);
   }
 
   async #persist<T>({ deadline, signal }: Limit, attempt: (url: string) => Promise<T>): Promise<T> {
@@ -75,19 +95,21 @@ export class Nodes {
       signal?.throwIfAborted();
       const index = this.#current;
       let failure: unknown;
-      let pause = (longest * (1 + Math.random())) / 2;
+      let least = longest / 2;
       try {
         return await attempt(this.urls[index]!);
       } catch (error) {
         failure = error instanceof Rejected ? error.failure : error;
-        pause += error instanceof Rejected ? error.retryAfterMs : 0;
+        if (error instanceof Rejected) least = Math.max(least, error.retryAfterMs);
       }
       if (failure instanceof Problem) {
         if (failure.code === "handler_failed") handlerFailures++;
         if (!retryable(failure) || handlerFailures === maxHandlerFailures) throw failure;
       }
       signal?.throwIfAborted();
+      if (failure instanceof Unavailable) throw failure; // which is no node's fault
       this.#current = (index + 1) % this.urls.length; // the same for all calls that failed there
+      const pause = least * (1 + Math.random()); // callers that were refused together must not return together
       if (performance.now() + pause >= deadline) {
         throw new Unavailable(`gave up on ${this.urls[index]} and the rest: ${failure}`, { cause: failure });
       }
@@ -137,7 +159,9 @@ export class Nodes {
         reader.cancel().catch(() => {}); // hangs up, if the caller has stopped early
       }
     }
-    if (response.status === 200) return body();
+    if (response.status === 200) {
+      return { body: body(), queueMs: Number(response.headers.get("Keelhaul-Queue-Ms")) || 0 };
+    }
     const rejected = new Rejected(response, await whole(body()));
     if (rejected.failure instanceof Problem && response.status !== 503) request.uncertain = wasUncertain;
     throw rejected;

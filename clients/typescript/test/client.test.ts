@@ -131,6 +131,56 @@ test("a watch resumes after its last whole event", async (t) => {
   assert.deepEqual(paths, ["/watch", "/watch?from=7", "/watch?from=8", "/watch?from=9"]);
 });
 
+/** A client whose requests stay under way until the test answers them. */
+function held() {
+  const open: ((response: Response) => void)[] = [];
+  const fetch = () => new Promise<Response>((resolve) => open.push(resolve));
+  const reply = (queueMs: number, status = 200) => {
+    const headers = { "Keelhaul-Queue-Ms": String(queueMs), "Retry-After": "60" };
+    open.shift()!(new Response(JSON.stringify({ status, code: "overloaded", detail: "" }), { status, headers }));
+  };
+  return { actor: new Client({ urls: ["http://node"], fetch, attemptTimeoutMs: 30_000 }).actor("t", "k"), open, reply };
+}
+
+/** Lets all that is ready run, and no timer that the test has mocked. */
+async function settle() {
+  for (let i = 0; i < 5; i++) await new Promise(setImmediate);
+}
+
+test("Retry-After is spread up to twice as long", async (t) => {
+  t.mock.method(Math, "random", () => 0.9);
+  const { actor } = await serve(t, [problem(429, "overloaded", "1"), ok]);
+  const began = performance.now();
+  await actor.send("m", {});
+  assert.ok(performance.now() - began >= 1890);
+});
+
+test("a long queue or a refusal narrows the window, and prompt answers widen it", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  for (const [queueMs, status] of [[400, 200], [0, 429]] as const) {
+    const { actor, open, reply } = held();
+    const first = actor.read().catch(() => {});
+    await settle();
+    reply(queueMs, status);
+    await first;
+    for (let i = 0; i < 100; i++) void actor.read().catch(() => {});
+    for (const size of [4, 8]) {
+      await settle();
+      assert.equal(open.length, size);
+      for (let i = 0; i < size; i++) reply(0);
+    }
+  }
+});
+
+test("requests that hang keep no others out, and one that waits in vain is not applied", async () => {
+  const { actor, open, reply } = held();
+  const reads = Array.from({ length: 33 }, () => actor.read());
+  await assert.rejects(actor.send("m", {}, { timeoutMs: 10 }), Unavailable);
+  while (open.length < 33) await new Promise((resolve) => setTimeout(resolve, 10));
+  while (open.length > 0) reply(0);
+  await Promise.all(reads);
+});
+
 test("mistakes", async () => {
   const urls = ["http://127.0.0.1:1"];
   assert.throws(() => new Client({ urls, token: "secret" }), /in the clear/);

@@ -1,6 +1,7 @@
 """Gets a request answered by one node or another."""
 
 import json
+import math
 import random
 import ssl
 import threading
@@ -12,6 +13,7 @@ from typing import Any, TypeVar
 from urllib.parse import urlsplit
 
 from ._errors import Problem, Unavailable, problem_of
+from ._window import Window
 
 FIRST_PAUSE, LONGEST_PAUSE, LONGEST_RETRY_AFTER = 0.025, 1.0, 60  # seconds
 MAX_HANDLER_FAILURES = 3  # or a message that always fails would be sent until its time-out
@@ -82,6 +84,7 @@ class Nodes:
     ) -> None:
         self._nodes = [Node(url, tls) for url in urls]
         self._current = random.randrange(len(urls))  # so that clients spread out
+        self._window = Window()
         self._token, self._attempt_timeout = token, attempt_timeout
 
     def close(self) -> None:
@@ -92,15 +95,26 @@ class Nodes:
         """Return the JSON that answers a request."""
 
         def attempt(node: Node) -> Any:
-            patience = min(self._attempt_timeout, max(deadline - time.monotonic(), 0.001))
-            connection, response = self._open(node, request, patience, patience * 0.75)
+            waited: float | None = None
+            under_way = self._window.enter(deadline)
+            if under_way is None:
+                raise Unavailable("the time ran out behind other requests, as the cluster is busy")
             try:
-                document = json.loads(response.read())
-            except BaseException:
-                connection.close()
+                patience = min(self._attempt_timeout, max(deadline - time.monotonic(), 0.001))
+                connection, response = self._open(node, request, patience, patience * 0.75)
+                try:
+                    document = json.loads(response.read())
+                except BaseException:
+                    connection.close()
+                    raise
+                node.keep(connection)
+                waited = _number(response, "Keelhaul-Queue-Ms") / 1000
+                return document
+            except _Rejected as rejected:
+                waited = rejected.waited
                 raise
-            node.keep(connection)
-            return document
+            finally:
+                self._window.leave(under_way, waited)
 
         return self._persist(attempt, deadline)
 
@@ -123,9 +137,12 @@ class Nodes:
                 handler_failures += failure.code == "handler_failed"
                 if failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:
                     raise failure
-            self._nodes[index].close()  # its other connections are likely to be dead too
+            if not (isinstance(failure, Problem) and failure.code == "overloaded"):
+                self._nodes[index].close()  # its other connections are likely to be dead too
             self._current = (index + 1) % len(self._nodes)  # the same for all threads that failed there
-            pause = asked + random.uniform(longest / 2, longest)
+            least = max(asked, longest / 2)
+            # Callers that were refused together must not return together.
+            pause = random.uniform(least, 2 * least)
             if time.monotonic() + pause >= deadline:
                 raise Unavailable(
                     f"gave up on {self._nodes[index].url.netloc} and the rest: {failure}"
@@ -169,7 +186,13 @@ class _Rejected(Exception):
             self.failure = HTTPException(
                 f"got {response.status} {response.reason}, and not from a Keelhaul node"
             )
-        asked = response.getheader("Retry-After", "")
         # One node's 503 is no reason to keep away from the others.
-        binding = asked.isdecimal() and (response.status == 429 or not isinstance(self.failure, Problem))
-        self.retry_after = min(int(asked), LONGEST_RETRY_AFTER) if binding else 0
+        binding = response.status == 429 or not isinstance(self.failure, Problem)
+        self.retry_after = min(_number(response, "Retry-After"), LONGEST_RETRY_AFTER) if binding else 0
+        # A refusal counts as the longest of waits. Other failures say nothing of the load.
+        self.waited = math.inf if response.status == 429 else None
+
+
+def _number(response: HTTPResponse, header: str) -> int:
+    text = response.getheader(header, "")
+    return int(text) if text.isdecimal() else 0

@@ -1,0 +1,63 @@
+"""Bounds the requests under way, by how long the cluster says that they wait in its queues.
+
+These are the rules of the Go client's windows. What the cluster cannot take soon waits here,
+where it costs the cluster nothing and is not refused.
+"""
+
+import threading
+import time
+from collections import deque
+
+TARGET = 0.1  # seconds in a node's queue: it is then never idle, and far from refusing
+FIRST, LEAST = 32, 4  # requests
+STUCK_AFTER = 2 * TARGET  # seconds without an answer, after which one more may go
+
+
+class Window:
+    """Lets requests go in the order in which they came."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._size, self._under_way = FIRST, 0
+        self._waiting: deque[threading.Condition] = deque()
+        self._moved = 0.0  # when a request last began or ended
+
+    def enter(self, deadline: float) -> int | None:
+        """Wait for room, and return how many are then under way, or None at the deadline.
+
+        The window may be full of requests that hang. So if nothing moves one more goes, and its
+        answer, if prompt, widens the window.
+        """
+        with self._lock:
+            turn = threading.Condition(self._lock)
+            self._waiting.append(turn)
+            try:
+                while True:
+                    now, wake = time.monotonic(), deadline
+                    if self._waiting[0] is turn:
+                        if self._under_way < self._size or now >= self._moved + STUCK_AFTER:
+                            self._under_way, self._moved = self._under_way + 1, now
+                            return self._under_way
+                        wake = min(wake, self._moved + STUCK_AFTER)
+                    if now >= deadline:
+                        return None
+                    turn.wait(min(wake - now, threading.TIMEOUT_MAX))
+            finally:
+                self._waiting.remove(turn)
+                self._wake()
+
+    def leave(self, under_way: int, waited: float | None) -> None:
+        """End a request, given what `enter` returned and its wait in the queues, if it has told of that.
+
+        The new size is reckoned from what was under way then, so one round trip's answers do not compound.
+        """
+        with self._lock:
+            self._under_way, self._moved = self._under_way - 1, time.monotonic()
+            if waited is not None:
+                fits = max(int(under_way * TARGET / min(max(waited, TARGET / 2), 2 * TARGET)), LEAST)
+                self._size = min(self._size, fits) if waited > TARGET else max(self._size, fits)
+            self._wake()
+
+    def _wake(self) -> None:
+        if self._waiting:
+            self._waiting[0].notify()

@@ -1,0 +1,65 @@
+// Bounds the requests under way, by how long the cluster says that they wait in its queues.
+//
+// These are the rules of the Go client's windows. What the cluster cannot take soon waits here,
+// where it costs the cluster nothing and is not refused.
+
+/** The wait in a node's queue at which it is never idle, and far from refusing. */
+const targetMs = 100;
+const first = 32;
+const least = 4;
+const stuckAfterMs = 2 * targetMs;
+const longestTimerMs = 2 ** 31 - 1;
+
+/** Lets requests go in the order in which they came. */
+export class Window {
+  #size = first;
+  #underWay = 0;
+  readonly #waiting = new Set<(underWay: number) => void>();
+  #stuck?: ReturnType<typeof setTimeout>;
+
+  /** Waits for room, and returns how many are then under way, or nothing at the deadline or the signal. */
+  enter(deadline: number, signal?: AbortSignal): Promise<number | undefined> {
+    if (this.#underWay < this.#size) return Promise.resolve(++this.#underWay); // so none waits
+    return new Promise((resolve) => {
+      const end = (underWay?: number) => {
+        this.#waiting.delete(end);
+        clearTimeout(timer);
+        signal?.removeEventListener("abort", giveUp);
+        resolve(underWay);
+      };
+      const giveUp = () => end();
+      const left = deadline - performance.now();
+      const timer = left < longestTimerMs ? setTimeout(giveUp, left) : undefined;
+      signal?.addEventListener("abort", giveUp);
+      this.#waiting.add(end);
+      if (this.#waiting.size === 1) this.#admit(0);
+    });
+  }
+
+  /**
+   * Ends a request, given what `enter` returned and its wait in the queues, if it has told of that.
+   * The new size is reckoned from what was under way then, so one round trip's answers do not compound.
+   */
+  leave(underWay: number, waitedMs?: number): void {
+    this.#underWay--;
+    if (waitedMs !== undefined) {
+      const ratio = targetMs / Math.min(Math.max(waitedMs, targetMs / 2), 2 * targetMs);
+      const fits = Math.max(Math.floor(underWay * ratio), least);
+      this.#size = waitedMs > targetMs ? Math.min(this.#size, fits) : Math.max(this.#size, fits);
+    }
+    this.#admit(this.#size - this.#underWay);
+  }
+
+  /**
+   * Lets so many go. The window may be full of requests that hang. So if nothing moves one more
+   * goes, and its answer, if prompt, widens the window.
+   */
+  #admit(room: number): void {
+    for (const go of this.#waiting) {
+      if (room-- <= 0) break;
+      go(++this.#underWay);
+    }
+    clearTimeout(this.#stuck);
+    if (this.#waiting.size > 0) this.#stuck = setTimeout(() => this.#admit(1), stuckAfterMs);
+  }
+}
