@@ -22,6 +22,10 @@ const (
 
 	// memTables is how many write buffers may fill before writes wait for a flush.
 	memTables = 4
+
+	// compactionMemory is how much the store must have for each compaction that runs at once.
+	// One holds about six copies of the largest row that it meets, outside the cache.
+	compactionMemory = 48 << 20
 )
 
 // openStore sets d.DB, or fails the disk.
@@ -74,7 +78,7 @@ func (d *Disk) failStore(err error) {
 }
 
 func (d *Disk) storeOptions(memory int64) *pebble.Options {
-	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, 4))
+	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(memory/compactionMemory), 4))
 	memTable := max(1<<20, min(memory/(2*memTables), 256<<20))
 	o := &pebble.Options{
 		FS:                 d.guard,

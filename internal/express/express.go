@@ -53,7 +53,8 @@ type accepted struct {
 // New starts to accept connections. The caller must have server serve the result.
 //
 // Of server it uses Handler, ConnContext, ErrorLog, ReadHeaderTimeout and
-// IdleTimeout; the last three must be set. takes picks the requests whose handler
+// IdleTimeout; the last three must be set. It takes ConnState for itself.
+// takes picks the requests whose handler
 // ends by itself, since it will not hear that its client has left. That handler
 // must keep neither the request nor its header, and must set the Content-Type.
 func New(inner net.Listener, server *http.Server, takes func(*http.Request) bool) *Lane {
@@ -62,6 +63,7 @@ func New(inner net.Listener, server *http.Server, takes func(*http.Request) bool
 		yielded: make(chan accepted), closed: make(chan struct{}), emptied: make(chan struct{}),
 		conns: map[net.Conn]context.CancelFunc{},
 	}
+	limitHeads(server)
 	l.accepting.Go(l.accept)
 	return l
 }
@@ -211,9 +213,19 @@ type rewound struct {
 	net.Conn
 	unread []byte
 	headBy time.Time // for its first request, if that is still to come
+
+	pastHead atomic.Bool // of the current request
+	lines    int         // read for that head
 }
 
 func (c *rewound) Read(p []byte) (int, error) {
+	if c.pastHead.Load() || len(p) == 1 { // net/http reads one byte to learn whether the client has left
+		return c.read(p)
+	}
+	return c.readHead(p)
+}
+
+func (c *rewound) read(p []byte) (int, error) {
 	if len(c.unread) == 0 {
 		return c.Conn.Read(p)
 	}

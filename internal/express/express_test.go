@@ -167,3 +167,21 @@ func TestCloseLetsRequestsFinishAndAbortDoesNot(t *testing.T) {
 		busy.expectHangUp(0)
 	})
 }
+
+func TestHeadsAreLimitedInLinesAndBodiesAreNot(t *testing.T) {
+	withLane(t, func(_ *express.Lane, dial func() *client) {
+		lines := strings.Repeat("\n", 10_000)
+		c := dial().send(strings.Repeat(post("/other", lines), 3), strings.Repeat(post("/other", ""), 50))
+		for range 3 {
+			c.expect(200, "standard "+lines)
+		}
+		for range 50 {
+			c.expect(200, "standard ")
+		}
+		c.send("GET /other HTTP/1.1\r\nHost: x\r\n"+strings.Repeat("a: b\r\n", 97)+"\r\n").expect(200, "standard ")
+		c.send("GET /other HTTP/1.1\r\nHost: x\r\n" + strings.Repeat("a: b\r\n", 98) + "\r\n")
+		if r, err := http.ReadResponse(c.in, nil); err != nil || r.StatusCode != http.StatusRequestHeaderFieldsTooLarge {
+			t.Errorf("a head of 101 lines got %v, %v", r, err)
+		}
+	})
+}

@@ -90,6 +90,9 @@ type appender struct {
 	headAt map[tipKey]int
 }
 
+// maxScratch keeps each of a node's replicas from holding on to room for its largest state.
+const maxScratch = 16 << 10
+
 type changedHead struct {
 	owner
 	pb.Head
@@ -127,6 +130,9 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 		a.value = slices.Grow(a.value[:0], h.SizeVT())
 		size, _ := h.MarshalToVT(a.value[:h.SizeVT()])
 		a.set(h.owner, kindHead, nil, nil, a.value[:size])
+	}
+	if cap(a.value) > maxScratch {
+		a.value = nil
 	}
 	for _, t := range e.Trims {
 		if o, ok := a.owner(t.From); ok {

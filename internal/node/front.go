@@ -34,7 +34,7 @@ func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handle
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute, // longer than clients keep theirs, so that they hang up first
-		MaxHeaderBytes:    32 << 10,
+		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(e.Log.Handler(), slog.LevelWarn),
 	}
 	listener = limitConnections(listener, maxConnections, e.Log)

@@ -1,6 +1,9 @@
 package node
 
-import "github.com/keelhaul/keelhaul/internal/env"
+import (
+	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
 
 // Bounds of --memory.
 const (
@@ -35,10 +38,12 @@ const (
 const (
 	// programMemory is the resident part of the executable.
 	programMemory = 32 << 20
+	// leastGarbage is the copies of one largest turn, which no smaller node makes fewer of.
+	leastGarbage = 4 * limits.Output
 	// connectionCost is a connection's goroutines and buffers, with TLS.
 	connectionCost = 48 << 10
 	// readCost is how much of --memory it takes to allow one more read of the disk at once.
-	readCost = 64 << 20
+	readCost = 128 << 20
 )
 
 // Memory is a node's --memory, in bytes, from which every cache and queue has its limit.
@@ -59,7 +64,8 @@ func (m Memory) Store() int64 {
 // fills any limit, and a burst passes it by what is allocated during a collection. So
 // the collector's share, and the code, are kept out of its sight.
 func (m Memory) Heap() int64 {
-	return int64(m) - min(programMemory, int64(m)/4) - m.cache(garbageShare)
+	garbage := max(m.cache(garbageShare), min(leastGarbage, int64(m)/8))
+	return int64(m) - min(programMemory, int64(m)/4) - garbage
 }
 
 // reads is how many rows of unknown size may be on their way from the disk. More than
