@@ -37,8 +37,18 @@ type Report struct {
 	DiskSize    int64 `json:"disk_size_bytes"`
 
 	Crashes []Crash `json:"crashes,omitempty"` // of the last hour
+	// MailBacklogs lists the kinds of mail that wait in this node's outboxes, the longest first.
+	MailBacklogs []MailBacklog `json:"mail_backlogs,omitempty"`
 
 	Load Load `json:"load"`
+}
+
+// MailBacklog is a kind of mail of which more is sent than its receivers take.
+type MailBacklog struct {
+	Type    string `json:"type"`    // of the receivers
+	Message string `json:"message"` // empty for the answers to questions
+	Chained bool   `json:"chained"` // it is sent by the handlers of mail and timers, and not for clients
+	ForMs   int64  `json:"for_ms"`  // how long some has waited, without a break
 }
 
 // Crash is a piece of the application that has crashed a sandbox.

@@ -21,6 +21,8 @@ type Delivery struct {
 type Receipt struct {
 	Saved       int // how many of its first pieces have had their turn, now or before
 	BackupEpoch uint64
+	// Busy says that the receiver's node refused the rest for lack of room, or did not answer in time.
+	Busy bool
 	// Futile, unless nil, says that the receiver's shard is cut off, and ends when it is
 	// back. All receipts from that shard share one context.
 	Futile context.Context

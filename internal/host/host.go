@@ -58,7 +58,9 @@ type Config struct {
 	// ClusterVersion is the newest that every member is known to speak.
 	ClusterVersion func() uint32
 	Deliver        DeliverFunc
-	Tracer         *tracing.Tracer // nil if there is none
+	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
+	HostOf func(ident.Slice) ident.Node
+	Tracer *tracing.Tracer // nil if there is none
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 
@@ -95,6 +97,7 @@ type Host struct {
 	nFiring  atomic.Int64             // timers that have been taken from the disk
 	requests atomic.Uint64            // for any shard
 	nLanes   atomic.Int64             // actors that have timers firing
+	relay    *relay
 	workers  workers
 	hung     hung
 	heat     heat
@@ -113,6 +116,9 @@ func New(c Config) *Host {
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	c.Memory = cmp.Or(c.Memory, admission.NewBudget(96<<20))
+	if c.HostOf == nil {
+		c.HostOf = func(ident.Slice) ident.Node { return 0 }
+	}
 	if c.Quarantine == nil {
 		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: sandbox.Program{Types: c.Types, Services: c.Services}})
 	}
@@ -134,6 +140,8 @@ func New(c Config) *Host {
 	h.workers.idle = make(chan *activation)
 	h.shards.Store(new([]*shard))
 	h.metrics = newMetrics(h)
+	h.relay = newRelay(c, h.metrics.delivered)
+	h.leads.Go(func() { h.relay.run(h.quit) })
 	return h
 }
 
@@ -177,7 +185,7 @@ func (h *Host) Lead(log journal.Log) {
 func (h *Host) serve(session *journal.Session) {
 	sh := newShard(h, session)
 	var tasks sync.WaitGroup
-	tasks.Go(sh.relay.run)
+	tasks.Go(func() { h.relay.serve(sh.outbox) })
 	tasks.Go(newFiring(sh.timers).run)
 	tasks.Go(sh.calls.run)
 	tasks.Go(sh.parking.run)

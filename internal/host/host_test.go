@@ -78,6 +78,7 @@ type world struct {
 	// intercept, if set, takes the deliveries in place of their receivers.
 	intercept atomic.Pointer[host.DeliverFunc]
 	budget    int64
+	memory    int64 // for messages; zero for the default
 	closeHost func()
 	providers []actor.Provider
 	mended    bool // the next host's program does not panic when asked to
@@ -109,8 +110,12 @@ func (w *world) moveTo(n *rig.Node) {
 	}
 	e := n.Env
 	e.Now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
+	var memory *admission.Budget
+	if w.memory > 0 {
+		memory = admission.NewBudget(w.memory)
+	}
 	h := host.New(host.Config{
-		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget,
+		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory,
 		ClusterVersion: func() uint32 { return journal.Version },
 		Retention:      func() time.Duration { return time.Hour },
 		Deliver: func(d *host.Delivery, done func(host.Receipt)) {

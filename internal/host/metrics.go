@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -38,21 +39,13 @@ func newMetrics(h *Host) metrics {
 		defer sh.mu.Unlock()
 		return len(sh.actors)
 	})
-	sum("routes_waiting", "Pairs of sender and receiver with undelivered mail.", func(sh *shard) int {
-		sh.relay.mu.Lock()
-		defer sh.relay.mu.Unlock()
-		return len(sh.relay.routes)
+	sum("routes_waiting", "Pairs of sender and receiver with undelivered mail, of those that are in memory.", func(sh *shard) int {
+		return h.relay.count(sh.outbox, func(rt *route) bool { return rt.active })
 	})
-	sum("routes_stuck", "Those of them whose delivery has failed for seconds.", func(sh *shard) (n int) {
-		sh.relay.mu.Lock()
-		defer sh.relay.mu.Unlock()
-		for _, rt := range sh.relay.routes {
-			if rt.failures >= stuckAfter {
-				n++
-			}
-		}
-		return n
+	sum("routes_stuck", "Those of them whose delivery has failed for seconds.", func(sh *shard) int {
+		return h.relay.count(sh.outbox, func(rt *route) bool { return rt.active && rt.failures >= stuckAfter })
 	})
+	h.Env.Metrics.MustRegister(backlogAges{h})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_host_queued_bytes", Help: "Memory held by messages that await their turn or its commit."},
 		func() float64 { return float64(h.Memory.Used()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keelhaul_host_working_bytes", Help: "Memory that turns and reads work with: states, replies, pages and unsaved rows."},
@@ -89,4 +82,19 @@ func (m metrics) unsaved(err error) prometheus.Counter {
 		return m.abandoned
 	}
 	return m.rejected
+}
+
+var backlogAgeDesc = prometheus.NewDesc("keelhaul_host_mail_backlog_seconds",
+	"For how long, without a break, a kind of mail has waited on the disk. It is chained if mail or timers send it.",
+	[]string{"type", "message", "chained"}, nil)
+
+// backlogAges collects [Host.MailBacklogs].
+type backlogAges struct{ host *Host }
+
+func (backlogAges) Describe(to chan<- *prometheus.Desc) { to <- backlogAgeDesc }
+
+func (b backlogAges) Collect(to chan<- prometheus.Metric) {
+	for _, m := range b.host.MailBacklogs() {
+		to <- prometheus.MustNewConstMetric(backlogAgeDesc, prometheus.GaugeValue, float64(m.ForMs)/1000, m.Type, m.Message, strconv.FormatBool(m.Chained))
+	}
 }

@@ -2,8 +2,12 @@ package host
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -13,270 +17,452 @@ import (
 )
 
 const (
-	// maxReceivers have deliveries under way from one shard. Receivers are counted
-	// and not deliveries, so that a slow one takes one place however many senders it has.
-	maxReceivers = 1024
-	// sharedDeliveries are divided among the receivers that have several senders.
-	sharedDeliveries = 512
 	// trimEvery lets many deliveries share the entry that trims them.
 	trimEvery = 250 * time.Millisecond
 
+	// The back-off of a route whose receiver's handler fails. One that was refused
+	// for overload waits no longer than a queue would have kept it: [admission.MaxWait].
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 3 * time.Second
-	// keepBytes is the most mail that a waiting route keeps in memory.
-	keepBytes = 1 << 10
 )
 
-// relay carries a shard's committed mail to its receivers.
+// relay carries the committed mail of all a node's shards to its receivers.
 //
-// Each route has at most one delivery under way, which starts at its oldest
-// mail, and backs off on its own: a stuck receiver delays nobody else's mail.
-// The outbox on disk is the queue. Memory only spares the common case a read.
+// The outbox on disk is the queue, and memory holds only what [credit] allows. New mail that
+// has credit leaves at once. The rest is forgotten, but for a mark in a [backlog], and is
+// pulled from the disk when there is credit, and time in the admission queue.
+//
+// Each route has at most one delivery under way, which starts at its oldest mail. That is
+// all that order needs, and the receiver ignores repeats. So a route may be forgotten at any time.
 type relay struct {
-	*shard
-	wake chan struct{}
+	deliver   DeliverFunc
+	hostOf    func(ident.Slice) ident.Node
+	jitter    func(time.Duration) time.Duration
+	delivered prometheus.Counter
+	wake      chan struct{}
 
-	mu        sync.Mutex
-	scanned   bool // every route with mail on the disk is in routes
-	routes    map[journal.Route]*route
-	ready     []*route
-	receivers map[ident.Actor]receiver
-	served    int                          // receivers with a delivery under way
-	sought    int                          // receivers with several routes
-	delivered []journal.Delivered          // and not yet trimmed
-	asleep    map[context.Context][]*route // until that ends; see Receipt.Futile
+	// Only run uses these.
+	puller admission.Puller
+	quit   context.Context
+
+	mu       sync.Mutex
+	credit   credit
+	ready    []*route   // active, with mail to be read
+	backlogs []*backlog // the one that has waited longest first
 }
 
-// receiver counts an actor's routes that are ready or under way, and holds back
-// those that would be too many.
-type receiver struct {
-	routes   int
-	underWay int
-	held     []*route
-}
-
-func (to receiver) wanted() int { return to.routes + len(to.held) }
-
-// route is the mail from one sender to one receiver. It is always in ready,
-// held back, under way, waiting for a retry, or asleep.
-type route struct {
-	journal.Route
-	next     uint64     // mail before this number is delivered
-	run      []*pb.Mail // the oldest that is not, if it is in memory
-	more     bool       // the disk may have mail after run
-	failures int
-}
-
-func newRelay(sh *shard) *relay {
+func newRelay(c Config, delivered prometheus.Counter) *relay {
 	return &relay{
-		shard: sh, wake: make(chan struct{}, 1),
-		routes: map[journal.Route]*route{}, receivers: map[ident.Actor]receiver{}, asleep: map[context.Context][]*route{},
+		deliver: c.Deliver, hostOf: c.HostOf, jitter: c.Env.Jitter, delivered: delivered,
+		wake: make(chan struct{}, 1), puller: admission.Puller{Queue: c.Queue}, credit: newCredit(c.Memory),
 	}
 }
 
-// post announces committed mail, or with nil that the disk has some.
-func (r *relay) post(key journal.Route, mail *pb.Mail) {
+// post announces committed mail.
+func (r *relay) post(o *outbox, sent journal.Sent) {
+	if start := r.offer(o, sent); start != nil {
+		start()
+	}
+}
+
+// offer returns what starts the mail's delivery, if it can go without a read of the disk.
+func (r *relay) offer(o *outbox, sent journal.Sent) (start func()) {
+	key, to := sent.Route, r.hostOf(sent.To.Slice())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	rt := r.routes[key]
-	if rt != nil {
+	rt := o.routes[key]
+	if o.closed || rt != nil && sent.Number < rt.next { // a read has come upon it already
+		return nil
+	} else if rt != nil && rt.active {
 		rt.more = true
-		return
+		return nil
 	}
-	rt = &route{Route: key, more: true}
-	if r.scanned && mail != nil { // then nothing older is waiting
-		rt.next = mail.Number
-		waits := r.served+len(r.ready) >= maxReceivers || r.receivers[key.To].routes >= r.share()
-		if !waits || len(mail.Body) <= keepBytes {
-			rt.run, rt.more = []*pb.Mail{mail}, false
+
+	t, p := o.topic(key.Topic), pathOf(key, to, false)
+	oldest := rt != nil && !rt.more || rt == nil && !t.marked(key.From.Slice())
+	switch room, full := r.credit.room(&p); {
+	case room <= 0:
+		if r.mark(t, key, to, full); rt != nil {
+			rt.more = true
 		}
+	case !oldest || len(sent.Body) > room: // only run may pass the limits, since it does so by one piece at a time
+		r.enqueue(r.activate(t, key))
+	default:
+		rt = r.activate(t, key)
+		rt.next, rt.more = sent.Number, false
+		return r.prepare(rt, &p, []*pb.Mail{sent.Mail})
 	}
-	r.routes[key] = rt
-	r.enqueue(rt)
+	return nil
 }
 
-// share is how many of one receiver's routes may be ready or under way.
-func (r *relay) share() int { return fairShare(sharedDeliveries, r.sought) }
+// activate takes charge of all of a route's mail.
+func (r *relay) activate(t *topic, key journal.Route) *route {
+	rt := t.outbox.routes[key]
+	if rt == nil {
+		rt = &route{Route: key, topic: t}
+		t.outbox.routes[key] = rt
+		r.credit.charge(rt.size())
+	}
+	rt.active, rt.more = true, true
+	return rt
+}
+
+// deactivate is for a route that has no more mail, or whose slice is marked.
+func (r *relay) deactivate(rt *route) {
+	r.setBacklogged(rt, false)
+	if rt.active = false; rt.untrimmed == 0 {
+		delete(rt.topic.outbox.routes, rt.Route)
+		r.credit.charge(-rt.size())
+		r.signal()
+	}
+}
+
+func (r *relay) setBacklogged(rt *route, is bool) {
+	if rt.backlogged == is {
+		return
+	}
+	if rt.backlogged = is; is {
+		rt.topic.backlogged++
+	} else {
+		rt.topic.backlogged--
+	}
+	rt.topic.noteProgress()
+}
 
 func (r *relay) enqueue(rt *route) {
-	to := r.receivers[rt.To]
-	if to.wanted() == 1 {
-		r.sought++
-	}
-	if len(to.held) == 0 && to.routes < r.share() {
-		to.routes++
-		r.ready = append(r.ready, rt)
+	r.ready = append(r.ready, rt)
+	r.signal()
+}
+
+// signal has run look for something to do.
+func (r *relay) signal() {
+	if len(r.ready)+len(r.backlogs) > 0 {
 		wake.Up(r.wake)
-	} else {
-		to.held = append(to.held, rt)
-	}
-	r.receivers[rt.To] = to
-}
-
-// makeRoom ends a delivery, and readies the routes that have waited longest for its receiver.
-func (r *relay) makeRoom(actor ident.Actor) {
-	to := r.receivers[actor]
-	if to.underWay--; to.underWay == 0 {
-		r.served--
-	}
-	if to.routes--; to.wanted() == 1 {
-		r.sought--
-	}
-	for ; len(to.held) > 0 && to.routes < r.share(); to.routes++ {
-		r.ready = append(r.ready, to.held[0])
-		to.held[0], to.held = nil, to.held[1:]
-	}
-	if to.routes == 0 {
-		delete(r.receivers, actor)
-	} else {
-		r.receivers[actor] = to
 	}
 }
 
-func (r *relay) run() {
-	if r.session.Routes(func(key journal.Route) { r.post(key, nil) }) != nil {
-		return
-	}
-	r.mu.Lock()
-	r.scanned = true
-	r.mu.Unlock()
-
-	var trim <-chan time.Time
-	outbox := admission.Puller{Queue: r.Queue}
+// run does all of the relay's reading. Backlogs come first, or routes
+// that never run out of mail would keep their credit for ever.
+func (r *relay) run(quit context.Context) {
+	r.quit = quit
 	for {
 		select {
 		case <-r.wake:
-		case <-trim:
-			trim = nil
-			r.trim()
-		case <-r.session.Context().Done():
+		case <-quit.Done():
 			return
 		}
-		for rt, onDisk := r.take(); rt != nil; rt, onDisk = r.take() {
-			if !outbox.Next(r.session.Context()) {
-				return
-			}
-			if onDisk {
-				var err error
-				if rt.run, err = r.session.Outbox(rt.Route, rt.next); err != nil {
-					return
-				}
-			}
-			r.dispatch(rt, onDisk)
+		r.mu.Lock()
+		if b := r.nextBacklog(); b != nil {
+			r.scan(b)
+			r.signal()
 		}
-		if trim == nil && r.busy() {
-			trim = time.After(trimEvery)
+		for range min(len(r.ready), scanPage) {
+			rt := r.ready[0]
+			r.ready[0], r.ready = nil, r.ready[1:]
+			r.resume(rt)
+			r.signal()
 		}
+		r.mu.Unlock()
 	}
 }
 
-func (r *relay) busy() bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.served+len(r.delivered) > 0
-}
-
-// take hands out a ready route, and says whether its mail must be read.
-func (r *relay) take() (rt *route, onDisk bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.ready) == 0 || r.served >= maxReceivers {
-		return nil, false
-	}
-	rt, r.ready[0], r.ready = r.ready[0], nil, r.ready[1:]
-	to := r.receivers[rt.To]
-	if to.underWay++; to.underWay == 1 {
-		r.served++
-	}
-	r.receivers[rt.To] = to
-	if onDisk = rt.run == nil; onDisk {
-		rt.more = false // mail that commits from here on sets it again
-	}
-	return rt, onDisk
-}
-
-func (r *relay) dispatch(rt *route, onDisk bool) {
-	if len(rt.run) == 0 {
-		r.settle(rt, Receipt{}, false)
+// resume starts a ready route's next delivery, or leaves it to a backlog.
+func (r *relay) resume(rt *route) {
+	if rt.topic.outbox.closed {
 		return
 	}
-	d := &Delivery{Route: rt.Route, Mail: rt.run, BackupEpoch: r.session.BackupEpoch()}
-	r.Deliver(d, func(receipt Receipt) { r.settle(rt, receipt, onDisk) })
+	to := r.hostOf(rt.To.Slice())
+	p := pathOf(rt.Route, to, rt.backlogged)
+	if room, full := r.credit.room(&p); room > 0 {
+		r.pull(rt, &p, room)
+	} else {
+		r.mark(rt.topic, rt.Route, to, full)
+		r.deactivate(rt)
+	}
+}
+
+// read waits for its turn in the admission queue and then calls f, all without the lock.
+// It reports whether the shard is still there, and drops its outbox if not.
+func (r *relay) read(o *outbox, f func() error) bool {
+	r.mu.Unlock()
+	ok := r.puller.Next(r.quit) && o.session.Context().Err() == nil && f() == nil
+	if r.mu.Lock(); !ok {
+		r.drop(o)
+	}
+	return !o.closed
+}
+
+// pull reads as much of a route's mail as there is room for, and delivers it.
+func (r *relay) pull(rt *route, p *path, room int) {
+	var (
+		o, first = rt.topic.outbox, rt.next
+		run      []*pb.Mail
+		more     bool
+	)
+	rt.more = false // mail that commits from here on sets it again
+	if !r.read(o, func() (err error) {
+		run, more, err = o.session.Outbox(rt.Route, first, room/jobOverhead, room)
+		return err
+	}) {
+		return
+	}
+	if more {
+		rt.more = true
+		r.setBacklogged(rt, true)
+	}
+	if len(run) == 0 {
+		r.proceed(rt)
+		return
+	}
+	start := r.prepare(rt, p, run)
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	start()
+}
+
+// delivery is what the relay remembers of one that is under way.
+type delivery struct {
+	route  *route
+	path   path
+	bytes  int
+	first  uint64 // the number of its first piece
+	pieces int
+}
+
+// prepare takes the credit for a delivery, and returns what starts it. That must be called without the lock.
+func (r *relay) prepare(rt *route, p *path, run []*pb.Mail) (start func()) {
+	d := &delivery{route: rt, path: *p, first: run[0].Number, pieces: len(run)}
+	for _, m := range run {
+		d.bytes += jobOverhead + len(m.Body)
+	}
+	r.credit.hold(p, d.bytes)
+	return func() {
+		epoch := rt.topic.outbox.session.BackupEpoch()
+		r.deliver(&Delivery{Route: rt.Route, Mail: run, BackupEpoch: epoch}, func(receipt Receipt) { r.settle(d, receipt) })
+	}
 }
 
 // settle ends a delivery, and decides what becomes of its route.
-func (r *relay) settle(rt *route, receipt Receipt, onDisk bool) {
-	r.session.SeeBackupEpoch(receipt.BackupEpoch)
+func (r *relay) settle(d *delivery, receipt Receipt) {
+	rt, o := d.route, d.route.topic.outbox
+	o.session.SeeBackupEpoch(receipt.BackupEpoch)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.makeRoom(rt.To)
-	if len(r.ready) > 0 {
-		wake.Up(r.wake)
+	saved := min(receipt.Saved, d.pieces)
+	if saved > 0 && !o.closed {
+		r.delivered.Add(float64(saved))
+		rt.next, rt.failures = d.first+uint64(saved), 0
+		rt.untrimmed++
+		r.credit.charge(trimSize)
+		o.delivered = append(o.delivered, journal.Delivered{Route: rt.Route, First: d.first, Count: saved})
+		wake.Up(o.trims)
 	}
-	rt.more = rt.more || onDisk // the read may have been cut short
-	if saved := min(receipt.Saved, len(rt.run)); saved > 0 {
-		r.metrics.delivered.Add(float64(saved))
-		r.delivered = append(r.delivered, journal.Delivered{Route: rt.Route, First: rt.run[0].Number, Count: saved})
-		rt.next, rt.run, rt.failures = rt.run[saved-1].Number+1, rt.run[saved:], 0
-	}
+	rt.more = rt.more || saved < d.pieces
 
-	switch {
-	case len(rt.run) > 0:
-		r.retry(rt, receipt.Futile)
-	case rt.more:
-		rt.run = nil
-		r.enqueue(rt)
+	if saved < d.pieces && receipt.Busy && receipt.Futile == nil {
+		// It keeps its credit meanwhile, or other mail would take its place only to be refused too.
+		r.after(r.backOff(rt, admission.MaxWait), func() {
+			if r.release(d); !o.closed {
+				r.enqueue(rt)
+			}
+		})
+		return
+	}
+	switch r.release(d); {
+	case o.closed:
+	case saved == d.pieces:
+		r.proceed(rt)
 	default:
-		delete(r.routes, rt.Route)
+		r.retry(rt, receipt.Futile)
 	}
 }
 
-func (r *relay) retry(rt *route, futile context.Context) {
-	if len(rt.run) > 1 || len(rt.run[0].Body) > keepBytes {
-		rt.run = nil
+func (r *relay) release(d *delivery) {
+	r.credit.hold(&d.path, -d.bytes)
+	r.signal()
+}
+
+// proceed is for a route that has delivered all that it had read.
+func (r *relay) proceed(rt *route) {
+	if rt.more {
+		r.enqueue(rt)
+	} else {
+		r.deactivate(rt)
 	}
-	if futile != nil {
-		r.sleep(rt, futile)
-		return
-	}
-	delay := min(firstRetry<<min(rt.failures, 8), lastRetry)
+}
+
+func (r *relay) backOff(rt *route, longest time.Duration) time.Duration {
 	rt.failures++
-	time.AfterFunc(r.Env.Jitter(delay), func() {
+	return r.jitter(min(firstRetry<<min(rt.failures-1, 8), longest))
+}
+
+// after calls f under the lock.
+func (r *relay) after(delay time.Duration, f func()) *time.Timer {
+	return time.AfterFunc(delay, func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		r.enqueue(rt)
+		f()
 	})
 }
 
-// sleep sets a route aside until its receiver's shard is back. A long cut leaves a node
-// with a route for every sender, and meanwhile they cost it nothing but their memory.
-func (r *relay) sleep(rt *route, until context.Context) {
-	rt.failures = stuckAfter // for the gauge, since it will fail no more while it sleeps
-	if r.asleep[until] = append(r.asleep[until], rt); len(r.asleep[until]) > 1 {
+// retry has a route that failed wait without credit: for its back-off, or
+// else until futile ends. It waits on the disk if too many wait in memory.
+func (r *relay) retry(rt *route, futile context.Context) {
+	o := rt.topic.outbox
+	var asleep *sleep
+	if futile != nil {
+		asleep = r.sleepUntil(o, futile)
+	}
+	if !r.credit.mayIdle() {
+		r.putOff(rt.topic, rt.Route, futile == nil)
+		r.deactivate(rt)
 		return
 	}
-	// The routes wake when until or the session ends. Whichever is first, the hook on
-	// the other is removed, since that may last far longer.
-	over, end := context.WithCancel(until)
-	forget := context.AfterFunc(r.session.Context(), end)
+	r.setBacklogged(rt, false)
+	r.setIdle(rt, true)
+	if asleep != nil {
+		asleep.routes, rt.failures = append(asleep.routes, rt), stuckAfter // for the gauge, since it will fail no more
+		return
+	}
+	r.after(r.backOff(rt, lastRetry), func() {
+		if !o.closed {
+			r.setIdle(rt, false)
+			r.enqueue(rt)
+		}
+	})
+}
+
+func (r *relay) setIdle(rt *route, is bool) {
+	if rt.idle && !is {
+		r.credit.idle -= rt.size()
+	} else if is && !rt.idle {
+		r.credit.idle += rt.size()
+	}
+	rt.idle = is
+}
+
+// putOff marks a route's slice as deferred, and if told to, has it scanned after the longest back-off.
+func (r *relay) putOff(t *topic, key journal.Route, timed bool) {
+	if t.deferred.add(key.From.Slice()); timed && t.timer == nil {
+		t.timer = r.after(r.jitter(lastRetry), func() {
+			if t.timer = nil; !t.outbox.closed {
+				r.takeUp(t)
+			}
+		})
+	}
+}
+
+// takeUp makes a backlog of what a topic has deferred.
+func (r *relay) takeUp(t *topic) {
+	for slice, ok := t.deferred.takeAfter(0); ok; slice, ok = t.deferred.takeAfter(slice) {
+		r.markSlice(t, slice)
+	}
+}
+
+// sleepUntil returns the list of routes that wake when a shard is back. So does all deferred mail.
+func (r *relay) sleepUntil(o *outbox, back context.Context) *sleep {
+	if s := o.asleep[back]; s != nil {
+		return s
+	}
+	s := new(sleep)
+	o.asleep[back] = s
+	// Whichever of the two ends first, the hook on the other is removed, since that may last far longer.
+	over, end := context.WithCancel(back)
+	forget := context.AfterFunc(o.session.Context(), end)
 	context.AfterFunc(over, func() {
 		forget()
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		for _, rt := range r.asleep[until] {
+		if delete(o.asleep, back); o.closed {
+			return
+		}
+		for _, rt := range s.routes {
 			rt.failures = 0
+			r.setIdle(rt, false)
+			r.setBacklogged(rt, true)
 			r.enqueue(rt)
 		}
-		delete(r.asleep, until)
+		for _, name := range slices.Sorted(maps.Keys(o.topics)) {
+			r.takeUp(o.topics[name])
+		}
+	})
+	return s
+}
+
+// trimSize is the memory of a run that is delivered and not yet trimmed.
+const trimSize = 128
+
+// serve finds the mail that a shard's earlier hosts left, and then trims what is delivered, until the session ends.
+func (r *relay) serve(o *outbox) {
+	ctx := o.session.Context()
+	err := o.session.Topics(func(name journal.Topic, slice ident.Slice) {
+		r.whileOpen(o, func() { r.markSlice(o.topic(name), slice) })
+	})
+	r.whileOpen(o, func() { o.surveyed = err == nil })
+	for {
+		select {
+		case <-o.trims:
+		case <-ctx.Done():
+		}
+		if !wake.After(ctx, trimEvery) {
+			break
+		}
+		r.trim(o)
+	}
+	r.whileOpen(o, func() { r.drop(o) })
+}
+
+func (r *relay) whileOpen(o *outbox, f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !o.closed {
+		f()
+	}
+}
+
+func (r *relay) trim(o *outbox) {
+	var runs []journal.Delivered
+	r.whileOpen(o, func() { runs, o.delivered = o.delivered, nil })
+	o.session.Trim(runs)
+	r.whileOpen(o, func() {
+		for _, run := range runs {
+			rt := o.routes[run.Route]
+			if rt.untrimmed--; !rt.active {
+				r.deactivate(rt)
+			}
+		}
+		r.credit.charge(-trimSize * len(runs))
+		r.signal()
 	})
 }
 
-func (r *relay) trim() {
-	r.mu.Lock()
-	delivered := r.delivered
-	r.delivered = nil
-	r.mu.Unlock()
-	if len(delivered) > 0 {
-		r.session.Trim(delivered)
+// drop gives back all that an outbox holds, but for the credit of its deliveries under way.
+func (r *relay) drop(o *outbox) {
+	if o.closed {
+		return
 	}
+	o.closed = true
+	for _, rt := range o.routes {
+		r.setIdle(rt, false)
+		r.credit.charge(-rt.size() - trimSize*rt.untrimmed)
+	}
+	for _, t := range o.topics {
+		for _, b := range t.backlogs {
+			r.dropBacklog(b)
+		}
+	}
+	o.routes, o.delivered = nil, nil
+	r.signal()
+}
+
+// count is how many of a shard's routes in memory match.
+func (r *relay) count(o *outbox, match func(*route) bool) (n int) {
+	r.whileOpen(o, func() {
+		for _, rt := range o.routes {
+			if match(rt) {
+				n++
+			}
+		}
+	})
+	return n
 }

@@ -24,7 +24,7 @@ const mailboxWeight = 8
 type shard struct {
 	*Host
 	session *journal.Session
-	relay   *relay
+	outbox  *outbox
 	timers  *timers
 	calls   *calls
 	parking *parking
@@ -41,7 +41,7 @@ type shard struct {
 
 func newShard(h *Host, session *journal.Session) *shard {
 	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
-	sh.relay, sh.timers = newRelay(sh), newTimers(sh, journal.Timers)
+	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
 	sh.calls = &calls{shard: sh, callers: map[journal.Agenda]*caller{}}
 	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), suspects: map[suspect]strikes{}}
 	return sh

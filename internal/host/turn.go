@@ -159,8 +159,8 @@ func (a *activation) release(j *job, t *journal.Turn) {
 	sh.turns.Add(1)
 	sh.heat.count(a.actor)
 	sh.bells.ring(a.actor, t.Position)
-	for i, mail := range t.Mail {
-		sh.relay.post(journal.Route{From: a.actor, To: t.Output.Sends[i].To}, mail)
+	for _, sent := range t.Mail {
+		sh.relay.post(sh.outbox, sent)
 	}
 	for _, timer := range t.Output.Timers {
 		if timer.Call != nil {

@@ -75,7 +75,7 @@ func (s *Session) Actors(ctx context.Context, typ string, from Cursor, limit int
 // call's due time is an age; see [Agenda].
 func (s *Session) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) {
 	p := api.Pending{Timers: []api.PendingTimer{}, Outbox: []api.PendingMail{}}
-	timers, outbox := ownerOf(a).all(kindTimer), ownerOf(a).all(kindOutbox)
+	timers := ownerOf(a).all(kindTimer)
 	listTimers := func(it *pebble.Iterator) error {
 		for p.MoreTimers = it.First(); p.MoreTimers && len(p.Timers) < maxPending; p.MoreTimers = it.Next() {
 			var t pb.Timer
@@ -94,21 +94,27 @@ func (s *Session) Pending(ctx context.Context, a ident.Actor) (api.Pending, erro
 		return nil
 	}
 	listMail := func(it *pebble.Iterator) error {
-		for p.MoreOutbox = it.First(); p.MoreOutbox && len(p.Outbox) < maxPending; p.MoreOutbox = it.Next() {
-			var m pb.Mail
-			if err := current(it, &m); err != nil {
-				return err
+		return eachTopic(it, func(topic Topic, _ ident.Slice) error {
+			own := SenderOutbox(Route{From: a, Topic: topic}).span.Start
+			for ok := it.SeekGE(own); ok && bytes.HasPrefix(it.Key(), own); ok = it.Next() {
+				if p.MoreOutbox = len(p.Outbox) == maxPending; p.MoreOutbox {
+					break
+				}
+				var m pb.Mail
+				if err := current(it, &m); err != nil {
+					return err
+				}
+				to, _, _ := cutText(it.Key()[len(own):])
+				p.Outbox = append(p.Outbox, api.PendingMail{To: to, Number: m.Number, Message: m.Message, Exchange: m.Exchange})
 			}
-			to, _, _ := cutText(it.Key()[len(outbox.Start):])
-			p.Outbox = append(p.Outbox, api.PendingMail{To: to, Number: m.Number, Message: m.Message, Exchange: m.Exchange})
-		}
-		return nil
+			return nil
+		})
 	}
 	err := s.read(ctx, func() error {
 		if err := walk(s.DB, timers, listTimers); err != nil {
 			return err
 		}
-		return walk(s.DB, outbox, listMail)
+		return walk(s.DB, sliceSpan(kindOutbox, a.Slice()), listMail)
 	})
 	return p, err
 }

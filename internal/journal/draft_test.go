@@ -91,9 +91,9 @@ func TestTrimsAreSpreadOverEntries(t *testing.T) {
 		}
 		a := w.activate(s, box)
 		w.Must(<-w.begin(a, fee("first")))
-		s.Trim(append(runs, journal.Delivered{Route: journal.Route{From: box, To: acme}, First: 1, Count: 1}))
+		s.Trim(append(runs, journal.Delivered{Route: charges, First: 1, Count: 1}))
 		time.Sleep(time.Second)
-		if left, err := s.Outbox(journal.Route{From: box, To: acme}, 0); err != nil || len(left) > 0 {
+		if left, _, err := s.Outbox(charges, 0, 1, 1); err != nil || len(left) > 0 {
 			t.Errorf("the outbox has %v (%v)", left, err)
 		}
 	})

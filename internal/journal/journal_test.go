@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
@@ -27,6 +28,9 @@ type world struct {
 	*rig.Rig
 	t *testing.T
 }
+
+// charges is the route of the mail that a fee sends.
+var charges = journal.Route{From: box, To: acme, Topic: journal.TopicOf(acme.Type, "charge", false)}
 
 func inWorld(t *testing.T, nodes int, test func(*testing.T, world)) {
 	t.Parallel()
@@ -111,7 +115,7 @@ func (w world) wantOnly(ids ...string) {
 		for _, p := range past {
 			history = append(history, p.Id)
 		}
-		run, err := s.Outbox(journal.Route{From: box, To: acme}, 0)
+		run, _, err := s.Outbox(charges, 0, journal.MaxMails, limits.MailFull)
 		w.Must(err)
 		for _, m := range run {
 			mail = append(mail, string(m.Body))

@@ -24,7 +24,7 @@ const (
 	kindReceipt                                 // name: id → Receipt
 	kindSent                                    // name: receiver → Count
 	kindReceived                                // name: sender → Count
-	kindOutbox                                  // name: receiver, number → Mail
+	kindOutbox                                  // order: topic; name: receiver, number → Mail
 	kindTimer                                   // name: the timer's → Timer
 	kindDue                                     // order: due time; name: the timer's → agendaValue
 	kindHistory                                 // order: era; name: position → Record

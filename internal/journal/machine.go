@@ -137,7 +137,7 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	for _, t := range e.Trims {
 		if o, ok := a.owner(t.From); ok {
 			for n := range uint64(min(t.Count, MaxMails)) {
-				a.delete(o, kindOutbox, nil, mailName(t.To, t.First+n))
+				a.delete(o, kindOutbox, Topic(t.Topic).order(), mailName(t.To, t.First+n))
 			}
 		}
 	}

@@ -1,16 +1,11 @@
 package journal
 
 import (
-	"encoding/binary"
-
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
-	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
 // Mail from one actor to another is numbered without gaps. Each end keeps the
@@ -26,12 +21,22 @@ const epochNumbers = 1 << 40
 // MaxMails is the longest run of mail, which is delivered and trimmed as a whole.
 const MaxMails = limits.RunOfMail
 
-// Route is a sender and a receiver.
-type Route struct{ From, To ident.Actor }
+// Route is a sender and a receiver, and where in the outbox their mail is.
+type Route struct {
+	From, To ident.Actor
+	Topic    Topic
+}
+
+// Sent is a piece of mail that a turn has sent.
+type Sent struct {
+	Route
+	*pb.Mail
+}
 
 // send numbers the turn's messages and puts them in the outbox.
 func (d *Draft) send(t *Turn) error {
 	counts := map[ident.Actor]*pb.Count{}
+	from, _ := ident.ParseActor(d.actor.address)
 	for _, m := range t.Output.Sends {
 		to := m.To.String()
 		count := counts[m.To]
@@ -42,10 +47,14 @@ func (d *Draft) send(t *Turn) error {
 			}
 			counts[m.To] = count
 		}
+		if count.Topic == 0 {
+			count.Topic = uint32(TopicOf(m.To.Type, m.Message, t.Record.Id == ""))
+		}
+		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending)}
-		t.Mail = append(t.Mail, mail)
-		d.write(kindOutbox, nil, mailName(to, mail.Number), codec.Encode(mail), false)
+		t.Mail = append(t.Mail, Sent{route, mail})
+		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
 	}
 	for _, m := range t.Output.Sends { // not the map, whose order would differ from run to run
 		if count := counts[m.To]; count != nil {
@@ -105,72 +114,4 @@ func (a *Actor) Expects(from string, number uint64, oldest bool) (Standing, erro
 		return Next, nil
 	}
 	return Early, nil
-}
-
-// Routes visits each route that has mail in the shard's outboxes.
-func (s *Session) Routes(visit func(Route)) error {
-	return s.checked(walk(s.DB, span(kindOutbox, s.desc.Range), func(it *pebble.Iterator) error {
-		for ok := it.First(); ok && s.ctx.Err() == nil; {
-			from, name, okFrom := cutActor(it.Key()[sliceKeyLen:])
-			to, _, okTo := cutActor(name)
-			if !okFrom || !okTo {
-				return malformed(it.Key())
-			}
-			visit(Route{from, to})
-			ok = it.SeekGE(outboxSpan(Route{from, to}, 0).End)
-		}
-		return nil
-	}))
-}
-
-func outboxSpan(r Route, first uint64) replication.Span {
-	o, to := ownerOf(r.From), r.To.String()
-	return replication.Span{
-		Start: o.key(kindOutbox, nil, mailName(to, first)),
-		End:   o.key(kindOutbox, nil, mailName(to, 1<<64-1)),
-	}
-}
-
-// Outbox reads a route's next run of committed mail, from a number on.
-func (s *Session) Outbox(r Route, first uint64) (run []*pb.Mail, err error) {
-	err = walk(s.DB, outboxSpan(r, first), func(it *pebble.Iterator) error {
-		size := 0
-		for ok := it.First(); ok && len(run) < MaxMails && size < limits.MailFull; ok = it.Next() {
-			number := binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
-			if len(run) > 0 && number != run[len(run)-1].Number+1 {
-				break
-			}
-			m := new(pb.Mail)
-			if err := current(it, m); err != nil {
-				return err
-			}
-			if m.Number != number {
-				return malformed(it.Key())
-			}
-			run, size = append(run, m), size+len(m.Body)
-		}
-		return nil
-	})
-	return run, s.checked(err)
-}
-
-// Delivered is a run of mail that its receiver has saved.
-type Delivered struct {
-	Route
-	First uint64
-	Count int
-}
-
-// Trim deletes delivered mail. If that is lost, the mail is only repeated.
-func (s *Session) Trim(runs []Delivered) {
-	for len(runs) > 0 {
-		s.enqueue(func(b *batch) (size int) {
-			for ; len(runs) > 0 && b.bytes+size < limits.EntryFull; runs = runs[1:] {
-				r := runs[0]
-				trim := &pb.Trim{From: r.From.String(), To: r.To.String(), First: r.First, Count: uint32(r.Count)}
-				b.entry.Trims, size = append(b.entry.Trims, trim), size+sizeInEntry(trim.SizeVT())
-			}
-			return size
-		})
-	}
 }

@@ -197,6 +197,10 @@ func (s *Session) commit(ctx context.Context, change func(*pb.Entry)) *pb.Meta {
 		b.awaited = append(b.awaited, done)
 		return 0
 	})
+	return s.await(ctx, done)
+}
+
+func (s *Session) await(ctx context.Context, done <-chan *pb.Meta) *pb.Meta {
 	select {
 	case meta := <-done:
 		return meta

@@ -29,7 +29,7 @@ type Turn struct {
 	// Prepare sets these, for the host to release after the commit.
 	Position ident.Position
 	Receipt  *pb.Receipt // for a client's message
-	Mail     []*pb.Mail  // beside Output.Sends
+	Mail     []Sent
 }
 
 // Prepare puts the actor's next turn into rows. It fails with [ErrTooLarge], or

@@ -122,6 +122,7 @@ func begin(cfg Config) (*life, error) {
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
+		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
 		Queue:          l.queue,
 		Memory:         waiting,
 		Workspace:      memory.share(workspaceShare),

@@ -13,6 +13,7 @@ package router
 import (
 	"context"
 	"encoding/json"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -115,12 +116,22 @@ func callerOf(request *pb.Request) api.Caller {
 // Deliver implements [host.DeliverFunc].
 func (r *Router) Deliver(d *host.Delivery, done func(host.Receipt)) {
 	delivery := &pb.Delivery{From: d.From.String(), Mail: d.Mail, BackupEpoch: d.BackupEpoch}
-	request := &pb.Request{Type: d.To.Type, Key: d.To.Key, Work: &pb.Request_Delivery{Delivery: delivery}}
+	// With the topic as its caller, the receiver's admission queue is fair between topics.
+	request := &pb.Request{Type: d.To.Type, Key: d.To.Key, Caller: strconv.FormatUint(uint64(d.Topic), 36), Work: &pb.Request_Delivery{Delivery: delivery}}
 	c := &call{request: request, slice: sliceOf(request), deadline: time.Now().Add(deliveryTimeout)}
 	c.done = func(a *pb.Answer) {
-		done(host.Receipt{Saved: int(a.Saved), BackupEpoch: a.BackupEpoch, Futile: c.futile})
+		busy := api.Code(a.Code) == api.CodeOverloaded || api.Code(a.Code) == api.CodeUnavailable
+		done(host.Receipt{Saved: int(a.Saved), BackupEpoch: a.BackupEpoch, Busy: busy, Futile: c.futile})
 	}
 	r.route(c)
+}
+
+// HostOf is the node that a request for a slice would go to now, or 0 if none is known.
+func (r *Router) HostOf(slice ident.Slice) ident.Node {
+	if r.Ready() != nil {
+		return 0
+	}
+	return r.routeOf(slice).host()
 }
 
 // Read returns an actor's state. Its errors are [*api.Error].

@@ -153,6 +153,7 @@ func (d *diagnosis) work() {
 			"Later mail from the same sender waits. See `keelhaul parked`; mend the handler and deploy, or skip the message.")
 	}
 	d.crashes()
+	d.mailBacklogs()
 	d.about("mail_stuck", api.Warning, d.reporting(func(r *api.Report) bool { return r.StuckRoutes > 0 }),
 		"Mail between actors keeps failing to leave %s.", "Its receiver is unavailable, overloaded or has a message parked. It is kept, and goes when that ends.")
 	d.about("overloaded", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Shed > 0 }),
@@ -161,6 +162,35 @@ func (d *diagnosis) work() {
 		"Handlers panic, overrun or fail on %s.", `Search that node's log for "a handler failed".`)
 	d.about("calls", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.FailedCalls > 0 }),
 		"Calls to outside services fail on %s.", `They are repeated under the same keys. Search that node's log for "a call failed".`)
+}
+
+// mailBacklogs adds a finding for each kind of mail that has been behind for longer than mail may take.
+func (d *diagnosis) mailBacklogs() {
+	const promisedMs = 15_000
+	var kinds []api.MailBacklog
+	nodes := map[api.MailBacklog][]string{}
+	for _, name := range d.reporting(func(r *api.Report) bool { return len(r.MailBacklogs) > 0 }) {
+		for _, b := range d.Reports[name].MailBacklogs {
+			if b.ForMs < promisedMs {
+				continue
+			}
+			if b.ForMs = 0; nodes[b] == nil {
+				kinds = append(kinds, b)
+			}
+			nodes[b] = append(nodes[b], name)
+		}
+	}
+	for _, b := range kinds {
+		advice := "More is sent than its receivers take. It waits on the disk, and delays no other kind of mail."
+		if b.Chained {
+			advice += " Handlers of mail or timers send it. If it multiplies without end it will fill the disk: deploy a handler that stops sending it."
+		}
+		what := fmt.Sprintf("The message %q", b.Message)
+		if b.Message == "" {
+			what = "Answers"
+		}
+		d.add("mail_backlog", api.Warning, nodes[b], fmt.Sprintf("%s to actors of type %q: a backlog for over 15 s on %s.", what, b.Type, list(nodes[b])), advice)
+	}
 }
 
 // crashes adds a finding for each piece of code that crashes, however many nodes have seen it.

@@ -38,6 +38,7 @@ const (
 // Host is the part of a node that runs actors.
 type Host interface {
 	Hosting() []api.Hosted
+	MailBacklogs() []api.MailBacklog
 	// Busiest returns the turns of the busiest actors since it was last called.
 	Busiest() map[ident.Actor]int
 }

@@ -34,6 +34,8 @@ type node struct {
 
 func (n *node) Hosting() []api.Hosted { return *n.hosting.Load() }
 
+func (*node) MailBacklogs() []api.MailBacklog { return nil }
+
 func (n *node) Busiest() map[ident.Actor]int {
 	n.readings.Add(1)
 	return nil

@@ -85,7 +85,7 @@ func writeEntries(t *testing.T) string {
 	}))
 	settle(a.Prepare(&journal.Turn{Record: &pb.Record{From: acme.String(), Message: "hold", Outcome: pb.Outcome_REFUSED, Reason: "no"}, Number: 1}))
 	settle(a.PrepareAside(journal.Park(&pb.Stuck{Record: &pb.Record{From: acme.String(), Message: "new"}, Number: 2, Tries: 5})))
-	s.Trim([]journal.Delivered{{Route: journal.Route{From: box, To: acme}, First: 1, Count: 1}})
+	s.Trim([]journal.Delivered{{Route: journal.Route{From: box, To: acme, Topic: journal.TopicOf(acme.Type, "charge", false)}, First: 1, Count: 1}})
 	synctest.Wait()
 	return r.transcript()
 }

@@ -501,6 +501,7 @@ type Trim struct {
 	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
 	First         uint64                 `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`
 	Count         uint32                 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
+	Topic         uint32                 `protobuf:"fixed32,5,opt,name=topic,proto3" json:"topic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,6 +560,13 @@ func (x *Trim) GetFirst() uint64 {
 func (x *Trim) GetCount() uint32 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *Trim) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
 	}
 	return 0
 }
@@ -1087,6 +1095,7 @@ type Count struct {
 	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`   // the shard's forced recoveries when this was written
 	Parked        bool                   `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"` // the next is
+	Topic         uint32                 `protobuf:"fixed32,4,opt,name=topic,proto3" json:"topic,omitempty"`  // at the sender: what the mail is filed under in the outbox
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1149,13 @@ func (x *Count) GetParked() bool {
 		return x.Parked
 	}
 	return false
+}
+
+func (x *Count) GetTopic() uint32 {
+	if x != nil {
+		return x.Topic
+	}
+	return 0
 }
 
 // Mail is a message from one actor to another.
@@ -1491,12 +1507,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05order\x18\x02 \x01(\fR\x05order\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x05 \x01(\bR\x06delete\"V\n" +
+	"\x06delete\x18\x05 \x01(\bR\x06delete\"l\n" +
 	"\x04Trim\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
-	"\x05count\x18\x04 \x01(\rR\x05count\"\xdf\x01\n" +
+	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xdf\x01\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -1544,11 +1561,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
-	"\x05reply\x18\a \x01(\fR\x05reply\"I\n" +
+	"\x05reply\x18\a \x01(\fR\x05reply\"_\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
-	"\x06parked\x18\x03 \x01(\bR\x06parked\"\x96\x01\n" +
+	"\x06parked\x18\x03 \x01(\bR\x06parked\x12\x14\n" +
+	"\x05topic\x18\x04 \x01(\aR\x05topic\"\x96\x01\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +

@@ -1,0 +1,134 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// outbox is what the relay knows of one shard's mail. The relay's lock guards it.
+//
+// Every route that has undelivered mail is active, or else its slice is marked in its topic:
+// in a backlog, or as deferred.
+type outbox struct {
+	session *journal.Session
+	trims   chan struct{} // told when delivered is no longer empty
+
+	surveyed  bool // the mail that earlier hosts left is marked too
+	closed    bool
+	routes    map[journal.Route]*route
+	topics    map[journal.Topic]*topic
+	delivered []journal.Delivered        // and not yet trimmed
+	asleep    map[context.Context]*sleep // until that ends; see Receipt.Futile
+}
+
+func newOutbox(session *journal.Session) *outbox {
+	return &outbox{
+		session: session, trims: make(chan struct{}, 1),
+		routes: map[journal.Route]*route{}, topics: map[journal.Topic]*topic{}, asleep: map[context.Context]*sleep{},
+	}
+}
+
+func (o *outbox) topic(name journal.Topic) *topic {
+	t := o.topics[name]
+	if t == nil {
+		t = &topic{outbox: o, name: name, backlogs: map[holder]*backlog{}}
+		o.topics[name] = t
+	}
+	return t
+}
+
+// sleep is the routes that wait for one shard to be back.
+type sleep struct{ routes []*route }
+
+// route is the mail from one sender to one receiver. It stays in memory while it is active,
+// and then until its mail is trimmed, so that no scan of the disk delivers that again.
+type route struct {
+	journal.Route
+	topic *topic
+
+	active     bool   // it is ready, under way, or waiting to be tried again
+	backlogged bool   // it has come from a backlog, or become one
+	idle       bool   // it counts towards credit.idle
+	next       uint64 // mail before this number is delivered
+	more       bool   // the disk may have mail that no delivery under way has
+	untrimmed  int    // runs
+	failures   int
+}
+
+// routeOverhead is what a route takes besides its names: itself, its place in a map, and a timer or a trim.
+const routeOverhead = 384
+
+func (rt *route) size() int { return routeOverhead + len(rt.From.Key) + len(rt.To.Key) }
+
+// topic is one shard's mail of one [journal.Topic].
+type topic struct {
+	outbox   *outbox
+	name     journal.Topic
+	backlogs map[holder]*backlog
+	// deferred has the routes that failed when there was no memory for them to wait in. It
+	// becomes a backlog when the timer fires, or when a shard that mail waits for is back.
+	deferred sliceSet
+	timer    *time.Timer
+
+	backlogged int       // active routes that are
+	behind     time.Time // since when it has had those, or backlogs; zero if it has none
+}
+
+// marked reports whether a slice may have mail whose route is not active.
+func (t *topic) marked(slice ident.Slice) bool {
+	for _, b := range t.backlogs {
+		if b.todo.has(slice) || b.scanning && b.slice == slice {
+			return true
+		}
+	}
+	return t.deferred.has(slice) || !t.outbox.surveyed
+}
+
+// noteProgress keeps behind up to date.
+func (t *topic) noteProgress() {
+	if len(t.backlogs)+t.backlogged == 0 {
+		t.behind = time.Time{}
+	} else if t.behind.IsZero() {
+		t.behind = time.Now()
+	}
+}
+
+// MailBacklogs lists the kinds of mail that are waiting on the disk, the longest first.
+func (h *Host) MailBacklogs() (backlogs []api.MailBacklog) {
+	ages := h.relay.backlogAges(*h.shards.Load())
+	if len(ages) == 0 {
+		return nil
+	}
+	for _, typ := range h.Types {
+		for _, message := range append(slices.Collect(maps.Keys(typ.Handlers)), "") {
+			for _, chained := range []bool{false, true} {
+				if age, ok := ages[journal.TopicOf(typ.Name, message, chained)]; ok {
+					backlogs = append(backlogs, api.MailBacklog{Type: typ.Name, Message: message, Chained: chained, ForMs: age.Milliseconds()})
+				}
+			}
+		}
+	}
+	slices.SortFunc(backlogs, func(a, b api.MailBacklog) int { return cmp.Compare(b.ForMs, a.ForMs) })
+	return backlogs
+}
+
+func (r *relay) backlogAges(shards []*shard) map[journal.Topic]time.Duration {
+	ages := map[journal.Topic]time.Duration{}
+	for _, sh := range shards {
+		r.whileOpen(sh.outbox, func() {
+			for name, t := range sh.outbox.topics {
+				if !t.behind.IsZero() {
+					ages[name] = max(ages[name], time.Since(t.behind))
+				}
+			}
+		})
+	}
+	return ages
+}
