@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,6 +45,7 @@ type holder struct {
 	*replication.Lead
 	holding bool
 	held    []heldAppend
+	slow    atomic.Bool // each append takes a quarter of a second
 }
 
 type heldAppend struct {
@@ -54,6 +56,8 @@ type heldAppend struct {
 func (h *holder) Propose(command []byte, done func(any, error)) {
 	if h.holding {
 		h.held = append(h.held, heldAppend{command, done})
+	} else if h.slow.Load() {
+		time.AfterFunc(250*time.Millisecond, func() { h.Lead.Propose(command, done) })
 	} else {
 		h.Lead.Propose(command, done)
 	}
@@ -277,16 +281,17 @@ func TestIdsAndHistoryExpireButNotEarly(t *testing.T) {
 func TestSweepTakesLargeRepliesAFewAtATime(t *testing.T) {
 	const retention, ids = 70 * time.Second, 24
 	inWorld(t, 1, func(t *testing.T, w world) {
-		s, _ := w.host(w.Nodes[0], retention)
+		s, log := w.host(w.Nodes[0], retention)
 		go s.Expire()
 		a := w.activate(s, box)
 		for i := range ids {
 			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, Output: app.Output{Reply: make([]byte, 512<<10)}}))
 		}
 		time.Sleep(retention)
+		log.slow.Store(true)
 		before := ids
 		w.Await("the sweep", func() bool {
-			time.Sleep(100 * time.Millisecond) // less than the rest between steps
+			time.Sleep(100 * time.Millisecond) // less than a step takes
 			left := 0
 			for i := range ids {
 				if r, _ := a.Receipt(fmt.Sprint(i)); r != nil {
