@@ -168,7 +168,7 @@ func (h *Host) Lead(log journal.Log) {
 
 	say := h.Env.Log.With("shard", log.Descriptor().Shard)
 	for {
-		session, err := journal.Fence(h.quit, journal.Config{Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Fail: h.Fail, Reads: h.reads})
+		session, err := journal.Fence(h.quit, journal.Config{Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads})
 		if err != nil {
 			return
 		}

@@ -23,7 +23,6 @@ const (
 	// One entry examines only so many ids, or bytes of their replies, since the
 	// shard's turns wait meanwhile.
 	sweepRows, sweepBytes = 1000, 4 << 20
-	sweepRest             = 250 * time.Millisecond
 )
 
 // age is in whole milliseconds, as the disk has it. Were it finer, this host could
@@ -54,10 +53,9 @@ func (s *Session) Expire() {
 			return
 		case meta.Swept >= oldest:
 			rest = slack
-		case meta.Swept+1 == oldest:
-			rest = min(slack/8, sweepRest)
 		default:
-			rest = 0 // more than an era behind
+			rest = 0
+			s.Queue.Yield() // each step is background work
 		}
 	}
 }

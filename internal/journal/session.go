@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -36,6 +37,7 @@ type Config struct {
 	DB        pebble.Reader // where the log is applied
 	Node      string        // this node's name, for history
 	Retention time.Duration
+	Queue     *admission.Queue // paces the sweep
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 	// Reads, unless nil, has a place for each read that may be under way on the node. A row
