@@ -5,6 +5,7 @@ import (
 	"math"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -34,6 +35,7 @@ type Queue struct {
 	metrics *metrics
 	wake    chan struct{}
 	stopped chan struct{}
+	began   atomic.Pointer[time.Time] // of the round under way
 
 	mu        sync.Mutex
 	scheduler scheduler
@@ -142,6 +144,17 @@ func (q *Queue) Charge(cost int) {
 	}
 }
 
+// Delay is for how long the processors have now been busy with one round. If that is far
+// over a round's target, control traffic is being kept waiting too.
+func (q *Queue) Delay() time.Duration {
+	if q != nil {
+		if began := q.began.Load(); began != nil {
+			return time.Since(*began)
+		}
+	}
+	return 0
+}
+
 // Refused counts a refusal, which may be the caller's own.
 func (q *Queue) Refused(refusal *api.Error) {
 	if q != nil {
@@ -156,7 +169,9 @@ func (q *Queue) run(awaitIdle func(), stop func()) {
 	defer close(q.stopped)
 	defer stop()
 	for began, ended := time.Now(), time.Now(); ; {
+		q.began.Store(new(began))
 		awaitIdle()
+		q.began.Store(nil)
 		now := time.Now()
 		r := round{now: now, busy: now.Sub(began), elapsed: now.Sub(ended), debt: q.debt()}
 		q.metrics.rounds.Observe(r.busy.Seconds())

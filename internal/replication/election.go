@@ -129,8 +129,8 @@ func (g *group) doubtsLeader(now tick) bool {
 	silence := now - p.heard
 	return silence > 0 && g.store.Transport.Refused(p.node) ||
 		silence > beat+1 && !g.store.Advisor.Willing(p.node) ||
-		silence > patience ||
-		p.reply.stale(g.hard.term, now)
+		silence > patience*g.allowance(p) ||
+		p.reply.age(g.hard.term, now) > staleAfter*g.allowance(p)
 }
 
 func (g *group) forgetLeader() {
@@ -249,7 +249,7 @@ func (g *group) yieldToPreferred(now tick) {
 		return
 	}
 	heir, _ := g.desc.on(line[0])
-	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 {
+	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].starved {
 		g.heirReady = 0
 	}
 	if g.heirReady >= 2 {

@@ -74,6 +74,7 @@ type peer struct {
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
 	reply    reply    // from the follower, if one of us leads the other
+	starved  bool     // as it last said
 	lateness lateness // of its acknowledgements; a late replica is not made leader
 }
 
@@ -326,10 +327,11 @@ func (g *group) send(m *raftpb.Message) {
 		w.Window = uint32(g.window())
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
+		w.Starved = g.store.starved.Load()
 		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
-		w.Window = uint32(g.window())
+		w.Window, w.Starved = uint32(g.window()), g.store.starved.Load()
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
 	}
@@ -358,10 +360,10 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		}
 		p.beat, p.reply = tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 		g.reassure(w)
-		g.mayKeepBack = w.Unhurried
+		g.mayKeepBack, p.starved = w.Unhurried, w.Starved
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
-		p.feed.window, p.feed.check = int(w.Window), true
+		p.feed.window, p.feed.check, p.starved = int(w.Window), true, w.Starved
 	case raftpb.MsgAppResp:
 		p.feed.window, p.feed.check = int(w.Window), w.Reject
 	case raftpb.MsgTimeoutNow:

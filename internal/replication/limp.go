@@ -64,7 +64,13 @@ func (r reply) in(term uint64) tick {
 	return r.sent
 }
 
-func (r reply) stale(term uint64, now tick) bool { return r.in(term) != 0 && now-r.sent > staleAfter }
+// age is zero if there has been no reply in that term.
+func (r reply) age(term uint64, now tick) tick {
+	if r.in(term) == 0 {
+		return 0
+	}
+	return now - r.sent
+}
 
 // gait is how promptly a leader's entries commit.
 type gait struct {
@@ -79,7 +85,7 @@ type gait struct {
 func (g *group) watchGait(now tick) {
 	slot := &g.gait.synced[now%lateAfter]
 	due := *slot
-	g.gait.commits.note(g.hard.commit < due && g.inTouch(g.desc, now) && !g.linksPrompt(now))
+	g.gait.commits.note(g.hard.commit < due && g.inTouch(g.desc, now) && g.linksSlow(now))
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if id == g.id {
 			*slot = pr.Match
@@ -89,11 +95,13 @@ func (g *group) watchGait(now tick) {
 	})
 }
 
-// linksPrompt reports whether a quorum answers heartbeats in time, which takes no
-// sync. If it does and commits are late, the followers are slow at their disks, as
-// under overload, and would lead no better. A leader that waits beats at every tick.
-func (g *group) linksPrompt(now tick) bool {
-	return g.desc.hasQuorum(func(id uint64) bool { return id == g.id || now-g.peers[id].echoed <= lateAfter })
+// linksSlow reports whether no quorum answers heartbeats in time, which takes no sync, and
+// no starved node explains that. Otherwise late commits are for want of disks or processors, as
+// under overload, and another would lead no better. A leader that waits beats at every tick.
+func (g *group) linksSlow(now tick) bool {
+	return !g.store.starved.Load() && !g.desc.hasQuorum(func(id uint64) bool {
+		return id == g.id || now-g.peers[id].echoed <= lateAfter || g.peers[id].starved && g.responsive(id, now)
+	})
 }
 
 // limps reports whether commits have been late for long enough to hand over.

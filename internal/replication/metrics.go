@@ -19,6 +19,12 @@ func newMetrics(s *Store) metrics {
 	}
 	gauge("replicas", "Replicas on this node.", func() float64 { return float64(s.count()) })
 	gauge("leading", "Shards that this node leads.", func() float64 { return float64(s.leading.Load()) })
+	gauge("starved", "1 while this node is kept waiting for its processors for so long that its peers allow for it.", func() float64 {
+		if s.starved.Load() {
+			return 1
+		}
+		return 0
+	})
 	gauge("log_memory_bytes", "Bytes of the logs' last entries that are kept in memory.", func() float64 { return float64(s.memory.tails.Load()) })
 	return metrics{
 		leads:         counter("leads_total", "Times that this node began to lead a shard."),

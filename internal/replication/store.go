@@ -63,6 +63,7 @@ type Store struct {
 
 	started  atomic.Bool
 	fit      atomic.Bool // the Advisor's word at the last tick
+	starved  atomic.Bool // see starved.go
 	resting  atomic.Bool
 	ticks    atomic.Int64
 	leading  atomic.Int64
@@ -200,13 +201,16 @@ func (s *Store) now() tick { return tick(s.ticks.Load()) }
 func (s *Store) share(bytes int) int { return bytes / max(s.count(), 1) }
 
 func (s *Store) tickLoop() {
-	for {
+	var late lateness
+	for due := time.Now(); ; {
 		s.fit.Store(s.Advisor.Fit())
+		s.watchStarvation(&late, due)
 		now := tick(s.ticks.Add(1))
 		for _, g := range s.all() {
 			g.do(func() { g.tick(now) })
 		}
-		if !wake.After(s.ctx, s.Env.Pulse.Until(tickEvery)) {
+		rest := s.Env.Pulse.Until(tickEvery)
+		if due = time.Now().Add(rest); !wake.After(s.ctx, rest) {
 			return
 		}
 	}
