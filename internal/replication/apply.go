@@ -63,12 +63,13 @@ func (g *group) applyAll(entries []*raftpb.Entry, slicer *admission.Slicer) erro
 		entries = entries[len(some):]
 		return nil
 	}
-	for room := pieceBytes; len(entries) > 0 && isStub(entries[0]); {
-		release, _ := g.store.memory.read.reserve(context.Background(), room) // its holders wait only for this node
-		loaded, need, err := g.entries.load(entries[0].GetIndex(), entries[0].GetIndex()+uint64(countStubs(entries)), room)
-		if room = pieceBytes; len(loaded) == 0 {
-			room = need
-		}
+	for len(entries) > 0 && isStub(entries[0]) {
+		lo := entries[0].GetIndex()
+		g.mu.Lock()
+		hi, bytes := g.entries.piece(lo)
+		g.mu.Unlock()
+		release, _ := g.store.memory.read.reserve(context.Background(), bytes) // its holders wait only for this node
+		loaded, err := g.entries.load(lo, min(hi, lo+uint64(countStubs(entries))), bytes)
 		if err == nil {
 			err = each(loaded)
 		}

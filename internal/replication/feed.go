@@ -10,7 +10,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // The follower decides how much it is sent. Each of its answers has a window, and the leader
@@ -114,7 +113,8 @@ func (g *group) appendAfter(index, to uint64, entries []*raftpb.Entry) *pb.Messa
 }
 
 func (g *group) withheld(id, index uint64) *pb.Withheld {
-	return &pb.Withheld{Bytes: uint32(entrySize(g.entries.entry(index))), Needed: g.needs(id, index)}
+	_, bytes := g.entries.piece(index)
+	return &pb.Withheld{Bytes: uint32(bytes), Needed: g.needs(id, index)}
 }
 
 // needs reports whether anything waits for a replica that lacks the log from index on: that
@@ -141,7 +141,7 @@ func (s *Store) serveFetch(from ident.Node, payload []byte, answer func([]byte))
 }
 
 func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
-	s, first, room := g.store, ask.After+1, int(min(ask.Bytes, transport.MaxPayload/2))
+	s, first := g.store, ask.After+1
 	// While that holds the entries are the ones asked for: a leader never overwrites its own log.
 	ifValid := func(f func()) (valid bool) {
 		g.do(func() {
@@ -155,36 +155,40 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
 		return valid
 	}
 	var (
-		reply     []byte
-		needed    bool
-		entries   []*raftpb.Entry
-		need      int
-		tailStart uint64
-		w         *pb.Message
+		reply   []byte
+		needed  bool
+		hi      uint64
+		bytes   int
+		entries []*raftpb.Entry
+		w       *pb.Message
 	)
 	defer func() { answer(reply) }()
-	if ifValid(func() { needed = g.needs(ask.From, first) }) && !needed {
+	if !ifValid(func() {
+		needed = g.needs(ask.From, first)
+		hi, bytes = g.entries.piece(first)
+		hi = min(hi, g.entries.tailStart())
+		if bytes > int(ask.Bytes) {
+			hi, bytes = first, 0 // it will acknowledge the empty append, and be told the size
+		}
+		entries, _ = g.entries.recent(first, bytes)
+		entries = slices.Clone(entries)
+	}) {
+		return
+	}
+	if !needed {
 		s.Queue.Yield()
 	}
-	release, err := s.memory.read.reserve(s.ctx, room)
+	release, err := s.memory.read.reserve(s.ctx, bytes)
 	if err != nil {
 		return
 	}
 	defer release()
-	ifValid(func() {
-		if tailStart = g.entries.tailStart(); first >= tailStart && first <= g.entries.last {
-			entries, _ = g.entries.recent(first, room)
-			entries, need = slices.Clone(entries), entrySize(g.entries.entry(first))
-		}
-	})
-	if first < tailStart {
-		entries, need, err = g.entries.load(first, tailStart, room)
+	if first < hi {
+		entries, err = g.entries.load(first, hi, bytes)
 	}
 	if ifValid(func() {
 		if w = g.appendAfter(ask.After, ask.From, entries); err != nil {
 			g.fail(err)
-		} else if len(entries) == 0 && need > 0 {
-			w.Withheld = &pb.Withheld{Bytes: uint32(need), Needed: needed}
 		}
 	}) && err == nil {
 		w.Syncs = s.Disk.Syncs()

@@ -105,7 +105,7 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 		}
 		ask = pb.Fetch{
 			Shard: o.Shard, Epoch: o.Epoch, From: g.id, Term: o.Term,
-			After: max(o.Index, g.fetched.index), Bytes: max(o.Withheld.Bytes, pieceBytes),
+			After: max(o.Index, g.fetched.index), Bytes: o.Withheld.Bytes,
 		}
 	}) {
 		return false

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,6 +25,11 @@ func isStub(e *raftpb.Entry) bool { return len(e.Data) > 0 && &e.Data[0] == &onD
 // entryID names a log entry.
 type entryID struct{ index, term uint64 }
 
+type sized struct {
+	index uint64
+	bytes int
+}
+
 // raftLog is a replica's view of its log on disk, guarded by its group's lock.
 //
 // The view changes when a write is handed to the writer, not when it is synced.
@@ -37,6 +43,7 @@ type raftLog struct {
 	// truncated away.
 	terms   []entryID
 	changes []uint64 // the entries that change the membership
+	large   []sized  // the entries that are over pieceBytes
 	last    uint64
 	bytes   int // roughly, on disk
 
@@ -74,24 +81,39 @@ func (l *raftLog) read(lo, hi uint64, visit func(*raftpb.Entry) bool) error {
 	return bad
 }
 
-// load reads entries from lo up to hi that fit in maxBytes, without the lock. If the first
-// does not fit it returns only that one's size.
-func (l *raftLog) load(lo, hi uint64, maxBytes int) (entries []*raftpb.Entry, need int, err error) {
+// piece says how far to read from lo on, at most, and how much memory that takes: either
+// one large entry, or others up to pieceBytes.
+func (l *raftLog) piece(lo uint64) (hi uint64, bytes int) {
+	switch i := sort.Search(len(l.large), func(i int) bool { return l.large[i].index >= lo }); {
+	case i == len(l.large):
+		return l.last + 1, pieceBytes
+	case l.large[i].index == lo:
+		return lo + 1, l.large[i].bytes
+	default:
+		return l.large[i].index, pieceBytes
+	}
+}
+
+// load reads a [raftLog.piece] from the disk. It needs no lock.
+func (l *raftLog) load(lo, hi uint64, bytes int) (entries []*raftpb.Entry, err error) {
 	err = l.read(lo, hi, func(e *raftpb.Entry) bool {
-		if need += entrySize(e); need <= maxBytes {
+		if bytes -= entrySize(e); bytes >= 0 {
 			entries = append(entries, e)
 		}
-		return need <= maxBytes
+		return bytes > 0
 	})
-	if err == nil && need == 0 {
+	if err == nil && len(entries) == 0 {
 		err = fmt.Errorf("%w: shard %d's log lacks entry %d", disk.ErrCorrupt, l.shard, lo)
 	}
-	return entries, need, err
+	return entries, err
 }
 
 func (l *raftLog) note(e *raftpb.Entry) {
 	l.last = e.GetIndex()
 	l.bytes += entrySize(e)
+	if entrySize(e) > pieceBytes {
+		l.large = append(l.large, sized{l.last, entrySize(e)})
+	}
 	if e.GetType() == raftpb.EntryConfChange {
 		l.changes = append(l.changes, l.last)
 	}
@@ -120,6 +142,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	if first := entries[0].GetIndex(); first <= l.last {
 		l.terms = slices.DeleteFunc(l.terms, func(id entryID) bool { return id.index >= first })
 		l.changes = slices.DeleteFunc(l.changes, func(index uint64) bool { return index >= first })
+		l.large = slices.DeleteFunc(l.large, func(e sized) bool { return e.index >= first })
 		for n := len(l.tail); n > 0 && l.tail[n-1].GetIndex() >= first; n-- {
 			l.hold(-entrySize(l.tail[n-1]))
 			l.tail[n-1], l.tail = nil, l.tail[:n-1]
@@ -195,6 +218,7 @@ func (l *raftLog) truncate(index uint64) entryID {
 	l.evict(index)
 	l.bytes -= l.bytesUpTo(index)
 	l.changes = slices.DeleteFunc(l.changes, func(change uint64) bool { return change <= index })
+	l.large = slices.DeleteFunc(l.large, func(e sized) bool { return e.index <= index })
 	l.terms = l.terms[l.run(index):]
 	l.terms[0].index = index
 	return l.terms[0]

@@ -927,7 +927,7 @@ func (x *Message) GetStarved() bool {
 
 type Withheld struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bytes         uint32                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`   // to set aside for them, as far as the leader knows
+	Bytes         uint32                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`   // to set aside for the next piece
 	Needed        bool                   `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"` // the group is waiting for this replica
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
