@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime"
 	"syscall"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -19,7 +18,7 @@ const (
 	// storeFormat is the first that covers all of a table with checksums. Its
 	// log records how far it was synced, which tells damage from a torn tail.
 	// Raising it calls for a new disk format.
-	storeFormat = pebble.FormatValueSeparation
+	storeFormat = pebble.FormatTableFormatV6
 
 	// memTables is how many write buffers may fill before writes wait for a flush.
 	memTables = 4
@@ -114,9 +113,6 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		},
 	}
 	o.Experimental.LevelMultiplier = 3
-	o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 256 << 10, MaxBlobReferenceDepth: 100, RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2}
-	}
 	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10
