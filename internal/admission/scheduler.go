@@ -115,7 +115,7 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 	for class := range Background {
 		s.foreground[class].expire(
 			func(t *Task) bool {
-				return t.expired(r.now) || class == Client && !t.Patient && r.now.Sub(t.queued) >= MaxWait
+				return t.expired(r.now) || class == Client && r.now.Sub(t.queued) >= MaxWait
 			},
 			func(t *Task) { s.waiting[class], refused = s.waiting[class]-1, append(refused, t) })
 	}

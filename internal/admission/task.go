@@ -36,8 +36,6 @@ type Task struct {
 	Bytes int
 	// Unparsed work has cost nothing yet, so it waits behind the rest of its flow.
 	Unparsed bool
-	// Patient work is not refused after [MaxWait], since its sender could not be told to pause.
-	Patient bool
 	// Deadline, unless zero, is when the work is no longer wanted.
 	Deadline time.Time
 	// Start is called once, with the time that the task has waited, and perhaps with why it

@@ -23,18 +23,18 @@ func (g *Gateway) admit(x *exchange, bytes int) *api.Error {
 }
 
 // A TLS handshake is as much work as handshakeCost small sends, and waits for up to handshakeWait.
-const handshakeCost, handshakeWait = 8, 10 * time.Second
+const handshakeCost, handshakeWait = 8, 2 * time.Second
 
 // AdmitHandshake waits until the node has time for a TLS handshake. Callers whose requests
 // are slow open more connections, so unpaced handshakes would make overload feed itself.
-// Nobody has shown a token yet, so together they are one flow.
+// They rank with promised work, since a caller without a connection cannot be told to pause.
 func (f *Front) AdmitHandshake() error {
 	g, _ := f.current()
 	if g == nil {
 		return nil
 	}
 	_, refusal := g.Queue.Wait(context.Background(), admission.Task{
-		Flow: admission.Flow{Class: admission.Client}, Cost: handshakeCost, Patient: true, Deadline: time.Now().Add(handshakeWait),
+		Flow: admission.Flow{Class: admission.Promised, Node: g.Self, Caller: api.Caller{Token: "TLS"}}, Cost: handshakeCost, Deadline: time.Now().Add(handshakeWait),
 	})
 	if refusal == admission.ErrProcessors {
 		return refusal
