@@ -22,24 +22,17 @@ func (g *Gateway) admit(x *exchange, bytes int) *api.Error {
 	return refusal
 }
 
-// A TLS handshake is as much work as handshakeCost small sends, and waits for up to handshakeWait.
-const handshakeCost, handshakeWait = 8, 2 * time.Second
+// handshakeCost is a TLS handshake's work, in small sends.
+const handshakeCost = 8
 
-// AdmitHandshake waits until the node has time for a TLS handshake. Callers whose requests
-// are slow open more connections, so unpaced handshakes would make overload feed itself.
-// They rank with promised work, since a caller without a connection cannot be told to pause.
-func (f *Front) AdmitHandshake() error {
-	g, _ := f.current()
-	if g == nil {
-		return nil
+// AdmitHandshake waits until the node has time for another TLS handshake. Callers whose
+// requests are slow open more connections, so unpaced handshakes would make overload feed
+// itself. It is for the loop that accepts, so that the others wait in the kernel. They rank
+// with promised work, since a caller without a connection cannot be told to pause.
+func (f *Front) AdmitHandshake() {
+	if g, _ := f.current(); g != nil {
+		_, _ = g.Queue.Wait(context.Background(), admission.Task{Flow: admission.Flow{Class: admission.Promised, Node: g.Self}, Cost: handshakeCost})
 	}
-	_, refusal := g.Queue.Wait(context.Background(), admission.Task{
-		Flow: admission.Flow{Class: admission.Promised, Node: g.Self, Caller: api.Caller{Token: "TLS"}}, Cost: handshakeCost, Deadline: time.Now().Add(handshakeWait),
-	})
-	if refusal == admission.ErrProcessors {
-		return refusal
-	}
-	return nil
 }
 
 // maxRetryAfter, in seconds, is how long a refused caller may still stay away once the overload is over.

@@ -22,7 +22,7 @@ type front struct {
 	serving sync.WaitGroup
 }
 
-func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handler, admitHandshake func() error) (*front, error) {
+func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handler, admitHandshake func()) (*front, error) {
 	e := cfg.Env
 	listener, err := e.Net.Listen(addr)
 	if err != nil {

@@ -35,7 +35,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer stopFollowing()
 	if cfg.Profiler != "" {
-		profiles, err := listenHTTP(cfg, cfg.Profiler, profilerConnections, profiler(cfg.ring), func() error { return nil })
+		profiles, err := listenHTTP(cfg, cfg.Profiler, profilerConnections, profiler(cfg.ring), func() {})
 		if err != nil {
 			return fmt.Errorf("--pprof: %w", err)
 		}

@@ -18,9 +18,9 @@ import (
 // HTTPS prepares a server for the open network, and returns the listener to
 // serve it on. That speaks TLS, and keeps a connection in a [Lobby] until it has
 // carried a good token. The lobby has lobbySize places. What a request may do is still
-// for the server's handler to decide. Each handshake calls admit before its costly part.
-func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize int, admit func() error, out *slog.Logger) net.Listener {
-	d := &door{Listener: inner, lobby: Lobby{size: lobbySize}, out: out, warnings: rate.Sometimes{Interval: warnEvery}}
+// for the server's handler to decide. admit is called before each connection enters.
+func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize int, admit func(), out *slog.Logger) net.Listener {
+	d := &door{Listener: inner, admit: admit, lobby: Lobby{size: lobbySize}, out: out, warnings: rate.Sometimes{Interval: warnEvery}}
 	server.ErrorLog = log.New(d, "", 0)
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		return context.WithValue(ctx, visitKey{}, visitUnder(c))
@@ -33,9 +33,7 @@ func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize i
 		}
 		next.ServeHTTP(w, r)
 	})
-	config := ring.APIConfig()
-	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return nil, admit() }
-	return tls.NewListener(d, config)
+	return tls.NewListener(d, ring.APIConfig())
 }
 
 // visit is one connection. Its requests come one at a time.
@@ -65,6 +63,7 @@ type visitKey struct{}
 // door is the API's listener, below TLS. It puts each connection in the lobby.
 type door struct {
 	net.Listener
+	admit    func()
 	lobby    Lobby
 	out      *slog.Logger
 	warnings rate.Sometimes
@@ -75,6 +74,7 @@ func (d *door) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.admit()
 	d.lobby.Enter(raw)
 	return &visit{Conn: raw, door: d}, nil
 }
