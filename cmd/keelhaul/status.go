@@ -24,7 +24,10 @@ func (c *cli) statusCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := c.print(cluster, func(w io.Writer) { writeStatus(w, cluster) }); err != nil {
+			if err := c.print(cluster, func(w io.Writer) {
+				writeStatus(w, cluster)
+				c.writeOverloads(cmd.Context(), w, cluster)
+			}); err != nil {
 				return err
 			}
 			if verdict := health(cluster); check && verdict != healthy {
@@ -113,6 +116,22 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 			n.State += ", hot"
 		}
 		row(w, n.Name, n.State, n.Hosts, n.Replicas, n.Machine, n.Zone, n.Address, n.URL)
+	}
+}
+
+// writeOverloads adds what only the nodes themselves know. It says nothing if they cannot be
+// asked, as with a token that may not read.
+func (c *cli) writeOverloads(ctx context.Context, w io.Writer, cluster api.Cluster) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	var v api.Vitals
+	_ = c.call(ctx, http.MethodGet, "/v1/cluster/vitals", nil, &v)
+	gap := "\n"
+	for _, n := range cluster.Nodes {
+		if r := v.Reports[n.Name]; r != nil && r.Overload != nil {
+			fmt.Fprintf(w, "%s%s is overloaded: %v.\n", gap, n.Name, r.Overload)
+			gap = ""
+		}
 	}
 }
 

@@ -18,13 +18,17 @@ type fairQueue struct {
 
 type flow struct {
 	parsed, unparsed fifo
-	bytes            int
+	tasks, bytes     int
 	time, arrived    int
 }
 
-func (f *flow) empty() bool { return f.parsed.head == nil && f.unparsed.head == nil }
+func (f *flow) empty() bool { return f.tasks == 0 }
 
-func (q *fairQueue) empty() bool { return len(q.waiting) == 0 }
+func (f *flow) pop(list *fifo) *Task {
+	t := list.pop()
+	f.tasks, f.bytes = f.tasks-1, f.bytes-t.Bytes
+	return t
+}
 
 // bytes is what a flow has waiting.
 func (q *fairQueue) bytes(key Flow) int {
@@ -63,7 +67,7 @@ func (q *fairQueue) push(t *Task) {
 		f.time, f.arrived = max(f.time, q.now), q.arrived
 		heap.Push(&q.waiting, f)
 	}
-	if f.bytes += t.Bytes; t.Unparsed {
+	if f.tasks, f.bytes = f.tasks+1, f.bytes+t.Bytes; t.Unparsed {
 		f.unparsed.push(t)
 	} else {
 		f.parsed.push(t)
@@ -77,8 +81,8 @@ func (q *fairQueue) pop(free func(*Task) bool) *Task {
 	if list.head == nil {
 		list = &f.unparsed
 	}
-	t := list.pop()
-	if f.bytes -= t.Bytes; !free(t) {
+	t := f.pop(list)
+	if !free(t) {
 		q.now = f.time
 		f.time += t.Cost
 	}
@@ -97,9 +101,7 @@ func (q *fairQueue) expire(match func(*Task) bool, removed func(*Task)) {
 	for _, f := range q.waiting {
 		for _, list := range []*fifo{&f.parsed, &f.unparsed} {
 			for list.head != nil && match(list.head) {
-				t := list.pop()
-				f.bytes -= t.Bytes
-				removed(t)
+				removed(f.pop(list))
 			}
 		}
 		if !f.empty() {

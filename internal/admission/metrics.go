@@ -41,6 +41,16 @@ func newMetrics(registry *prometheus.Registry, q *Queue) *metrics {
 	for refusal, cause := range map[*api.Error]string{ErrProcessors: "processors", ErrMemory: "memory", ErrDisks: "disks", ErrWindow: "window"} {
 		m.refusals[refusal] = refusals.WithLabelValues(cause)
 	}
+	for c := range causes {
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: prefix + "overloaded", Help: "1 while the node refuses work, or keeps it waiting, for want of this.", ConstLabels: prometheus.Labels{"cause": c.String()},
+		}, func() float64 {
+			if q.isShort(c) {
+				return 1
+			}
+			return 0
+		})
+	}
 	for class := range classes {
 		m.waits[class] = waits.WithLabelValues(class.String())
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiting", Help: "Tasks in the admission queue.", ConstLabels: prometheus.Labels{"class": class.String()}},

@@ -35,6 +35,7 @@ type Queue struct {
 	metrics *metrics
 	wake    chan struct{}
 	stopped chan struct{}
+	shortAt [causes]atomic.Int64      // when work last suffered for want of each
 	began   atomic.Pointer[time.Time] // of the round under way
 
 	mu        sync.Mutex
@@ -157,8 +158,12 @@ func (q *Queue) Delay() time.Duration {
 
 // Refused counts a refusal, which may be the caller's own.
 func (q *Queue) Refused(refusal *api.Error) {
-	if q != nil {
-		q.metrics.refused(refusal)
+	if q == nil {
+		return
+	}
+	q.metrics.refused(refusal)
+	if c, ours := causeOf[refusal]; ours {
+		q.noteShortage(c, time.Now())
 	}
 }
 
@@ -225,7 +230,9 @@ func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
 	end := func(t *Task, refusal *api.Error) {
 		q.memory.Release(t.Bytes)
 		q.metrics.waits[t.Class].Observe(now.Sub(t.queued).Seconds())
-		q.Refused(refusal)
+		if q.Refused(refusal); t.Class != Background && now.Sub(t.queued) >= longWait {
+			q.noteShortage(processors, now)
+		}
 		t.Start(now.Sub(t.queued), refusal)
 	}
 	for _, t := range tasks {

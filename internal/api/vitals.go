@@ -1,6 +1,11 @@
 package api
 
-import "github.com/keelhaul/keelhaul/internal/ident"
+import (
+	"fmt"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
 
 // Vitals is the answer to GET /v1/cluster/vitals: one node's view of the cluster,
 // with what every node that it could reach says of itself.
@@ -36,11 +41,32 @@ type Report struct {
 	DiskFree    int64 `json:"disk_free_bytes"`
 	DiskSize    int64 `json:"disk_size_bytes"`
 
-	Crashes []Crash `json:"crashes,omitempty"` // of the last hour
+	Overload *Overload `json:"overload,omitempty"`
+	Crashes  []Crash   `json:"crashes,omitempty"` // of the last hour
 	// MailBacklogs lists the kinds of mail that wait in this node's outboxes, the longest first.
 	MailBacklogs []MailBacklog `json:"mail_backlogs,omitempty"`
 
 	Load Load `json:"load"`
+}
+
+// Overload is why a node refuses work or keeps it waiting, and what is in its admission queue.
+type Overload struct {
+	ShortOf []string `json:"short_of"` // processors, memory, disks or compaction
+
+	Requests   int `json:"requests"`
+	Promised   int `json:"promised"` // mail and timers, of which more may wait on the disks
+	Background int `json:"background"`
+	// Tokens are those with the most requests waiting, the first with the most.
+	Tokens []string `json:"tokens,omitempty"`
+}
+
+func (o *Overload) String() string {
+	text := fmt.Sprintf("short of %s; waiting: %d requests, %d tasks of mail and timers, %d in the background",
+		strings.ReplaceAll(strings.Join(o.ShortOf, " and "), "compaction", "time for compaction"), o.Requests, o.Promised, o.Background)
+	if len(o.Tokens) > 0 {
+		text += "; most are from the token " + strings.Join(o.Tokens, ", then ")
+	}
+	return text
 }
 
 // MailBacklog is a kind of mail of which more is sent than its receivers take.

@@ -156,8 +156,10 @@ func (d *diagnosis) work() {
 	d.mailBacklogs()
 	d.about("mail_stuck", api.Warning, d.reporting(func(r *api.Report) bool { return r.StuckRoutes > 0 }),
 		"Mail between actors keeps failing to leave %s.", "Its receiver is unavailable, overloaded or has a message parked. It is kept, and goes when that ends.")
-	d.about("overloaded", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Shed > 0 }),
-		"Sends are turned away for overload at %s.", "If one actor takes most turns, spread its work over more keys. Otherwise add nodes, or raise --memory.")
+	if overloaded := d.reporting(func(r *api.Report) bool { return r.Overload != nil }); len(overloaded) > 0 {
+		d.add("overloaded", api.Warning, overloaded, fmt.Sprintf("Overloaded: %s. %s is %v.", list(overloaded), overloaded[0], d.Reports[overloaded[0]].Overload),
+			"Callers are slowed or get 429, and nothing is lost. If one actor takes most turns, spread its work over more keys. Otherwise add nodes, or what these are short of.")
+	}
 	d.about("handlers", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.Failures > 0 }),
 		"Handlers panic, overrun or fail on %s.", `Search that node's log for "a handler failed".`)
 	d.about("calls", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.FailedCalls > 0 }),

@@ -49,7 +49,7 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"clock":             func(_ *api.Vitals, r n3) { r.ClockMs = -1500 },
 		"parked mail_stuck": func(_ *api.Vitals, r n3) { r.Parked, r.StuckRoutes = 1, 1 },
 		"mail_backlog":      func(_ *api.Vitals, r n3) { r.MailBacklogs = []api.MailBacklog{{ForMs: 15_000}, {Type: "brief"}} },
-		"overloaded":        func(_ *api.Vitals, r n3) { r.Load.Shed = 1 },
+		"overloaded":        func(_ *api.Vitals, r n3) { r.Overload = &api.Overload{ShortOf: []string{"memory"}} },
 		"handlers":          func(_ *api.Vitals, r n3) { r.Load.Failures = 1 },
 		"calls":             func(_ *api.Vitals, r n3) { r.Load.FailedCalls = 1 },
 	} {

@@ -7,7 +7,7 @@ const maxPips = 96, arcMs = 8000;
 const maxArcs = 24; // more would hide the map, and its colours tell that story anyway
 
 const legend = {whole: 'Whole', short: 'Lacks a replica', moving: 'Moving', hostless: 'No host', stalled: 'Stalled'};
-const trouble = {dead: 'down', silent: 'no answer', waiting: 'not ready', joining: 'joining', draining: 'draining'};
+const trouble = {dead: 'down', silent: 'no answer', waiting: 'not ready', overloaded: 'overloaded', joining: 'joining', draining: 'draining'};
 
 export function clusterMap() {
   const zones = h('.zones'), arcs = svg('svg.arcs'), board = h('.board', zones, arcs);

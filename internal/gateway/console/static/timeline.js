@@ -35,7 +35,7 @@ export class Timeline {
     const became = Map.groupBy(v.cluster.nodes.filter(n => was.get(n.name) !== n.condition), n => was.has(n.name) ? n.condition : 'joining');
     const words = {
       silent: ['warning', 'stopped answering'], dead: ['critical', 'down or cut off'], waiting: ['warning', 'taking no sends'],
-      alive: ['good', 'ready'], joining: ['note', 'joined'], draining: ['note', 'draining'],
+      alive: ['good', 'ready'], joining: ['note', 'joined'], draining: ['note', 'draining'], overloaded: ['warning', 'overloaded'],
     };
     for (const [condition, nodes] of became) tell(words[condition][0], `${nodeNames(nodes.map(n => n.name))} ${words[condition][1]}`);
 
@@ -64,7 +64,7 @@ export class Timeline {
 function assess(v) {
   for (const n of v.cluster.nodes) {
     const report = v.reports[n.name];
-    n.condition = n.state !== 'alive' ? n.state : !report ? 'silent' : report.waiting ? 'waiting' : 'alive';
+    n.condition = n.state !== 'alive' ? n.state : !report ? 'silent' : report.waiting ? 'waiting' : report.overload ? 'overloaded' : 'alive';
   }
   const present = new Set(v.cluster.nodes.filter(n => n.condition !== 'dead' && n.condition !== 'silent').map(n => n.name));
   const stalled = new Set(Object.values(v.reports).flatMap(report => report.stalled ?? []));

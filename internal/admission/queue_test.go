@@ -1,0 +1,115 @@
+package admission
+
+import (
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
+)
+
+// inDebt runs a story in virtual time, with a queue that compaction holds to a few thousand tasks a second.
+func inDebt(t *testing.T, memory *Budget, story func(*testing.T, *Queue, *atomic.Int64)) {
+	synctest.Test(t, func(t *testing.T) {
+		debt := new(atomic.Int64)
+		debt.Store(100)
+		q := NewQueue(Config{Env: env.Env{Metrics: prometheus.NewRegistry()}, Memory: memory, Debt: func() int { return int(debt.Load()) }})
+		defer q.Close()
+		synctest.Wait()
+		q.scheduler.cores = 1
+		story(t, q, debt)
+	})
+}
+
+// outcomes counts how tasks ended.
+type outcomes struct {
+	mu    sync.Mutex
+	count map[*api.Error]int
+}
+
+func (o *outcomes) submit(q *Queue, token string, n, bytes int) {
+	for range n {
+		q.Submit(&Task{Flow: Flow{Caller: api.Caller{Token: token}}, Cost: 1, Bytes: bytes, Start: func(_ time.Duration, refusal *api.Error) {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			o.count[refusal]++
+		}})
+	}
+	synctest.Wait()
+}
+
+func TestAFloodIsRefusedInTimeReportedAndForgotten(t *testing.T) {
+	memory := NewBudget(1 << 30)
+	inDebt(t, memory, func(t *testing.T, q *Queue, _ *atomic.Int64) {
+		o := &outcomes{count: map[*api.Error]int{}}
+		o.submit(q, "flood", 10_000, 100)
+		time.Sleep(MaxWait / 2)
+		if waited, refusal := q.Wait(t.Context(), Task{Flow: Flow{Caller: api.Caller{Token: "light"}}, Cost: 1}); refusal != nil || waited > 2*debtPause {
+			t.Errorf("a light caller waited %v, and got %v", waited, refusal)
+		}
+		if report := q.Overload(); report == nil || fmt.Sprint(report.ShortOf, report.Tokens) != "[compaction] [flood]" || report.Requests < 9000 {
+			t.Errorf("the report is %+v", report)
+		}
+		time.Sleep(MaxWait/2 + 2*debtPause)
+		synctest.Wait()
+		if o.count[nil]+o.count[ErrProcessors] != 10_000 || o.count[nil] < 600 || o.count[nil] > 800 || memory.Used() != 0 {
+			t.Errorf("%d started, %d were refused, and %d bytes are held", o.count[nil], o.count[ErrProcessors], memory.Used())
+		}
+		if time.Sleep(overloadLasts); q.Overload() != nil {
+			t.Errorf("afterwards the report is %+v", q.Overload())
+		}
+	})
+}
+
+func TestOneFlowCannotFillTheQueuesMemory(t *testing.T) {
+	inDebt(t, NewBudget(1<<20), func(t *testing.T, q *Queue, _ *atomic.Int64) {
+		o := &outcomes{count: map[*api.Error]int{}}
+		o.submit(q, "flood", 10_000, 1<<10)
+		refused := o.count[ErrMemory]
+		if o.submit(q, "modest", 100, 1<<10); refused < 9000 || o.count[ErrMemory] != refused {
+			t.Errorf("%d of the flood were refused, and %d of the others", refused, o.count[ErrMemory]-refused)
+		}
+	})
+}
+
+func TestClosingEndsEveryTask(t *testing.T) {
+	inDebt(t, nil, func(t *testing.T, q *Queue, _ *atomic.Int64) {
+		o := &outcomes{count: map[*api.Error]int{}}
+		o.submit(q, "flood", 1000, 0)
+		q.Close()
+		q.Yield()
+		if o.submit(q, "late", 1, 0); o.count[nil]+o.count[ErrStopping] != 1001 {
+			t.Error(o.count)
+		}
+	})
+}
+
+// This uses the real network poller.
+func TestEveryTaskStartsOnceAndInOrder(t *testing.T) {
+	q := NewQueue(Config{Env: env.System(slog.Default())})
+	defer q.Close()
+	var all sync.WaitGroup
+	for flow := range 8 {
+		all.Go(func() {
+			var next atomic.Int64
+			for i := range int64(5000) {
+				all.Add(1)
+				q.Submit(&Task{Flow: Flow{Class: Promised, Caller: api.Caller{Token: fmt.Sprint(flow)}}, Cost: 1, Start: func(_ time.Duration, refusal *api.Error) {
+					defer all.Done()
+					if next.Add(1) != i+1 || refusal != nil {
+						t.Errorf("task %d of flow %d is out of order, or got %v", i, flow, refusal)
+					}
+				}})
+			}
+			q.Yield()
+		})
+	}
+	all.Wait()
+}
