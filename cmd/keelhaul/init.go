@@ -72,6 +72,8 @@ func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) 
 			return cluster, nil
 		case cluster.Initialized && asked:
 			waiting = "the new cluster to take sends"
+		case !cluster.Initialized && len(cluster.SetAside) > 0:
+			return cluster, api.Errorf(api.CodeConflict, "no cluster may be founded on these nodes, since their own is %s", health(cluster))
 		case !cluster.Initialized && alive(cluster) < request.Nodes:
 			waiting = fmt.Sprintf("%d nodes to meet (%d so far)", request.Nodes, alive(cluster))
 		default:

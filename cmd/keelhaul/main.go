@@ -69,6 +69,7 @@ func (c *cli) commands() []*cobra.Command {
 		c.restoreCommand(),
 		c.recoverCommand(),
 		c.vouchCommand(),
+		c.diskCommand(),
 		c.keysCommand(),
 		c.tokenCommand(),
 		c.chaosCommand(),

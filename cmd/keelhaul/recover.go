@@ -8,10 +8,12 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 func (c *cli) recoverCommand() *cobra.Command {
@@ -22,6 +24,9 @@ func (c *cli) recoverCommand() *cobra.Command {
 		Long: `A shard that has lost most of its disks refuses to work, since what is left may
 lack turns that were acknowledged. Recover restarts each such shard from its most
 advanced surviving replica. It shows what may be lost, and then asks.
+
+Disks that the nodes have set aside count too: what is sound on them is salvaged.
+If one may have been condemned by mistake, try "keelhaul disk take-back" first.
 
 Every node that the --url node cannot reach is taken to be gone for good. Never
 run this during a network cut, or while a missing disk could still be brought back.`,
@@ -36,9 +41,8 @@ run this during a network cut, or while a missing disk could still be brought ba
 			if err := c.print(plan, func(w io.Writer) { writeRecovery(w, plan) }); err != nil || c.json || plan.Done || plan.Confirm == "" {
 				return err
 			}
-			fmt.Fprintf(c.log, "\nTo go ahead, type %s: ", plan.Confirm)
-			if c.readLine(cmd.Context()) != plan.Confirm {
-				return errors.New("not confirmed; nothing was changed")
+			if err := c.askFor(cmd.Context(), plan.Confirm); err != nil {
+				return err
 			}
 			if _, err := c.recovery(cmd.Context(), plan.Confirm); err != nil {
 				return err
@@ -53,9 +57,23 @@ run this during a network cut, or while a missing disk could still be brought ba
 
 const recovered = "Recovery has begun. `keelhaul status` shows the shards regaining their replicas."
 
+// recovery keeps asking for a plan while a node is busy reading a disk that it has set aside.
 func (c *cli) recovery(ctx context.Context, confirm string) (plan api.Recovery, err error) {
-	err = c.call(ctx, http.MethodPost, "/v1/cluster/recover", api.Recover{Confirm: confirm}, &plan)
-	return plan, err
+	for deadline := time.Now().Add(c.timeout); ; {
+		err = c.call(ctx, http.MethodPost, "/v1/cluster/recover", api.Recover{Confirm: confirm}, &plan)
+		if confirm != "" || !api.HasCode(err, api.CodeUnavailable) || time.Now().After(deadline) || !wake.After(ctx, initPoll) {
+			return plan, err
+		}
+	}
+}
+
+// askFor has the operator type a plan's code.
+func (c *cli) askFor(ctx context.Context, code string) error {
+	fmt.Fprintf(c.log, "\nTo go ahead, type %s: ", code)
+	if c.readLine(ctx) != code {
+		return errors.New("not confirmed; nothing was changed")
+	}
+	return nil
 }
 
 // readLine is empty if the input ends, or the user interrupts.
@@ -87,6 +105,12 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 			} else if s.SplitFrom != 0 {
 				keeps = fmt.Sprintf("shard %d's log up to entry %d, and NOTHING since it was split from that", s.SplitFrom, s.LastEntry)
 			}
+			if s.SetAside != nil {
+				keeps += describeSalvaged(*s.SetAside)
+			}
+			if s.Forgone > 0 {
+				keeps += fmt.Sprintf("; NOT the last %d, which only a damaged replica has", s.Forgone)
+			}
 			row(w, s.Shard, strings.Join(s.Lost, ", "), s.Keeper, keeps)
 		}
 		fmt.Fprintf(w, `
@@ -98,10 +122,25 @@ to other actors stays applied there, and what other actors sent them is not sent
 	if plan.Directory {
 		fmt.Fprintln(w, "The directory restarts from the newest copy of its table. That loses no actor's data.")
 	}
+	if len(plan.Replace) > 0 {
+		fmt.Fprintf(w, "The disks that were set aside on %s can then no longer be taken back. Their files are kept.\n", strings.Join(plan.Replace, ", "))
+	}
 	if len(plan.Retire) > 0 {
-		fmt.Fprintf(w, "The old disks of %s can never rejoin. With an empty data folder those nodes can.\n", strings.Join(plan.Retire, ", "))
+		fmt.Fprintf(w, "The old disks of %s can never rejoin. With an empty data folder those nodes can.\n"+
+			"If one has only stopped over a corrupt disk, start it first, so that what is sound on it counts.\n", strings.Join(plan.Retire, ", "))
 	}
 	if plan.Done {
 		fmt.Fprintln(w, recovered)
 	}
+}
+
+func describeSalvaged(s api.Salvaged) string {
+	text := ", from a disk that was set aside"
+	if s.Cut {
+		text += " and lacks its last writes"
+	}
+	if s.Unreadable > 0 {
+		text += fmt.Sprintf("; NOTHING of %d of its %d slices, whose actors start afresh", s.Unreadable, s.Slices)
+	}
+	return text
 }

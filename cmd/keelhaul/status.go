@@ -50,6 +50,10 @@ const healthy = "healthy"
 // health names the worst thing about a cluster.
 func health(cluster api.Cluster) string {
 	switch {
+	case !cluster.Initialized && len(cluster.SetAside) > 0:
+		return "missing the disks that were set aside on " + strings.Join(cluster.SetAside, ", ") + ": see `keelhaul disk --help`"
+	case !cluster.Initialized && cluster.Awaited != "":
+		return "yet to admit this node"
 	case !cluster.Initialized:
 		return "not founded yet"
 	case cluster.Shards.Lost > 0 || cluster.DirectoryLost:
@@ -98,6 +102,12 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	}
 	if cluster.Shards.Lost > 0 {
 		row(w, "Lost:", fmt.Sprintf("%s, such as %v", count(cluster.Shards.Lost, "shard"), cluster.LostShards[:min(len(cluster.LostShards), 10)]))
+	}
+	if cluster.Awaited != "" {
+		row(w, "Cluster:", cluster.Awaited)
+	}
+	if len(cluster.SetAside) > 0 {
+		row(w, "Disks set aside:", strings.Join(cluster.SetAside, ", "))
 	}
 	row(w, "Nodes:", fmt.Sprintf("%d (%d alive)", len(cluster.Nodes), alive(cluster)))
 	fmt.Fprintln(w)

@@ -24,6 +24,11 @@ type Cluster struct {
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`
+	// Awaited is the id of the cluster that a node without a table remembers, or sees its
+	// peers in. While it is set, no other can be founded.
+	Awaited string `json:"awaited,omitempty"`
+	// SetAside names the running nodes that have set their disks aside, and have not been admitted again.
+	SetAside []string `json:"set_aside,omitempty"`
 	// Backup is the id of the backup that the cluster began as, if any. While
 	// Restoring, its rows are still being loaded.
 	Backup    string `json:"backup,omitempty"`

@@ -27,10 +27,12 @@ type Recover struct {
 // Each loses whatever turns its keeper had not received.
 type Recovery struct {
 	// Confirm names this plan. It is empty if there is nothing to recover.
-	Confirm   string          `json:"confirm,omitempty"`
-	Done      bool            `json:"done"`
-	Retire    []string        `json:"retire,omitempty"` // silent members, whose disks are given up for good
-	Directory bool            `json:"directory"`        // whether it too is restarted
+	Confirm string   `json:"confirm,omitempty"`
+	Done    bool     `json:"done"`
+	Retire  []string `json:"retire,omitempty"` // silent members, whose disks are given up for good
+	// Replace lists the members that have set their disks aside, and go on with new ones.
+	Replace   []string        `json:"replace,omitempty"`
+	Directory bool            `json:"directory"` // whether it too is restarted
 	Shards    []ShardRecovery `json:"shards,omitempty"`
 }
 
@@ -43,4 +45,16 @@ type ShardRecovery struct {
 	Empty     bool        `json:"empty"`      // no replica is left: all its actors start afresh
 	// SplitFrom, unless zero, is the shard of that replica, which missed a split and has this one's rows too.
 	SplitFrom ident.Shard `json:"split_from,omitempty"`
+	// Forgone is how many entries further a damaged replica goes, which would cost whole actors.
+	Forgone uint64 `json:"forgone,omitempty"`
+	// SetAside is there if that replica is on a disk that the keeper has set aside.
+	SetAside *Salvaged `json:"set_aside,omitempty"`
+}
+
+// Salvaged describes a replica on a disk that was set aside.
+type Salvaged struct {
+	Cut bool `json:"cut"` // the disk lacks its last writes
+	// Of the shard's Slices, so many are Unreadable. Their actors start afresh.
+	Slices     int `json:"slices"`
+	Unreadable int `json:"unreadable"`
 }

@@ -72,7 +72,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	case *pb.Request_Tally:
 		a.Tallies = d.tallies()
 	case *pb.Request_Survey:
-		a.Holdings, err = d.holdings()
+		err = d.describeHoldings(ctx, &a)
 	default:
 		if g := d.governor.Load(); g != nil && d.members.InMajority() {
 			err = g.serve(ctx, from, &request)

@@ -67,7 +67,7 @@ func encodeShard(s placement.Shard) *pb.Shard {
 	return &pb.Shard{
 		Stamp: s.Stamp, Id: uint32(s.ID), Start: uint32(s.Range.Start), End: uint32(s.Range.End),
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: encodeNodes(s.Replicas), Target: encodeNodes(s.Target),
-		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, Heat: uint32(s.Heat),
+		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, Heat: uint32(s.Heat),
 	}
 }
 
@@ -75,7 +75,7 @@ func decodeShard(s *pb.Shard) placement.Shard {
 	return placement.Shard{
 		Stamp: s.Stamp, ID: ident.Shard(s.Id), Range: ident.Range{Start: ident.Slice(s.Start), End: ident.Slice(s.End)},
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: decodeNodes(s.Replicas), Target: decodeNodes(s.Target),
-		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, Heat: int(min(s.Heat, placement.MaxHeat)),
+		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, Heat: int(min(s.Heat, placement.MaxHeat)),
 	}
 }
 
@@ -90,6 +90,22 @@ func decodeReport(r *pb.Report) placement.Report {
 	return placement.Report{
 		Shard: ident.Shard(r.GetShard()), Range: ident.Range{Start: ident.Slice(r.GetStart()), End: ident.Slice(r.GetEnd())},
 		Generation: r.GetGeneration(), Epoch: r.GetEpoch(), Voters: decodeNodes(r.GetVoters()), Learners: r.GetLearners(),
+	}
+}
+
+func encodeHolding(h placement.Holding) *pb.Holding {
+	return &pb.Holding{
+		Report: encodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
+		Unreadable: mapped(h.Unreadable, func(r ident.Range) *pb.Range { return &pb.Range{Start: uint32(r.Start), End: uint32(r.End)} }),
+	}
+}
+
+func decodeHolding(h *pb.Holding) placement.Holding {
+	return placement.Holding{
+		Report: decodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
+		Unreadable: mapped(h.Unreadable, func(r *pb.Range) ident.Range {
+			return ident.Range{Start: ident.Slice(r.Start), End: ident.Slice(r.End)}
+		}),
 	}
 }
 

@@ -74,7 +74,7 @@ func (d *Directory) follow() {
 
 // anyEnrolled picks a living peer that belongs to a cluster, or zero.
 func (d *Directory) anyEnrolled() ident.Node {
-	peers := slices.DeleteFunc(d.members.View().Members(), func(m membership.Member) bool { return m.Cluster == 0 || m.ID == d.Self.ID })
+	peers := slices.DeleteFunc(d.members.View().Members(), func(m membership.Member) bool { return !m.Enrolled() || m.ID == d.Self.ID })
 	if len(peers) == 0 {
 		return 0
 	}

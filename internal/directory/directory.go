@@ -17,7 +17,7 @@
 // Either may die at any point, and its successor reads off what is left to do.
 //
 // A cluster begins in found.go and takes in nodes in join.go. What to do when
-// consensus itself is lost is in recover.go.
+// consensus itself is lost is in recover.go, and setaside.go has what a condemned disk adds.
 package directory
 
 import (
@@ -70,6 +70,7 @@ type Directory struct {
 
 	rumour   rumour
 	absences absences
+	surveyor surveyor
 	governor atomic.Pointer[governor] // while this node leads the directory
 	leader   atomic.Uint64            // the node that last answered as its leader
 	refusal  atomic.Pointer[string]   // why this node was last refused admission
@@ -109,6 +110,10 @@ func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.running.Go(d.follow)
 	d.running.Go(d.watchAbsences)
 	d.running.Go(d.tidy)
+	d.running.Go(d.supersedeSetAside)
+	if d.Self.SetAside {
+		d.Env.Log.Warn(d.Waiting())
+	}
 }
 
 // Close stops the directory's goroutines, and makes calls of Lead return.

@@ -39,15 +39,18 @@ func (r reservation) bars(c ident.Cluster) bool {
 	return r.cluster != 0 && r.cluster != c && time.Since(r.made) < reservationLife
 }
 
-func alreadyFounded(name string) error {
+func alreadyFounded(name string, setAside bool) error {
+	if setAside {
+		return api.Errorf(api.CodeAlreadyInitialized, "%s already belongs to a cluster, and has set its disk aside; %s", name, setAsideAdvice)
+	}
 	return api.Errorf(api.CodeAlreadyInitialized, "%s already belongs to a cluster; new nodes join it by themselves", name)
 }
 
 func (d *Directory) reserve(ctx context.Context, c ident.Cluster) error {
 	return d.exclusively(ctx, func() error {
 		switch {
-		case d.Table() != nil:
-			return alreadyFounded(d.Self.Name)
+		case d.Disk.Remembered() != 0:
+			return alreadyFounded(d.Self.Name, d.Table() == nil)
 		case d.reservation.bars(c):
 			return api.Errorf(api.CodeConflict, "another init has reserved %s", d.Self.Name)
 		}
@@ -103,7 +106,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placement.Charter) (t *placement.Table, err error) {
 	visible := d.members.View().Members()
 	if i := slices.IndexFunc(visible, func(m membership.Member) bool { return m.Cluster != 0 }); i >= 0 {
-		return nil, alreadyFounded(visible[i].Name)
+		return nil, alreadyFounded(visible[i].Name, visible[i].SetAside)
 	}
 	if len(visible) < nodes {
 		return nil, tooFew(len(visible), nodes)

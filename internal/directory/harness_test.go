@@ -214,10 +214,13 @@ func (n *testNode) start() {
 	d, err := disk.Open(e, "data", n.name)
 	c.must(err)
 	d.Trust()
-	self := membership.Member{ID: d.Node(), Cluster: d.Cluster(), Name: n.name, Addr: n.ip + ":7000", Machine: n.ip, Version: 1}
+	self := membership.Member{
+		ID: d.Node(), Cluster: d.Remembered(), SetAside: d.Cluster() != d.Remembered(),
+		Name: n.name, Addr: n.ip + ":7000", Machine: n.ip, Version: 1,
+	}
 
 	l := new(life)
-	t, err := transport.New(transport.Config{Env: e, Listen: n.ip + ":7001", Self: d.Node(), Cluster: d.Cluster, Resolve: l.resolve})
+	t, err := transport.New(transport.Config{Env: e, Listen: n.ip + ":7001", Self: d.Node(), Cluster: d.Remembered, Resolve: l.resolve})
 	c.must(err)
 	l.Directory, err = New(Config{Env: e, Disk: d, Transport: t, Self: self, RepairAfter: testGrace})
 	c.must(err)

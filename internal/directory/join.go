@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -74,13 +76,30 @@ func (d *Directory) refused(err error) {
 
 // Waiting says why this node has no seat in a cluster. It is empty if it has one.
 func (d *Directory) Waiting() string {
-	switch t, reason := d.Table(), d.refusal.Load(); {
-	case t == nil && reason == nil:
-		return "this node belongs to no cluster yet; it will join that of its peers, and if they have none, run `keelhaul init`"
-	case t == nil:
-		return "this node is waiting to be admitted: " + *reason
-	case !t.Seated(d.Self.ID):
+	if t := d.Table(); t != nil && t.Seated(d.Self.ID) {
+		return ""
+	} else if t != nil {
 		return errRemoved.Error()
 	}
-	return ""
+	known, reason := d.knownCluster(), d.refusal.Load()
+	switch {
+	case d.Self.SetAside && reason != nil:
+		return fmt.Sprintf("this node has set its disk aside, and waits to be admitted to cluster %v again: %s; %s", known, *reason, setAsideAdvice)
+	case d.Self.SetAside:
+		return fmt.Sprintf("this node has set its disk aside, and waits for cluster %v to rebuild it; %s", known, setAsideAdvice)
+	case reason != nil:
+		return "this node is waiting to be admitted: " + *reason
+	case known != 0:
+		return fmt.Sprintf("this node will join cluster %v, to which its peers belong, once that can admit it", known)
+	}
+	return "this node belongs to no cluster yet; it will join that of its peers, and if they have none, run `keelhaul init`"
+}
+
+// knownCluster is the cluster that this node remembers or, failing that, that a peer belongs to.
+func (d *Directory) knownCluster() ident.Cluster {
+	known := d.Disk.Remembered()
+	for _, m := range d.members.View().Members() {
+		known = cmp.Or(known, m.Cluster)
+	}
+	return known
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -22,13 +23,17 @@ import (
 // Carrying out is one write to the table, which the keepers then obey (takeOver),
 // so a crash cannot leave it half done. Its errors are [*api.Error].
 func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recovery, error) {
-	survivors, err := d.survey(ctx)
+	found, err := d.survey(ctx)
 	if err != nil {
 		return api.Recovery{}, asProblem(err)
 	}
-	t := d.Table()
-	salvage := t.Salvage(survivors, d.Self.ID)
-	plan := describeSalvage(t, salvage)
+	t := found.table
+	salvage := t.Salvage(found.survivors, d.Self.ID, found.successors...)
+	next := t.With(t.Version, salvage.Rows)
+	if !next.Seated(d.Self.ID) {
+		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s has no seat in the cluster; ask a node that has", d.Self.Name)
+	}
+	plan := describeSalvage(next, salvage)
 	switch {
 	case request.Confirm == "":
 		return plan, nil
@@ -40,7 +45,7 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 	if salvage.Forced {
 		version := (lineage(t.Version) + 1) << lineageShift
 		if err = d.adopt(ctx, t.With(version, salvage.Rows.Stamped(version))); err == nil {
-			d.nudge(memberIDs(t.Members), version)
+			d.nudge(memberIDs(slices.Concat(t.Members, found.successors)), version)
 		}
 	} else {
 		amendment := encodeRows(salvage.Rows)
@@ -54,49 +59,93 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 	return plan, nil
 }
 
-// survey asks every living member for its replicas, and takes the newest table.
-func (d *Directory) survey(ctx context.Context) (map[ident.Node][]placement.Holding, error) {
+// findings is what the living nodes of a cluster have.
+type findings struct {
+	table      *placement.Table // the newest copy
+	survivors  map[ident.Node][]placement.Holding
+	successors []placement.Member // the survivors that have set their disks aside
+}
+
+// survey asks every living node of the cluster for its replicas, and takes the newest table.
+func (d *Directory) survey(ctx context.Context) (*findings, error) {
 	living := slices.DeleteFunc(d.members.View().Members(), func(m membership.Member) bool { return m.Cluster == 0 })
-	if d.Table() == nil && len(living) > 0 {
-		return nil, api.Errorf(api.CodeConflict, "%s has no data to recover from; ask %s, at %s", d.Self.Name, living[0].Name, living[0].URL)
-	}
-	if reason := d.Waiting(); reason != "" {
-		return nil, api.Errorf(api.CodeConflict, "%s", reason)
+	if err := d.mayCoordinate(living); err != nil {
+		return nil, err
 	}
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
-	survivors := make(map[ident.Node][]placement.Holding)
+	found := &findings{survivors: make(map[ident.Node][]placement.Holding)}
 	for i, o := range d.callAll(ctx, nodes, &pb.Request{Kind: &pb.Request_Survey{Survey: true}}) {
-		if o.err == nil && o.answer.Version > d.Table().Version {
+		if o.err == nil && o.answer.Version > versionOf(d.Table()) {
 			o.err = d.pull(ctx, nodes[i])
+		}
+		if o.err == nil && o.answer.Update.GetVersion() > versionOf(found.table) {
+			found.table, o.err = patch(nil, o.answer.Update)
 		}
 		if o.err != nil { // it is alive, so it must not be taken for lost
 			return nil, api.Errorf(asProblem(o.err).Code, "cannot plan without %s: %s", living[i].Name, asProblem(o.err).Detail)
 		}
-		survivors[nodes[i]] = mapped(o.answer.Holdings, func(h *pb.Holding) placement.Holding {
-			return placement.Holding{Report: decodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex}
-		})
+		found.survivors[nodes[i]] = mapped(o.answer.Holdings, decodeHolding)
+		if o.answer.Version == 0 {
+			found.successors = append(found.successors, describedBy(placement.Member{}, living[i]))
+		}
 	}
-	return survivors, nil
+	if own := d.Table(); versionOf(own) >= versionOf(found.table) {
+		found.table = own
+	}
+	if found.table == nil {
+		return nil, api.Errorf(api.CodeConflict, "no running node has a readable copy of the cluster's table; start the others, or see `keelhaul disk inspect`")
+	}
+	return found, nil
 }
 
-func (d *Directory) holdings() (holdings []*pb.Holding, err error) {
+// mayCoordinate leaves a recovery to a node that has its disk, for as long as there is one.
+func (d *Directory) mayCoordinate(living []membership.Member) error {
+	if d.Table() == nil && len(living) > 0 {
+		i := slices.IndexFunc(living, membership.Member.Enrolled)
+		if i < 0 && d.Self.SetAside {
+			return nil
+		}
+		better := living[max(i, 0)]
+		return api.Errorf(api.CodeConflict, "%s has no data to recover from; ask %s, at %s", d.Self.Name, better.Name, better.URL)
+	}
+	if reason := d.Waiting(); reason != "" {
+		return api.Errorf(api.CodeConflict, "%s", reason)
+	}
+	return nil
+}
+
+// describeHoldings answers a survey.
+func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer) error {
 	if !d.Disk.Trusted() {
-		return nil, api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; if it is the newest that is left, run `keelhaul vouch` against it first")
+		return api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; if it is the newest that is left, run `keelhaul vouch` against it first")
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2) // so that the caller learns what it is waiting for
+	defer cancel()
+	setAside, err := d.inventory(ctx)
+	if err != nil {
+		return err
 	}
 	remnants, err := d.store.Remnants()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, r := range append(d.store.Replicas(), remnants...) {
-		holdings = append(holdings, &pb.Holding{Report: encodeReport(reportOf(r.Descriptor)), LastTerm: r.LastTerm, LastIndex: r.LastIndex})
+	replicas := d.store.Replicas()
+	for _, r := range append(replicas, remnants...) {
+		a.Holdings = append(a.Holdings, encodeHolding(placement.Holding{Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex}))
 	}
-	return holdings, nil
+	for _, r := range setAside.offered(replicas) {
+		a.Holdings = append(a.Holdings, encodeHolding(r.holding()))
+	}
+	if versionOf(setAside.table) > versionOf(d.Table()) {
+		a.Update = diff(0, setAside.table)
+	}
+	return nil
 }
 
 func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery {
-	plan := api.Recovery{Retire: names(t, salvage.Retire), Directory: salvage.Forced}
+	plan := api.Recovery{Retire: names(t, salvage.Retire), Replace: names(t, salvage.Replace), Directory: salvage.Forced}
 	digest := xxhash.New()
-	fmt.Fprint(digest, t.Cluster, lineage(t.Version), salvage.Retire)
+	fmt.Fprint(digest, t.Cluster, lineage(t.Version), salvage.Retire, salvage.Replace)
 	for _, r := range salvage.Rescues {
 		fmt.Fprint(digest, r.Shard, r.Lost, r.Keeper, r.From == nil)
 		if r.Shard == ident.Directory {
@@ -104,7 +153,12 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 		}
 		shard := api.ShardRecovery{Shard: r.Shard, Lost: names(t, r.Lost), Keeper: t.Member(r.Keeper).Name, Empty: r.From == nil}
 		if r.From != nil {
-			shard.LastEntry = r.From.LastIndex
+			shard.LastEntry, shard.Forgone = r.From.LastIndex, r.Forgone
+			if r.From.SetAside {
+				all := t.Shard(r.Shard).Range
+				shard.SetAside = &api.Salvaged{Cut: r.From.Cut, Slices: int(all.End - all.Start), Unreadable: r.From.Lost(all)}
+				fmt.Fprint(digest, *shard.SetAside)
+			}
 			if r.From.Shard != r.Shard {
 				shard.SplitFrom = r.From.Shard
 				fmt.Fprint(digest, shard.SplitFrom)
@@ -122,7 +176,7 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 func amend(t *placement.Table, u *pb.Update) (placement.Rows, error) {
 	rows := decodeRows(u)
 	overtaken := lineage(u.Base) != lineage(t.Version) ||
-		slices.ContainsFunc(rows.Members, func(m placement.Member) bool { now := t.Member(m.ID); return now == nil || now.Stamp > u.Base }) ||
+		slices.ContainsFunc(rows.Members, func(m placement.Member) bool { now := t.Member(m.ID); return now != nil && now.Stamp > u.Base }) ||
 		slices.ContainsFunc(rows.Shards, func(s placement.Shard) bool { now := t.Shard(s.ID); return now != nil && now.Stamp > u.Base })
 	if overtaken {
 		return placement.Rows{}, api.Errorf(api.CodeConflict, "the table changed meanwhile, and nothing was done; try again")
@@ -134,11 +188,20 @@ func amend(t *placement.Table, u *pb.Update) (placement.Rows, error) {
 // recovery made it the keeper. They come in order of range, so a replica that missed
 // a split is narrowed before its upper half looks for the remnant.
 func (d *Directory) takeOver(t *placement.Table, held map[ident.Shard]placement.Report) {
+	setAside := importer{directory: d, open: map[string]*disk.Remains{}}
+	defer setAside.close()
 	for row := range t.Groups {
 		if !row.Recovering || row.Replicas[0] != d.Self.ID || held[row.ID].Epoch >= row.Epoch {
 			continue
 		}
-		if err := d.store.Recover(row.ID, row.Range, row.Generation, row.Epoch); err != nil {
+		var err error
+		if row.FromSetAside {
+			err = setAside.bringIn(row)
+		}
+		if err == nil {
+			err = d.store.Recover(row.ID, row.Range, row.Generation, row.Epoch)
+		}
+		if err != nil {
 			d.Env.Log.Error("could not recover a group; will try again", "shard", row.ID, "error", err)
 		}
 	}

@@ -20,9 +20,17 @@ const maxListed = 100
 func (d *Directory) Status() api.Cluster {
 	t, view := d.Table(), d.members.View()
 	status := api.Cluster{Standing: d.standing(t)}
+	for _, m := range view.Members() {
+		if m.SetAside {
+			status.SetAside = append(status.SetAside, m.Name)
+		}
+	}
 	if t == nil {
 		for _, m := range view.Members() {
 			status.Nodes = append(status.Nodes, nodeStatus(describedBy(placement.Member{}, m), api.NodeAlive))
+		}
+		if known := d.knownCluster(); known != 0 {
+			status.Awaited = known.String()
 		}
 		return status
 	}
@@ -58,10 +66,10 @@ func (d *Directory) standing(t *placement.Table) api.Standing {
 	return standing
 }
 
-// wipedMembers lists the dead members whose names now belong to nodes without a cluster.
+// wipedMembers lists the dead members whose names now belong to nodes that have not enrolled.
 func wipedMembers(t *placement.Table, view *membership.View) (wiped []ident.Node) {
 	for _, m := range view.Members() {
-		if m.Cluster != 0 {
+		if m.Enrolled() {
 			continue
 		}
 		if old := t.Named(m.Name); old != nil && !view.Alive(old.ID) {

@@ -122,8 +122,9 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	if d.Fail(err); d.Err() == nil {
 		d.failStore(checkLogTail(e.FS, folder.store))
 	}
+	files := &retainer{FS: e.FS}
 	if d.Err() == nil {
-		d.guard, d.markers.tag = newGuard(key.wrap(e.FS), d.Fail, d.failed, syncs), key.tag
+		d.guard, d.markers.tag = newGuard(key.wrap(files), d.Fail, d.failed, syncs), key.tag
 		d.openStore(s)
 	}
 	if d.Err() == nil {
@@ -136,6 +137,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		d.Close()
 		return nil, err
 	}
+	files.release()
 	d.metrics = newMetrics(d, syncs)
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)
@@ -143,30 +145,46 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	return d, nil
 }
 
-// load reads the disk's own rows.
-func (d *Disk) load() error {
+// Identity says whose a store is, and how far it has come. Only Syncs is set before it enrols.
+type Identity struct {
+	Name    string
+	Node    ident.Node
+	Cluster ident.Cluster
+	Syncs   uint64
+}
+
+// loadIdentity fails if the store lacks any sync but its last few, which only peers can notice.
+func loadIdentity(r pebble.Reader) (Identity, error) {
 	var syncs tally
-	if err := d.get(tallyKey, syncs.decode); err != nil {
-		return err
+	if err := get(r, tallyKey, syncs.decode); err != nil {
+		return Identity{}, err
 	}
 	if syncs.count != syncs.highest {
-		return fmt.Errorf("%w: it holds only %d of its %d synced writes", ErrCorrupt, syncs.count, syncs.highest)
+		return Identity{}, fmt.Errorf("%w: it holds only %d of its %d synced writes", ErrCorrupt, syncs.count, syncs.highest)
 	}
-	d.numbered = syncs.highest
-	d.durable.Store(syncs.highest)
-
 	var id diskpb.Identity
-	if err := d.get(identityKey, id.UnmarshalVT); err != nil {
+	err := get(r, identityKey, id.UnmarshalVT)
+	return Identity{id.Name, ident.Node(id.Node), ident.Cluster(id.Cluster), syncs.highest}, err
+}
+
+// load reads the disk's own rows.
+func (d *Disk) load() error {
+	id, err := loadIdentity(d.DB)
+	switch {
+	case err != nil:
 		return err
-	}
-	if id.Node == 0 && d.folder.alone.Load() {
+	case id.Node == 0 && d.folder.storeEnrolled():
 		return fmt.Errorf("%w: it held a cluster, and now has no identity", ErrCorrupt)
-	}
-	if id.Node != 0 && id.Name != d.name {
+	case id.Node != 0 && id.Name != d.name:
 		return fmt.Errorf("it belongs to node %q, not %q; use --name %s, or another --data", id.Name, d.name, id.Name)
+	case id.Node != 0: // a crash may have come between its enrolment and the record of that
+		if err := d.folder.recordCluster(id.Cluster); err != nil {
+			return err
+		}
 	}
-	d.node = ident.Node(id.Node)
-	d.cluster.Store(id.Cluster)
+	d.numbered, d.node = id.Syncs, id.Node
+	d.durable.Store(id.Syncs)
+	d.cluster.Store(uint64(id.Cluster))
 	d.trusted.Store(d.node == 0) // a new identity has no past to contradict
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
@@ -175,8 +193,10 @@ func (d *Disk) load() error {
 }
 
 // get decodes the row at key, if there is one.
-func (d *Disk) get(key []byte, decode func([]byte) error) error {
-	value, closer, err := d.DB.Get(key)
+func (d *Disk) get(key []byte, decode func([]byte) error) error { return get(d.DB, key, decode) }
+
+func get(r pebble.Reader, key []byte, decode func([]byte) error) error {
+	value, closer, err := r.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	} else if err != nil {
@@ -195,9 +215,13 @@ func (d *Disk) Node() ident.Node { return d.node }
 // Cluster is the cluster that the disk is enrolled in, or zero.
 func (d *Disk) Cluster() ident.Cluster { return ident.Cluster(d.cluster.Load()) }
 
+// Remembered is the cluster that any store in this data folder has enrolled in, or zero. It
+// outlasts a store that is set aside, so that no other cluster is founded or joined over that.
+func (d *Disk) Remembered() ident.Cluster { return ident.Cluster(d.folder.cluster.Load()) }
+
 // Enrol commits b, synced, together with the disk's identity as a member of c.
 func (d *Disk) Enrol(b *pebble.Batch, c ident.Cluster) error {
-	if have := d.Cluster(); have != 0 && have != c {
+	if have := d.Remembered(); have != 0 && have != c {
 		return fmt.Errorf("this disk belongs to cluster %v and cannot enrol in %v", have, c)
 	}
 	id, err := (&diskpb.Identity{Node: uint64(d.node), Cluster: uint64(c), Name: d.name}).MarshalVT()
@@ -211,7 +235,8 @@ func (d *Disk) Enrol(b *pebble.Batch, c ident.Cluster) error {
 		return err
 	}
 	d.cluster.Store(uint64(c))
-	return nil
+	d.Fail(d.folder.recordCluster(c))
+	return d.Err()
 }
 
 // Syncs is the number of the last sync that is known to be on the disk. No
@@ -225,8 +250,8 @@ func (d *Disk) Trust() { d.trusted.Store(true) }
 // Trusted reports whether the disk is new, or [Disk.Trust] was called.
 func (d *Disk) Trusted() bool { return d.trusted.Load() }
 
-// SetAlone records whether this node is the whole cluster. The disk of such a
-// node is never set aside, because there is nothing to rebuild it from.
+// SetAlone records whether this node is the whole cluster. Only an operator
+// sets the disk of such a node aside, because there is nothing to rebuild it from.
 func (d *Disk) SetAlone(alone bool) { d.Fail(d.folder.setAlone(alone)) }
 
 // Stalled reports whether a write has been stuck for two seconds or so.

@@ -9,7 +9,7 @@ import (
 )
 
 // These failures condemn the store: the next [Open] sets it aside, and the node
-// starts as an empty one. Any other failure leaves the store fit to reopen.
+// starts as an empty one of the same cluster. Any other failure leaves the store fit to reopen.
 var (
 	ErrCorrupt = errors.New("the disk is corrupt")
 	ErrStale   = errors.New("the disk is out of date")
@@ -52,7 +52,8 @@ func (d *Disk) explain(err error) error {
 	case errors.Is(err, ErrCorrupt) && d.folder.alone.Load():
 		advice = "; " + restoreAdvice
 	case errors.Is(err, ErrCorrupt):
-		advice = "; start the node again, and it will set this data aside and be rebuilt from its peers"
+		advice = "; start the node again, and it will set this data aside and be rebuilt from its peers; " +
+			"if most nodes say this, see `keelhaul disk --help`"
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
 		advice = "; the disk is full: make room and start the node again, nothing acknowledged is lost"
 	case outOfDescriptors(err):

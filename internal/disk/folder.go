@@ -15,26 +15,30 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // What a data folder holds. Facts that must be readable when the store is not
 // are kept in the names of files, where damage to contents cannot reach them.
 const (
-	lockName      = "lock"
-	storePrefix   = "store-v"   // and the format: the Pebble store
-	condemnedName = "CONDEMNED" // inside a store that must not be used again; says why
-	aloneName     = "alone"     // present while this node is the whole cluster
-	scratchName   = "scratch"
-	asideName     = "set-aside" // condemned stores, numbered, for people to look at
+	lockName       = "lock"
+	storePrefix    = "store-v"    // and the format: the Pebble store
+	clusterPrefix  = "cluster-"   // and its id: in a store that has enrolled, and for good beside it
+	condemnedName  = "CONDEMNED"  // inside a store that must not be used again; says why
+	supersededName = "SUPERSEDED" // inside a condemned store that the cluster no longer needs
+	aloneName      = "alone"      // present while this node is the whole cluster
+	scratchName    = "scratch"
+	asideName      = "set-aside" // condemned stores, numbered
 )
 
 const (
 	// format rises when an older program could misread the store.
 	format = 1
-	// keptAside bounds the condemned stores, which share the disk with the live one.
+	// keptAside is how many of the last condemned stores stay even when they are superseded.
 	keptAside = 2
 
-	restoreAdvice = "this node is the whole cluster, so no peer can rebuild it: restore the folder from a backup, or empty it to start from nothing"
+	restoreAdvice = "this node is the whole cluster, so no peer can rebuild it: " +
+		"`keelhaul disk inspect` shows what is left, and how to get it back; failing that, restore the folder from a backup"
 )
 
 // folder is a locked data folder.
@@ -43,16 +47,34 @@ type folder struct {
 	dir, store, scratch string
 	lock                io.Closer
 	alone               atomic.Bool
+	cluster             atomic.Uint64
 
 	mu          sync.Mutex // makes close wait for condemn
 	condemnFail error
 }
 
+func storePath(files vfs.FS, dir string) string {
+	return files.PathJoin(dir, storePrefix+strconv.Itoa(format))
+}
+
+// openFolder locks the folder, and clears away what the last run left behind.
 func openFolder(e env.Env, dir string) (*folder, error) {
+	f, err := lockFolder(e, dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := f.prepare(); err != nil {
+		f.lock.Close()
+		return nil, fmt.Errorf("data folder %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+func lockFolder(e env.Env, dir string) (*folder, error) {
 	f := &folder{
 		env:     e,
 		dir:     dir,
-		store:   e.FS.PathJoin(dir, storePrefix+strconv.Itoa(format)),
+		store:   storePath(e.FS, dir),
 		scratch: e.FS.PathJoin(dir, scratchName),
 	}
 	err := f.makeDir(dir)
@@ -64,15 +86,15 @@ func openFolder(e env.Env, dir string) (*folder, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s cannot be used: %w", dir, err)
 	}
-	if err := f.prepare(); err != nil {
+	if err := f.readNames(); err != nil {
 		f.lock.Close()
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
 	return f, nil
 }
 
-// prepare checks the format, and clears away what the last run left behind.
-func (f *folder) prepare() error {
+// readNames checks the format, and loads the facts that the folder keeps in names.
+func (f *folder) readNames() error {
 	names, err := f.env.FS.List(f.dir)
 	if err != nil {
 		return err
@@ -82,9 +104,17 @@ func (f *folder) prepare() error {
 		if v, _ := strconv.Atoi(version); ok && v > format {
 			return fmt.Errorf("it is in format %d and this program knows only up to %d; run the newer version that wrote it", v, format)
 		}
+		id, ok := strings.CutPrefix(name, clusterPrefix)
+		if c, err := strconv.ParseUint(id, 16, 64); ok && err == nil {
+			f.cluster.Store(c)
+		}
 	}
 	f.alone.Store(slices.Contains(names, aloneName))
-	if f.exists(f.env.FS.PathJoin(f.store, condemnedName)) {
+	return nil
+}
+
+func (f *folder) prepare() error {
+	if f.condemned() {
 		if f.alone.Load() {
 			return fmt.Errorf("%w, as an earlier run found; %s", ErrCorrupt, restoreAdvice)
 		}
@@ -106,36 +136,70 @@ func (f *folder) setAside() error {
 	if err := f.makeDir(aside); err != nil {
 		return err
 	}
-	names, err := files.List(aside)
+	stores, err := ListCondemned(files, f.dir)
 	if err != nil {
 		return err
 	}
-	var numbers []int
-	for _, name := range names {
-		if n, err := strconv.Atoi(name); err == nil {
-			numbers = append(numbers, n)
-		}
-	}
-	slices.Sort(numbers)
 	next := 1
-	for i, n := range numbers {
-		next = n + 1
-		if len(numbers)-i >= keptAside {
-			if err := files.RemoveAll(files.PathJoin(aside, strconv.Itoa(n))); err != nil {
-				return err
-			}
-		}
+	for _, c := range stores {
+		next = max(next, c.number+1)
 	}
 	to := files.PathJoin(aside, strconv.Itoa(next))
 	if err := files.Rename(f.store, to); err != nil {
 		return err
 	}
-	f.env.Log.Warn("set the old data aside; this node starts empty and will be rebuilt from its peers",
+	f.env.Log.Warn("set the old data aside; this node starts empty, and waits for its cluster to rebuild it",
 		"kept_in", to, "reason_in", files.PathJoin(to, condemnedName))
 	return errors.Join(f.syncDir(aside), f.syncDir(f.dir))
 }
 
-// condemn marks the store so that it is never opened again.
+// discard deletes a store, if it is there. It is first moved to where the next start
+// would clear it away, so that a crash leaves no part of it in its place.
+func (f *folder) discard(store string) error {
+	files := f.env.FS
+	if !exists(files, store) {
+		return nil
+	}
+	to := files.PathJoin(f.scratch, "discarded")
+	if err := errors.Join(f.makeDir(f.scratch), files.RemoveAll(to)); err != nil {
+		return err
+	}
+	if err := files.Rename(store, to); err != nil {
+		return err
+	}
+	if err := f.syncDir(files.PathDir(store)); err != nil {
+		return err
+	}
+	return files.RemoveAll(to)
+}
+
+// recordCluster notes, unless that is done, that the store has enrolled in c.
+func (f *folder) recordCluster(c ident.Cluster) error {
+	if have := ident.Cluster(f.cluster.Load()); have != 0 && have != c {
+		return fmt.Errorf("it belongs to cluster %v, but holds a store of cluster %v; put each store back in the folder that it came from", have, c)
+	}
+	name := clusterPrefix + c.String()
+	for _, dir := range []string{f.dir, f.store} {
+		if exists(f.env.FS, f.env.FS.PathJoin(dir, name)) {
+			continue
+		}
+		if err := f.createFile(dir, name, "This folder belongs to the cluster that this file's name gives.\n"); err != nil {
+			return err
+		}
+	}
+	f.cluster.Store(uint64(c))
+	return nil
+}
+
+// storeEnrolled reports whether the store must hold an identity, whatever its rows say.
+func (f *folder) storeEnrolled() bool {
+	name := clusterPrefix + ident.Cluster(f.cluster.Load()).String()
+	return f.alone.Load() || exists(f.env.FS, f.env.FS.PathJoin(f.store, name))
+}
+
+func (f *folder) condemned() bool { return exists(f.env.FS, f.env.FS.PathJoin(f.store, condemnedName)) }
+
+// condemn marks the store so that no node opens it again, unless an operator takes it back.
 func (f *folder) condemn(why error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -160,8 +224,8 @@ func (f *folder) close() error {
 	return errors.Join(f.condemnFail, f.lock.Close())
 }
 
-func (f *folder) exists(path string) bool {
-	_, err := f.env.FS.Stat(path)
+func exists(files vfs.FS, path string) bool {
+	_, err := files.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -183,7 +247,7 @@ func (f *folder) makeDir(dir string) error {
 	if err := f.makeDir(parent); err != nil {
 		return err
 	}
-	if f.exists(dir) {
+	if exists(f.env.FS, dir) {
 		// Whoever made it may not have synced it: mkdir(1), or a run that was
 		// killed just then. The parent may be one that we are not allowed to open.
 		_ = f.syncDir(parent)

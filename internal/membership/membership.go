@@ -198,7 +198,9 @@ func (m *Membership) Changed() <-chan struct{} { return *m.changed.Load() }
 
 // SetCluster records the cluster that this node founded or joined. From then
 // on it refuses the nodes of any other.
-func (m *Membership) SetCluster(c ident.Cluster) { m.edit(func(p *profile) { p.Cluster = c }) }
+func (m *Membership) SetCluster(c ident.Cluster) {
+	m.edit(func(p *profile) { p.Cluster, p.SetAside = c, false })
+}
 
 // SetWilling tells every node whether this one wants to host shards.
 func (m *Membership) SetWilling(willing bool) {

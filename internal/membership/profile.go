@@ -50,6 +50,7 @@ func (p profile) encode() []byte {
 	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
 		Cluster: uint64(p.Cluster), Willing: p.Willing, Behind: p.Behind, Stalled: p.Stalled, Version: p.Version, Starting: p.starting, Left: p.left,
+		SetAside: p.SetAside,
 	})
 }
 
@@ -80,6 +81,7 @@ func decodeProfile(n *memberlist.Node) (gossipName, profile, error) {
 	return name, profile{starting: pb.Starting, left: pb.Left, Member: Member{
 		ID: name.id, Name: pb.Name, Addr: pb.Addr, URL: pb.Url, Machine: pb.Machine, Zone: pb.Zone,
 		Cluster: ident.Cluster(pb.Cluster), Willing: pb.Willing, Behind: pb.Behind, Stalled: pb.Stalled, Version: pb.Version,
+		SetAside: pb.SetAside,
 	}}, nil
 }
 

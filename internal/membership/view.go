@@ -20,7 +20,13 @@ type Member struct {
 	Behind  bool          // it has been away, and its replicas have not all caught up
 	Stalled uint32        // how many shards have work on it and commit nothing
 	Version uint32        // the newest cluster version that it speaks
+
+	// SetAside says that it only remembers its Cluster: it has set its disk aside, and the new one has not joined.
+	SetAside bool
 }
+
+// Enrolled reports whether the node's disk belongs to a cluster, and so has a table.
+func (m Member) Enrolled() bool { return m.Cluster != 0 && !m.SetAside }
 
 // View is the members that one node took to be alive at one moment. It never
 // changes. It includes members that have no seat in the roster yet.

@@ -70,11 +70,12 @@ func begin(cfg Config) (*life, error) {
 		return nil, err
 	}
 	l.cfg, l.disk, l.self = cfg, d, membership.Member{
-		ID: d.Node(), Cluster: d.Cluster(), Version: cfg.ClusterVersion, Behind: d.Cluster() != 0,
+		ID: d.Node(), Cluster: d.Remembered(), SetAside: d.Cluster() != d.Remembered(),
+		Version: cfg.ClusterVersion, Behind: d.Cluster() != 0,
 		Name: cfg.Name, Addr: cfg.Advertise, URL: cfg.URL, Machine: cfg.Machine, Zone: cfg.Zone,
 	}
 	l.transport, err = transport.New(transport.Config{
-		Env: peers, Listen: cfg.transportListen(), Self: d.Node(), Cluster: d.Cluster, Resolve: l.resolve,
+		Env: peers, Listen: cfg.transportListen(), Self: d.Node(), Cluster: d.Remembered, Resolve: l.resolve,
 		Dead: func(id ident.Node) bool { return !l.members.View().Alive(id) },
 	})
 	if err != nil {

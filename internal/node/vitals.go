@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/vitals"
 )
 
@@ -40,6 +41,9 @@ func (l *life) newMonitor() *vitals.Monitor {
 			if err := view.Ready(); err != nil {
 				r.Waiting = err.Detail
 			}
+			stores, _ := l.disk.SetAside() // a folder that cannot be listed fails the disk soon enough
+			r.SetAsideKept = len(slices.DeleteFunc(slices.Clone(stores), func(c disk.Condemned) bool { return c.Superseded }))
+			r.SetAsideSuperseded = len(stores) - r.SetAsideKept
 			if cfg.ring != nil {
 				r.Keys = cfg.ring.Fingerprint()
 			}

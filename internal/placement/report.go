@@ -43,7 +43,7 @@ func (t *Table) Absorb(r Report) []Shard {
 	}
 
 	s := *old
-	s.Generation, s.Epoch, s.Recovering = r.Generation, r.Epoch, false
+	s.Generation, s.Epoch, s.Recovering, s.FromSetAside = r.Generation, r.Epoch, false, false
 	s.Replicas = s.rank(r.Voters)
 	switch {
 	case r.Learners && s.Target == nil:

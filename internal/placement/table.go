@@ -111,6 +111,8 @@ type Shard struct {
 	// Recovering asks the only replica to take the shard over by force, under
 	// Generation and Epoch. Only an operator sets it; the next report clears it.
 	Recovering bool
+	// FromSetAside adds that it is to start from a store that it has set aside, and never empty.
+	FromSetAside bool
 	// Heat is how many ordinary shards it counts for, beyond itself, in its host's load.
 	Heat int
 

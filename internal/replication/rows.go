@@ -111,10 +111,18 @@ func Found(b *pebble.Batch, d Descriptor) error { return newborn(d, nil).put(b) 
 func savedShards(r pebble.Reader) (shards []ident.Shard, err error) {
 	all := Span{[]byte{disk.KindReplica}, []byte{disk.KindReplica + 1}}
 	err = scan(r, []Span{all}, nil, func(key, _ []byte) bool {
-		if len(key) == 6 && key[5] == rowDescriptor {
-			shards = append(shards, ident.Shard(binary.BigEndian.Uint32(key[1:])))
+		if shard, ok := describedShard(key); ok {
+			shards = append(shards, shard)
 		}
 		return true
 	})
 	return shards, err
+}
+
+// describedShard reads the key of a replica's descriptor, and fails for its other rows.
+func describedShard(key []byte) (ident.Shard, bool) {
+	if len(key) != 6 || key[5] != rowDescriptor {
+		return 0, false
+	}
+	return ident.Shard(binary.BigEndian.Uint32(key[1:])), true
 }

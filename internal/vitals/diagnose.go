@@ -22,13 +22,18 @@ const (
 // Diagnose says what is wrong with a cluster and what to do, the worst first.
 func Diagnose(v *api.Vitals) []api.Finding {
 	d := &diagnosis{Vitals: v, found: []api.Finding{}}
-	if v.Cluster.Initialized {
+	d.setAside()
+	switch c := v.Cluster; {
+	case c.Initialized:
 		d.shards()
 		d.nodes()
 		d.work()
 		d.setup()
-	} else {
-		d.add("not_founded", api.Critical, nil, fmt.Sprintf("Node %s belongs to no cluster yet, and sees %s.", v.Cluster.Node, count(len(v.Cluster.Nodes), "node")),
+	case c.Awaited != "":
+		d.add("not_admitted", api.Critical, nil, fmt.Sprintf("Node %s is waiting for cluster %s to admit it.", c.Node, c.Awaited),
+			"That takes seconds if most of the cluster's nodes are running with their disks. Start those that are down.")
+	default:
+		d.add("not_founded", api.Critical, nil, fmt.Sprintf("Node %s belongs to no cluster yet, and sees %s.", c.Node, count(len(c.Nodes), "node")),
 			"For a new cluster, run `keelhaul init --nodes N` once. To enter an existing one, check this node's --join and --keys.")
 	}
 	order := []api.Severity{api.Critical, api.Warning, api.Note}
@@ -69,6 +74,21 @@ func (d *diagnosis) silent() []string {
 	return d.members(func(n api.Node) bool {
 		return n.State != api.NodeDead && n.State != api.NodeJoining && d.Reports[n.Name] == nil
 	})
+}
+
+func (d *diagnosis) setAside() {
+	c := d.Cluster
+	if !c.Initialized || c.Shards.Lost > 0 || c.DirectoryLost {
+		d.about("set_aside", api.Critical, c.SetAside, "The disk was found corrupt or out of date, and set aside, on %s.",
+			"Its data is still there, so empty no folder. Unless the cluster can rebuild it, stop each node and run `keelhaul disk take-back --data DIR`; "+
+				"if that finds damage, start them all and run `keelhaul recover`.")
+		return
+	}
+	d.about("set_aside_kept", api.Note, d.reporting(func(r *api.Report) bool { return r.SetAsideKept > 0 }),
+		"A disk that was set aside may hold what no other does, on %s.",
+		"It is let go once every shard is whole. If it cannot be read, or `keelhaul recover` has run since, it stays until you delete it; see `keelhaul disk inspect`.")
+	d.about("set_aside_superseded", api.Note, d.reporting(func(r *api.Report) bool { return r.SetAsideSuperseded > 0 }),
+		"A disk that was set aside is no longer needed, on %s.", "`keelhaul disk inspect` says why it was condemned, and which folder you may delete.")
 }
 
 func (d *diagnosis) shards() {

@@ -345,6 +345,7 @@ type Shard struct {
 	SplitTo       uint32                 `protobuf:"varint,9,opt,name=split_to,json=splitTo,proto3" json:"split_to,omitempty"`
 	Recovering    bool                   `protobuf:"varint,10,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Heat          uint32                 `protobuf:"varint,11,opt,name=heat,proto3" json:"heat,omitempty"`
+	FromSetAside  bool                   `protobuf:"varint,12,opt,name=from_set_aside,json=fromSetAside,proto3" json:"from_set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +455,13 @@ func (x *Shard) GetHeat() uint32 {
 		return x.Heat
 	}
 	return 0
+}
+
+func (x *Shard) GetFromSetAside() bool {
+	if x != nil {
+		return x.FromSetAside
+	}
+	return false
 }
 
 type Report struct {
@@ -834,7 +842,7 @@ type Answer struct {
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // of package api; empty for success
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`  // of the answering node's table; 0 if it has none
-	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`     // for pull
+	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`     // for pull; for survey, the newest table on a store that was set aside
 	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"` // for survey
 	Tallies       []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`   // for tally
 	unknownFields protoimpl.UnknownFields
@@ -980,6 +988,9 @@ type Holding struct {
 	Report        *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	LastTerm      uint64                 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	SetAside      bool                   `protobuf:"varint,4,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	Cut           bool                   `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
+	Unreadable    []*Range               `protobuf:"bytes,6,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1046,79 @@ func (x *Holding) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *Holding) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
+}
+
+func (x *Holding) GetCut() bool {
+	if x != nil {
+		return x.Cut
+	}
+	return false
+}
+
+func (x *Holding) GetUnreadable() []*Range {
+	if x != nil {
+		return x.Unreadable
+	}
+	return nil
+}
+
+type Range struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         uint32                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           uint32                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Range) Reset() {
+	*x = Range{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Range) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Range) ProtoMessage() {}
+
+func (x *Range) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Range.ProtoReflect.Descriptor instead.
+func (*Range) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Range) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Range) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 var File_internal_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
@@ -1068,7 +1152,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04seat\x18\b \x01(\rR\x04seat\x12\x14\n" +
 	"\x05state\x18\t \x01(\rR\x05state\x12\x1a\n" +
 	"\badmitted\x18\n" +
-	" \x01(\x04R\badmitted\"\x8e\x02\n" +
+	" \x01(\x04R\badmitted\"\xb4\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1085,7 +1169,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"recovering\x18\n" +
 	" \x01(\bR\n" +
 	"recovering\x12\x12\n" +
-	"\x04heat\x18\v \x01(\rR\x04heat\"\xb0\x01\n" +
+	"\x04heat\x18\v \x01(\rR\x04heat\x12$\n" +
+	"\x0efrom_set_aside\x18\f \x01(\bR\ffromSetAside\"\xb0\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
@@ -1123,12 +1208,20 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"y\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xe3\x01\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndexB=Z;github.com/keelhaul/keelhaul/internal/directory/directorypbb\x06proto3"
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tset_aside\x18\x04 \x01(\bR\bsetAside\x12\x10\n" +
+	"\x03cut\x18\x05 \x01(\bR\x03cut\x129\n" +
+	"\n" +
+	"unreadable\x18\x06 \x03(\v2\x19.keelhaul.directory.RangeR\n" +
+	"unreadable\"/\n" +
+	"\x05Range\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\rR\x03endB=Z;github.com/keelhaul/keelhaul/internal/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -1142,7 +1235,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
@@ -1154,6 +1247,7 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Answer)(nil),      // 7: keelhaul.directory.Answer
 	(*Tally)(nil),       // 8: keelhaul.directory.Tally
 	(*Holding)(nil),     // 9: keelhaul.directory.Holding
+	(*Range)(nil),       // 10: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -1167,11 +1261,12 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	9,  // 8: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
 	8,  // 9: keelhaul.directory.Answer.tallies:type_name -> keelhaul.directory.Tally
 	4,  // 10: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	10, // 11: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1198,7 +1293,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,7 +40,9 @@ type Profile struct {
 	// The member has been away, and its replicas have not all caught up.
 	Behind bool `protobuf:"varint,11,opt,name=behind,proto3" json:"behind,omitempty"`
 	// How many shards have work on the member, and commit nothing.
-	Stalled       uint32 `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled uint32 `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// The member only remembers its cluster, from a disk that it has set aside.
+	SetAside      bool `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *Profile) GetStalled() uint32 {
 		return x.Stalled
 	}
 	return 0
+}
+
+func (x *Profile) GetSetAside() bool {
+	if x != nil {
+		return x.SetAside
+	}
+	return false
 }
 
 // Beat is a packet of the majority lease. An exchange has three: a question
@@ -299,7 +308,7 @@ var File_internal_membership_membershippb_membership_proto protoreflect.FileDesc
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xa1\x02\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xbe\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -313,7 +322,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\bstarting\x18\n" +
 	" \x01(\bR\bstarting\x12\x16\n" +
 	"\x06behind\x18\v \x01(\bR\x06behind\x12\x18\n" +
-	"\astalled\x18\f \x01(\rR\astalled\"\xf2\x01\n" +
+	"\astalled\x18\f \x01(\rR\astalled\x12\x1b\n" +
+	"\tset_aside\x18\r \x01(\bR\bsetAside\"\xf2\x01\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +

@@ -1,0 +1,217 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/replication"
+)
+
+// A store that this node has set aside may be the last copy of its shards, because every
+// replica can condemn its disk for the same reason. So it is offered to a forced recovery,
+// and is kept until the cluster has been seen whole without one.
+
+// setAsideAdvice must not suggest a new cluster, whatever else has gone wrong.
+const setAsideAdvice = "if most of the cluster's disks were set aside, their data is still there: stop each such node and run " +
+	"`keelhaul disk take-back` on its data folder, or, if that finds damage, start them all and run `keelhaul recover`"
+
+// supersedeEvery is how often a node that has set a store aside looks whether the cluster is whole.
+const supersedeEvery = 5 * time.Second
+
+// inventory is what can be read on the stores that this node has set aside.
+type inventory struct {
+	stores []disk.Condemned
+	done   chan struct{} // closed once the rest is set
+
+	table    *placement.Table // the newest copy; nil if none can be read
+	replicas []keptReplica
+	err      error
+}
+
+type keptReplica struct {
+	replication.Salvageable
+	store disk.Condemned
+	cut   bool // the store lacks its last writes
+}
+
+func (r keptReplica) holding() placement.Holding {
+	return placement.Holding{
+		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex,
+		SetAside: true, Cut: r.cut, Unreadable: r.Unreadable,
+	}
+}
+
+// surveyor takes the inventory when it is first needed. That reads every row, which may take
+// far longer than a call. The result holds for as long as the same stores are there.
+type surveyor struct {
+	mu     sync.Mutex
+	latest *inventory
+}
+
+// inventory waits for the inventory until ctx ends.
+func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
+	stores, err := d.Disk.SetAside()
+	if err != nil || len(stores) == 0 {
+		return new(inventory), err
+	}
+	s := &d.surveyor
+	s.mu.Lock()
+	inv := s.latest
+	if inv == nil || !slices.EqualFunc(inv.stores, stores, func(a, b disk.Condemned) bool { return a.Path == b.Path }) {
+		inv = &inventory{stores: stores, done: make(chan struct{})}
+		s.latest = inv
+		d.running.Go(func() {
+			defer close(inv.done)
+			if inv.err = d.takeInventory(inv); inv.err != nil {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				s.latest = nil // for the next caller to try again
+			}
+		})
+	}
+	s.mu.Unlock()
+	select {
+	case <-inv.done:
+		return inv, inv.err
+	case <-ctx.Done():
+		return nil, api.Errorf(api.CodeUnavailable, "it is still reading the disk that it set aside; try again")
+	}
+}
+
+func (d *Directory) takeInventory(inv *inventory) error {
+	for _, store := range inv.stores {
+		if err := d.addToInventory(inv, store); d.ctx.Err() != nil {
+			return d.ctx.Err()
+		} else if disk.IsDamage(err) {
+			d.Env.Log.Warn("nothing can be salvaged from a disk that was set aside", "path", store.Path, "error", err)
+		} else if err != nil {
+			return fmt.Errorf("reading %s: %w", store.Path, err)
+		}
+	}
+	return nil
+}
+
+func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
+	remains, err := store.Open()
+	if err != nil {
+		return err
+	}
+	defer remains.Close()
+	if remains.Cluster != d.Disk.Remembered() {
+		return nil
+	}
+	if t, err := copied.read(remains.Rows()); err != nil && !disk.IsDamage(err) {
+		return err
+	} else if versionOf(t) > versionOf(inv.table) {
+		inv.table = t
+	}
+	replicas, err := replication.Survey(d.ctx, remains.Rows(), d.store.Actors)
+	for _, r := range replicas {
+		inv.replicas = append(inv.replicas, keptReplica{r, store, remains.Cut != nil})
+	}
+	return err
+}
+
+// offered lists the replicas that a recovery may start from. What this node has been sent
+// since it set them aside is newer, however long their logs are.
+func (inv *inventory) offered(live []replication.Status) []keptReplica {
+	return slices.DeleteFunc(slices.Clone(inv.replicas), func(r keptReplica) bool {
+		return slices.ContainsFunc(live, func(l replication.Status) bool { return l.Range.Overlaps(r.Range) })
+	})
+}
+
+// importer brings in the rows of shards that a recovery restarts from a store that was set
+// aside. It keeps such a store open from one shard to the next.
+type importer struct {
+	directory *Directory
+	open      map[string]*disk.Remains
+}
+
+func (im *importer) bringIn(row *placement.Shard) error {
+	d := im.directory
+	inv, err := d.inventory(d.ctx)
+	if err != nil {
+		return err
+	}
+	var best *keptReplica
+	for _, r := range inv.replicas {
+		if h := r.holding(); r.Range.Start <= row.Range.Start && row.Range.End <= r.Range.End && (best == nil || h.Ahead(new(best.holding()))) {
+			best = &r
+		}
+	}
+	if best == nil {
+		return errors.New("the disk that it was to be salvaged from is no longer in the data folder; put it back")
+	}
+	rows, err := im.rows(best.store)
+	if err != nil {
+		return err
+	}
+	return d.store.Import(rows, best.Salvageable, row.Range)
+}
+
+func (im *importer) rows(store disk.Condemned) (pebble.Reader, error) {
+	if im.open[store.Path] == nil {
+		remains, err := store.Open()
+		if err != nil {
+			return nil, err
+		}
+		im.open[store.Path] = remains
+	}
+	return im.open[store.Path].Rows(), nil
+}
+
+func (im *importer) close() {
+	for _, remains := range im.open {
+		remains.Close()
+	}
+}
+
+// supersedeSetAside waits until every shard has all its replicas, and then lets go of the
+// stores that can add nothing to them.
+func (d *Directory) supersedeSetAside() {
+	stores, err := d.Disk.SetAside()
+	if err != nil || len(stores) == 0 {
+		return
+	}
+	for pause(d.ctx, supersedeEvery, nil, nil) {
+		t := d.Table()
+		if t == nil || !d.Disk.Trusted() || !d.members.InMajority() {
+			continue
+		}
+		if counts := countShards(t, d.members.View(), true); counts.Unavailable+counts.UnderReplicated > 0 {
+			continue
+		}
+		for _, store := range stores {
+			if !store.Superseded && descendsFrom(t, store) {
+				err = errors.Join(err, d.Disk.Supersede(store))
+			}
+		}
+		if err := errors.Join(err, d.Disk.PruneSetAside()); err != nil {
+			d.Env.Log.Warn("could not clear away the disks that were set aside", "error", err)
+		}
+		return
+	}
+}
+
+// descendsFrom reports whether the shards are known to have all that the store had committed.
+// Raft sees to that, unless a forced recovery has come between: the store may not have been
+// there for it, or may hold more than was salvaged. Then only an operator can let it go.
+func descendsFrom(t *placement.Table, store disk.Condemned) bool {
+	remains, err := store.Open()
+	if err != nil {
+		return false
+	}
+	defer remains.Close()
+	then, _ := copied.read(remains.Rows())
+	return then != nil && then.Cluster == t.Cluster &&
+		!slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Epoch != then.Locate(s.Range.Start).Epoch })
+}

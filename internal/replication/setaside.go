@@ -1,0 +1,191 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+)
+
+// A replica on a store that was set aside may have forgotten votes and acknowledgements,
+// so it never runs again. But a forced recovery can start a new group from its rows.
+
+// importBytes is how much of such a replica is copied by one write.
+const importBytes = 4 << 20
+
+// Salvageable is a replica of a shard of actors on a store that was set aside.
+type Salvageable struct {
+	Descriptor
+	// The last entry of its log that can be read, with all before it.
+	LastTerm, LastIndex uint64
+	// Unreadable are the slices that may have lost a row. An actor's rows all lie in
+	// one slice, so leaving these out whole keeps every other actor as it was.
+	Unreadable []ident.Range
+}
+
+// Survey reads all of a store that was set aside, and lists the replicas that it finds.
+// One whose own few rows are damaged is left out, as there is no telling what it held.
+func Survey(ctx context.Context, r pebble.Reader, actors Machine) (found []Salvageable, err error) {
+	shards, err := legibleShards(r)
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range shards {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		remains, err := readRemnant(r, shard)
+		if disk.IsDamage(err) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		last := remains.lastEntry()
+		s := Salvageable{Descriptor: remains.descriptor(), LastTerm: last.term, LastIndex: last.index}
+		if s.Unreadable, err = unreadable(r, actors, s.Descriptor); err != nil {
+			return nil, err
+		}
+		found = append(found, s)
+	}
+	return found, nil
+}
+
+// legibleShards lists the shards of actors that have a descriptor, from both ends up to any damage.
+func legibleShards(r pebble.Reader) (shards []ident.Shard, err error) {
+	it, err := r.NewIter(&pebble.IterOptions{LowerBound: rowKey(ident.Directory+1, 0), UpperBound: []byte{disk.KindReplica + 1}})
+	if err != nil {
+		return nil, err
+	}
+	defer it.Close()
+	for _, way := range []struct{ start, step func() bool }{{it.First, it.Next}, {it.Last, it.Prev}} {
+		for ok := way.start(); ok; ok = way.step() {
+			if shard, ok := describedShard(it.Key()); ok {
+				shards = append(shards, shard)
+			}
+		}
+		if err := it.Error(); err != nil && !disk.IsDamage(err) {
+			return nil, err
+		}
+	}
+	slices.Sort(shards)
+	return slices.Compact(shards), nil
+}
+
+// readRemnant reads a replica's own rows, and its log up to any damage.
+func readRemnant(r pebble.Reader, shard ident.Shard) (remnant, error) {
+	var desc pb.Descriptor
+	remains := remnant{&pb.Remnant{Desc: &desc, Applied: new(pb.Mark)}}
+	if err := get(r, rowKey(shard, rowDescriptor), &desc); err != nil {
+		return remains, err
+	}
+	if err := get(r, rowKey(shard, rowApplied), remains.Applied); err != nil {
+		return remains, err
+	}
+	if !remains.descriptor().hasSoundRange() {
+		return remains, fmt.Errorf("%w: shard %d has no sound range", disk.ErrCorrupt, shard)
+	}
+	err := (&raftLog{db: r, shard: shard}).read(remains.Applied.Index+1, 1<<64-1, func(e *raftpb.Entry) bool {
+		remains.Unapplied = append(remains.Unapplied, wireEntry(e))
+		return true
+	})
+	if disk.IsDamage(err) {
+		err = nil
+	}
+	return remains, err
+}
+
+// unreadable finds the slices of d whose rows cannot all be read. It searches for the edges
+// of each damaged stretch, because Pebble spends tens of milliseconds on every read that fails.
+func unreadable(r pebble.Reader, m Machine, d Descriptor) (damaged []ident.Range, err error) {
+	reads := func(start, end ident.Slice) bool {
+		part := d
+		part.Range = ident.Range{Start: start, End: end}
+		failure := scan(r, m.Spans(part), nil, func(_, _ []byte) bool { return true })
+		if !disk.IsDamage(failure) {
+			err = cmp.Or(err, failure)
+		}
+		return failure == nil
+	}
+	for at, end := d.Range.Start, d.Range.End; at < end && err == nil && !reads(at, end); {
+		first := at
+		for limit := end; limit-first > 1; {
+			if middle := (first + limit) / 2; reads(first, middle) {
+				first = middle
+			} else {
+				limit = middle
+			}
+		}
+		// Steps double from there, so as not to leap over much that is sound to the next damage.
+		bad, step := first, ident.Slice(1)
+		for ; bad+step < end && !reads(bad+step, bad+step+1); step *= 2 {
+			bad += step
+		}
+		at = bad + 1 + ident.Slice(sort.Search(int(min(step, end-bad))-1, func(i int) bool {
+			next := bad + 1 + ident.Slice(i)
+			return reads(next, next+1)
+		}))
+		damaged = append(damaged, ident.Range{Start: first, End: at})
+	}
+	return damaged, err
+}
+
+// readable lists the parts of a range that have lost no row.
+func (s Salvageable) readable(within ident.Range) (parts []ident.Range) {
+	for _, bad := range append(slices.Clone(s.Unreadable), ident.Range{Start: ident.Slices, End: ident.Slices}) {
+		if end := min(bad.Start, within.End); within.Start < end {
+			parts = append(parts, ident.Range{Start: within.Start, End: end})
+		}
+		within.Start = max(within.Start, bad.End)
+	}
+	return parts
+}
+
+// Import copies some slices of a replica that was set aside to this disk, as a remnant for
+// [Store.Recover]. The row that makes it one comes last, so a part is never taken for the whole.
+func (s *Store) Import(from pebble.Reader, source Salvageable, part ident.Range) error {
+	return s.rebuild(func() error {
+		d := source.Descriptor
+		d.Range = part
+		if !s.started.Load() {
+			return errNotStarted
+		}
+		if other := s.overlapping(Descriptor{Range: part}); other != nil {
+			return fmt.Errorf("shard %d on this node still covers those slices", other.shard)
+		}
+		remains, err := readRemnant(from, source.Shard)
+		if err != nil {
+			return err
+		}
+		if err := s.fatal(s.dropRemnants(part)); err != nil {
+			return err
+		}
+
+		b := s.Disk.DB.NewBatch()
+		defer b.Close()
+		clearSpans(b, s.Actors.Spans(d)...)
+		for _, d.Range = range source.readable(part) {
+			var stopped error
+			err := scan(from, s.Actors.Spans(d), nil, func(key, value []byte) bool {
+				if _ = b.Set(key, value, nil); b.Len() >= importBytes {
+					stopped = errors.Join(s.ctx.Err(), s.Disk.Sync(b))
+					b.Reset()
+				}
+				return stopped == nil
+			})
+			if err := errors.Join(err, stopped); err != nil {
+				return err
+			}
+		}
+		remains.save(b, part)
+		return s.Disk.Sync(b)
+	})
+}
