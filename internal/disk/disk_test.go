@@ -167,7 +167,7 @@ func TestOpenRefusesTheWrongFolder(t *testing.T) {
 	})
 }
 
-func TestCondemnedStoresAreSetAsideAndFewKept(t *testing.T) {
+func TestCondemnedStoresAreKeptUntilSupersededAndThenFew(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := vfs.NewMem()
 		for _, why := range []error{ErrStale, ErrCorrupt, pebble.ErrCorruption, ErrStale} {
@@ -179,12 +179,26 @@ func TestCondemnedStoresAreSetAsideAndFewKept(t *testing.T) {
 			d.Fail(why)
 			must(t, d.Close())
 		}
-		must(t, mustOpen(t, files).Close())
-		kept, err := files.List(testDir + "/set-aside")
+		d := mustOpen(t, files)
+		defer d.Close()
+		stores, err := d.SetAside()
 		must(t, err)
-		if slices.Sort(kept); !slices.Equal(kept, []string{"3", "4"}) {
-			t.Fatalf("kept %v, want the last two", kept)
+		wantKept := func(want ...string) {
+			t.Helper()
+			must(t, d.PruneSetAside())
+			kept, err := files.List(testDir + "/set-aside")
+			must(t, err)
+			if slices.Sort(kept); !slices.Equal(kept, want) {
+				t.Fatalf("kept %v, want %v", kept, want)
+			}
 		}
+		wantKept("1", "2", "3", "4")
+		for _, store := range stores[1:] {
+			must(t, d.Supersede(store))
+		}
+		wantKept("1", "3", "4")
+		must(t, d.Supersede(stores[0]))
+		wantKept("3", "4")
 	})
 }
 
