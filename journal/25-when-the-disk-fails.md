@@ -71,6 +71,7 @@ each sync, and a copy of a running node would look corrupt where now it looks ol
 and we read the newest log before Pebble does (`logtail.go`). It goes on past a bad chunk, and counts the syncs that
 completed after it. With 40 rows of 100, 5,000 and 50,000 bytes and 64 flips each, 60, 60 and 13 flips had silently lost
 more than three syncs. Now none does. A cluster of one that finds no identity in its store also refuses to start.
+That reader believed users' bytes, and has been replaced: see [91](91-a-log-that-users-cannot-forge.md).
 
 ## Wrong guesses
 
@@ -90,3 +91,5 @@ kept) and joins as an empty disk. A cluster of one refuses instead; it knows wha
 it is from a file's name, since its tables may be unreadable. A disk that stalls
 for 2 s gives up its shards, and after a minute the node exits, because nobody
 rebuilds the replicas of a node that is alive.
+
+When every node sets its disk aside, that was not enough: see [92](92-when-every-disk-is-condemned.md).
