@@ -64,8 +64,6 @@ func (t *Trial) statuses() []int {
 		return []int{http.StatusUnprocessableEntity}
 	case Fails:
 		return []int{http.StatusInternalServerError}
-	case Borderline:
-		return []int{http.StatusOK, http.StatusInternalServerError}
 	}
 	return []int{http.StatusOK}
 }
@@ -112,15 +110,8 @@ func checkFates(x *index, v *Verdict) {
 }
 
 // owed returns how many turns a message must have had by the end, and their outcome.
-func (t *trial) owed() (int, api.Outcome) {
-	fate := t.Fate
-	if fate == Borderline {
-		fate = Fails
-		if len(t.positions) > 0 && t.turn(0).Outcome == api.Applied {
-			fate = Applied
-		}
-	}
-	switch {
+func (t *Trial) owed() (int, api.Outcome) {
+	switch fate := t.Fate; {
 	case fate == Rejected, fate == Fails && (t.ID != "" || t.Skips == 0):
 		return 0, ""
 	case fate == Fails:
@@ -167,10 +158,6 @@ func checkBlame(x *index, v *Verdict) {
 				v.violate(label(t.Actor), "%v always fails, and was never parked", t)
 			} else if t.Sightings[0].Crash != t.Fatal {
 				v.violate(label(t.Actor), "%v should be shown with a crash if and only if it is fatal: %s", t, show(t.Sightings[0]))
-			}
-		case t.Fate == Borderline && t.ID == "":
-			if len(t.Sightings) == 0 && t.audit != nil && len(t.positions) == 0 {
-				v.violate(label(t.Actor), "%v was neither applied nor parked", t)
 			}
 		case t.Fate != Recovers:
 			for _, s := range t.Sightings {

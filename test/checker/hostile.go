@@ -26,8 +26,6 @@ const (
 	Fails Fate = "fails"
 	// Recovers fails until a date or an upgrade. It may be parked meanwhile, and is then applied.
 	Recovers Fate = "recovers"
-	// Borderline lies where the documents name no limit. It either is applied or fails.
-	Borderline Fate = "borderline"
 )
 
 // Digest stands for bytes that are too many to record. Zero stands for none.

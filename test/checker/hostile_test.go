@@ -61,7 +61,6 @@ func goodSiege() *siege {
 	s.add(Trial{Name: "too large", ID: "2", Fate: Rejected, Status: 413}, 413)
 	s.add(Trial{Name: "refusal", ID: "3", Fate: Refused, Leaves: Remains{Blob: 9}}, 422, api.Refused)
 	s.add(Trial{Name: "panic", ID: "4", Fate: Fails}, 500)
-	s.add(Trial{Name: "deep", ID: "5", Fate: Borderline}, 500)
 	s.add(Trial{Name: "neighbour", ID: "6", Fate: Applied, Neighbour: true}, 200, api.Applied)
 	s.add(Trial{Name: "fatal", Fate: Fails, Fatal: true, Sightings: []Sighting{{At: 13 * sec, Crash: true}}, Skips: 1}, 0, api.Skipped)
 	s.add(Trial{Name: "follower", Fate: Applied, Behind: "fatal"}, 0, api.Applied)
@@ -117,7 +116,7 @@ func TestBadSieges(t *testing.T) {
 		{"a panic is taken for a refusal", Statuses, "should get [500]", func(s *siege) { answer(s, "panic").Status = 422 }},
 		{"a refusal is never answered", Statuses, "no conclusive answer", func(s *siege) { answer(s, "refusal").Status = 503 }},
 		{"a reply is mangled", Statuses, "another reply", func(s *siege) { answer(s, "large").Reply++ }},
-		{"a failure is acknowledged", Statuses, "has the turns []", func(s *siege) { answer(s, "deep").Status = 200 }},
+		{"an answer names another's turn", Statuses, "has the turns [1]", func(s *siege) { answer(s, "large").Position = 2 }},
 		{"a repeat claims to be the first", Statuses, "claimed to be the first", func(s *siege) { s.trial("large").Attempts[0] = *answer(s, "large") }},
 
 		{"mail is lost", Fates, "should have had 1 turns, and had 0", func(s *siege) { s.audit().Turns = s.audit().Turns[:len(s.audit().Turns)-1] }},
@@ -142,7 +141,6 @@ func TestBadSieges(t *testing.T) {
 
 		{"a guilty message is never parked", Blame, "never parked", func(s *siege) { s.trial("fatal").Sightings = nil }},
 		{"a crash is not shown", Blame, "with a crash", func(s *siege) { s.trial("fatal").Sightings = parked }},
-		{"a borderline message is stuck unseen", Blame, "neither applied nor parked", func(s *siege) { s.add(Trial{Name: "stuck", Fate: Borderline}, 0) }},
 		{"an innocent message is parked", Blame, "innocent", func(s *siege) { s.trial("follower").Sightings = parked }},
 		{"an upgrade does not excuse every reason", Blame, "innocent", func(s *siege) { s.trial("migrated").Sightings[0].Outdated = false }},
 		{"a message stays parked after the upgrade", Blame, "innocent", func(s *siege) { s.trial("migrated").Sightings[0].At = 97 * sec }},

@@ -27,6 +27,7 @@ var smallAttacks = []attack{
 	{"bad request", 3, badRequest},
 	{"deep body", 1, deepBody},
 	{"deep state", 1, deepState},
+	{"garbled state", 1, garbledState},
 	{"refusal", 2, refusal},
 	{"failure", 3, failure},
 	{"passing failure", 3, passingFailure},
@@ -160,18 +161,21 @@ func deepBody(p *plot) ident.Actor {
 	return a
 }
 
-// deepState goes round the depth at which encoding/json still writes and no longer reads.
+// deepState goes to the limit, past it, and to where encoding/json still writes and no longer reads.
 func deepState(p *plot) ident.Actor {
-	const decoderLimit = 10_000
+	const deepest = api.MaxBodyDepth - 2 // for a tree within the state's own objects
 	d := p.deed()
-	p.typ, d.Depth = rogue.Plain, pick(p.rand, 50, 1+p.rand.IntN(2000), decoderLimit-p.rand.IntN(5), decoderLimit+1)
-	switch {
-	case d.Depth <= 50:
-		return p.inflict(d, checker.Applied, handlers...)
-	case d.Depth > decoderLimit:
+	if p.typ, d.Depth = rogue.Plain, pick(p.rand, deepest, deepest, deepest+1, 10_001); d.Depth > deepest {
 		return p.inflict(d, checker.Fails, handlers...)
 	}
-	return p.inflict(d, checker.Borderline, handlers...)
+	return p.inflict(d, checker.Applied, handlers...)
+}
+
+// garbledState leaves a string that JSON would save as another.
+func garbledState(p *plot) ident.Actor {
+	d := p.deed()
+	p.typ, d.Bytes, d.Garble = rogue.Plain, forgeRowKey(p.rand), true
+	return p.inflict(d, checker.Fails, handlers...)
 }
 
 func refusal(p *plot) ident.Actor {

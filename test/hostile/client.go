@@ -86,7 +86,7 @@ func concluded(t *checker.Trial) bool {
 	}
 	last := &t.Attempts[len(t.Attempts)-1]
 	if last.Status == http.StatusInternalServerError {
-		return t.Fate == checker.Fails || t.Fate == checker.Borderline || t.Fate == checker.Rejected
+		return t.Fate == checker.Fails || t.Fate == checker.Rejected
 	}
 	return last.Conclusive()
 }

@@ -68,14 +68,14 @@ func logChunk(r *rand.Rand, log uint32) []byte {
 	return b
 }
 
-// forgeFrame is a frame of the transport between nodes.
 func forgeFrame(r *rand.Rand) []byte {
-	payload := forgeRowKey(r)
-	b := binary.BigEndian.AppendUint32(make([]byte, 4), uint32(len(payload)))
-	b = append(b, byte(1+r.IntN(7)), byte(r.IntN(16))) // its type and kind
-	b = binary.BigEndian.AppendUint64(b, ascii(r))     // its id
-	b = binary.BigEndian.AppendUint64(b, 0)            // no cluster yet
-	b = append(b, payload...)
+	return frame(byte(1+r.IntN(7)), byte(r.IntN(16)), ascii(r), 0, forgeRowKey(r))
+}
+
+// frame is one of the transport between nodes.
+func frame(typ, kind byte, id, cluster uint64, payload []byte) []byte {
+	b := append(binary.BigEndian.AppendUint32(make([]byte, 4), uint32(len(payload))), typ, kind)
+	b = append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, id), cluster), payload...)
 	binary.BigEndian.PutUint32(b, crc32.Checksum(b[4:], castagnoli))
 	return b
 }

@@ -93,7 +93,7 @@ func (o *operator) attend(ctx context.Context, node workload.Node, m api.Stuck) 
 
 // decide leaves alone what an upgrade must release by itself, and keeps a fatal message to the end.
 func (o *operator) decide(t *checker.Trial, d rogue.Deed) checker.Action {
-	hopeless := t.Fate == checker.Fails || t.Fate == checker.Borderline
+	hopeless := t.Fate == checker.Fails
 	switch {
 	case hopeless && o.clearing.Load():
 		return checker.Skip

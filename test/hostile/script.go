@@ -40,7 +40,7 @@ func (s *script) add(a ident.Actor, t *checker.Trial) {
 	}
 	r := s.role(a)
 	r.items = r.items || t.Leaves.Items != 0
-	mayHaveNone := t.Fate == checker.Rejected || t.ID != "" && (t.Fate == checker.Fails || t.Fate == checker.Borderline)
+	mayHaveNone := t.Fate == checker.Rejected || t.ID != "" && t.Fate == checker.Fails
 	if !mayHaveNone {
 		r.turns += max(t.Copies, 1)
 	}

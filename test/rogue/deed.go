@@ -25,6 +25,8 @@ type Deed struct {
 	Bytes []byte `json:"bytes,omitempty"`
 	Grow  int    `json:"grow,omitempty"`
 	Depth int    `json:"depth,omitempty"` // of a tree in the state
+	// Garble puts Bytes, and one more that is never UTF-8, in a string of the state.
+	Garble bool `json:"garble,omitempty"`
 
 	Items     int    `json:"items,omitempty"` // to put in the collection
 	ItemKey   string `json:"item_key,omitempty"`

@@ -12,7 +12,9 @@ type State struct {
 	// Trail is a running CRC-32 of the names of the deeds that it has applied.
 	Trail uint32 `json:"trail"`
 	Blob  []byte `json:"blob,omitempty"`
-	Tree  *Tree  `json:"tree,omitempty"` // not in the packed forms
+	// The packed forms have no place for these.
+	Tree *Tree  `json:"tree,omitempty"`
+	Text string `json:"text,omitempty"`
 }
 
 // Tree is as deep as a deed asks.
@@ -32,6 +34,9 @@ func (s *State) apply(d Deed) {
 	s.Trail = crc32.Update(s.Trail, crc32.IEEETable, []byte(d.Name))
 	if d.Grow > 0 {
 		s.Blob = d.Blob()
+	}
+	if d.Garble {
+		s.Text = string(d.Bytes) + "\xff"
 	}
 	for range d.Depth {
 		s.Tree = &Tree{s.Tree}
