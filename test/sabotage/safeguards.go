@@ -21,7 +21,7 @@ type safeguard struct {
 	unseen string
 }
 
-const soundValues = "its actors store only values that come back"
+const soundValues = "none of its actors stores such a value"
 
 var safeguards = []safeguard{
 	{
@@ -57,14 +57,13 @@ var safeguards = []safeguard{
 		file: "internal/schema/encode.go",
 		find: "!inspected && hasReplacement(data)", put: "!BROKEN && !inspected && hasReplacement(data)",
 		test:   "TestValuesThatWouldNotComeBackAreRefused",
-		unseen: soundValues,
+		unseen: "the state that it garbles has a recursive type, which is inspected before this",
 	},
 	{
 		name: "schema: depth",
 		file: "internal/schema/encode.go",
 		find: "&& api.TooDeep(data)", put: "&& !BROKEN && api.TooDeep(data)",
-		test:   "TestValuesThatWouldNotComeBackAreRefused",
-		unseen: soundValues,
+		test: "TestValuesThatWouldNotComeBackAreRefused", seed: 6,
 	},
 	{
 		name: "schema: binary round trip",
@@ -151,8 +150,7 @@ var safeguards = []safeguard{
 		name: "size of a reason",
 		file: "internal/journal/turn.go",
 		find: "limits.Cut(t.Record.Reason, limits.Reason)", put: "func() string { if BROKEN { return t.Record.Reason }; return limits.Cut(t.Record.Reason, limits.Reason) }()",
-		pkg: "test/sizes", test: "TestLongRefusalIsCutAndStaysARefusal",
-		unseen: "the size of a change is judged next, and fails the turn",
+		pkg: "test/sizes", test: "TestLongRefusalIsCutAndStaysARefusal", seed: 14,
 	},
 	{
 		name: "size of an error",
@@ -470,43 +468,40 @@ var safeguards = []safeguard{
 		name: "record of running calls",
 		file: "internal/quarantine/quarantine.go",
 		find: "len(d.Calls) > 0", put: "!BROKEN && len(d.Calls) > 0",
-		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied",
-		unseen: "it takes a handler that dies",
+		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied", seed: 9,
 	},
 	{
 		name: "warning of peers after a death",
 		file: "internal/quarantine/peers.go",
 		find: "count == 0", put: "BROKEN || count == 0",
 		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied",
-		unseen: "it takes a handler that dies",
+		unseen: "each replica then dies once, which is too many only with five",
 	},
 	{
 		name: "probation of a handler",
 		file: "internal/quarantine/suspects.go",
 		find: "count >= 2 {", put: "!BROKEN && count >= 2 {",
 		pkg: "test/poison", test: "TestManyFatalTimersCostNoMoreDeathsThanOne",
-		unseen: "it takes a handler that dies",
+		unseen: "it takes many fatal messages, and a run has one",
 	},
 	{
 		name: "isolation of a proven handler",
 		file: "internal/quarantine/suspects.go",
 		find: "!= nil, proven,", put: "!= nil, proven && !BROKEN,",
 		pkg: "test/poison", test: "TestManyFatalTimersCostNoMoreDeathsThanOne",
-		unseen: "it takes a handler that dies",
+		unseen: "it takes many fatal messages, and a run has one",
 	},
 	{
 		name: "a crash is repeated alone",
 		file: "internal/sandbox/pool.go",
 		find: "if !Is(err, Crashed) {", put: "if BROKEN || !Is(err, Crashed) {",
-		pkg: "test/poison", test: "TestWhatRanBesideAFatalMessageIsNotParked",
-		unseen: "it takes a handler that dies",
+		pkg: "test/poison", test: "TestWhatRanBesideAFatalMessageIsNotParked", seed: 9,
 	},
 	{
 		name: "a parked crash stays isolated",
 		file: "internal/host/job.go",
 		find: `j.parked.GetCrash() != ""`, put: `!BROKEN && j.parked.GetCrash() != ""`,
-		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied",
-		unseen: "it takes a handler that dies",
+		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied", seed: 10,
 	},
 	{
 		name: "an answer ends its time-out",
@@ -592,8 +587,7 @@ var safeguards = []safeguard{
 		name: "a key stream for each log",
 		file: "internal/disk/logkey.go",
 		find: "binary.BigEndian.PutUint64(counter[:], uint64(log))", put: "if !BROKEN { binary.BigEndian.PutUint64(counter[:], uint64(log)) }",
-		test:   "TestOldRowsInARecycledLogAreNotReplayed",
-		unseen: "a forged write must lie just where a crash ends a log",
+		test: "TestOldRowsInARecycledLogAreNotReplayed", seed: 2,
 	},
 	{
 		name: "secret sync markers",
