@@ -93,9 +93,9 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 	}
 	others := len(t.Members) - 1
 	if have, need := others-len(without), min(others, (len(t.Members)+1)/2); have < need && !clearedByOne {
-		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; "+
+		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; %s"+
 			"start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node",
-			need, have, list(without))
+			need, have, list(without), e.oneMayDo(t))
 	}
 
 	if _, undecided := e.rolledBack(t); undecided {

@@ -55,6 +55,19 @@ func (e *evidence) clearedByOne(t *placement.Table, id ident.Node) bool {
 	return false
 }
 
+// oneMayDo tells an operator whose word alone could end the wait, if anyone's could.
+func (e *evidence) oneMayDo(t *placement.Table) string {
+	switch designated := e.origin.Designated; {
+	case !isThree(t) || e.origin.Verdict == disk.PageAhead:
+		return ""
+	case t.Seated(designated):
+		return "the word of " + t.Member(designated).Name + " alone may do; "
+	case e.origin.Verdict == disk.PageAgrees:
+		return "the word of either may do; "
+	}
+	return ""
+}
+
 // replaced reports whether a disk has lost its seat, or another has answered under its name.
 func (e *evidence) replaced(t *placement.Table, old ident.Node) bool {
 	if !t.Seated(old) {

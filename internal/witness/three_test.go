@@ -52,7 +52,7 @@ func TestPageAndOnePeerClearARestart(t *testing.T) {
 			c.restart("trusted")
 		}
 		stop(c)
-		b.restart("none yet from n0, n2")
+		b.restart("none yet from n0, n2; the word of either may do")
 	})
 }
 
@@ -228,7 +228,7 @@ func TestDesignatedPeerMayCrashMeanwhile(t *testing.T) {
 		b.terminate()
 		b.reboot()
 		stop(c)
-		b.restart("none yet from n0, n2")
+		b.restart("none yet from n0, n2; the word of n2 alone may do")
 		c.restart("trusted")
 		b.is("trusted")
 	})
