@@ -119,6 +119,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 - [91](91-a-log-that-users-cannot-forge.md) A log that users cannot forge.
 - [92](92-when-every-disk-is-condemned.md) When every disk is condemned: taking back, and salvage.
+- [93](93-restarting-on-three-nodes.md) Restarting one of three nodes on the word of one peer.
 - [94](94-values-that-come-back.md) Acknowledging only what will be read back, and a timer that drifted.
 - [95](95-changing-a-type.md) Changing a type without losing a value.
 - [96](96-one-chain-of-limits.md) One chain of limits on size, from a refusal's reason to a backup's page.
