@@ -2,6 +2,7 @@ package serve_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -14,6 +15,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -321,6 +325,9 @@ func TestDamagedTablesCostOnlyWhatThePlanNames(t *testing.T) {
 			must.Do(t, errors.Join(err, says(report, "is damaged.")))
 
 			plan, whole := op.recover(c), 0
+			if nodes == 1 && !slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.SetAside.Unreadable > 0 }) {
+				t.Error("the plan names no loss")
+			}
 			for i := range shipments {
 				place, err := c.Placement(t.Context(), fmt.Sprint("shipment/", i))
 				must.Do(t, err)
@@ -338,14 +345,18 @@ func TestDamagedTablesCostOnlyWhatThePlanNames(t *testing.T) {
 	}
 }
 
+// damageLargestTable goes by a condemned store's manifest. Its folder may also hold tables
+// that a compaction had replaced, or was still writing, and whose damage harms nothing.
 func damageLargestTable(t *testing.T, n *cluster.Node, at float64) {
-	paths, _ := filepath.Glob(filepath.Join(n.Data(), "store-v1", "*.sst"))
-	size := func(path string) int {
-		info, err := os.Stat(path)
-		must.Do(t, err)
-		return int(info.Size())
-	}
-	damage(t, n, filepath.Base(slices.MaxFunc(paths, func(a, b string) int { return size(a) - size(b) })), at)
+	stores, err := disk.ListCondemned(vfs.Default, n.Data())
+	must.Do(t, err)
+	remains, err := stores[0].Open()
+	must.Do(t, err)
+	levels, err := remains.Rows().(*pebble.DB).SSTables()
+	remains.Close()
+	must.Do(t, err)
+	largest := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
+	damage(t, n, largest.BackingSSTNum.String()+".sst", at)
 }
 
 func TestClusterOfOneTakesItsDiskBack(t *testing.T) {
