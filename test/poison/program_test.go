@@ -63,7 +63,7 @@ func (b Bug) bite() error {
 	case "unprintable":
 		panic(unprintable{})
 	case "overflow":
-		recurse(0)
+		return fmt.Errorf("it came back with %d", recurse(0))
 	case "exit":
 		log.Fatal("the tariff is missing")
 	case "stray panic":
@@ -77,7 +77,12 @@ func (b Bug) bite() error {
 	return nil
 }
 
-func recurse(n int) int { return 1 + recurse(n+1) }
+func recurse(n int) int {
+	if n < 0 {
+		return 0
+	}
+	return 1 + recurse(n+1)
+}
 
 type Box struct {
 	Done    int
