@@ -67,7 +67,7 @@ a tmpfs. Ten runs each, on a machine with a load of 50 on 32 cores. Before, all 
 fifteen took 13.0 s, and a chaos run of 105 faults had a worst wait of 14.4 s. In the latter, the two nodes on that disk took 7 s to
 start, and the wiped one, on a tmpfs, 0.2 s. We take both for a busy disk, but did not trace them.
 
-With the page's check broken, the simulator loses acknowledged messages by seed 37. The claims guard against
+With the page's check broken, the simulator loses acknowledged messages. The claims guard against
 runs that it does not draw, so only their own tests catch those.
 
 ## What is left

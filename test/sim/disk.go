@@ -67,6 +67,11 @@ func (d *disk) restore() {
 	d.edit(func() { d.files = d.backups[d.rand.IntN(len(d.backups))].CrashClone(vfs.CrashCloneCfg{}) })
 }
 
+// restoreLatest goes back to the copy that peers are least likely to know better than.
+func (d *disk) restoreLatest() {
+	d.edit(func() { d.files = d.backups[len(d.backups)-1].CrashClone(vfs.CrashCloneCfg{}) })
+}
+
 // before runs ahead of each operation, and may delay or fail it.
 func (m *mount) before(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() == errorfs.OpIsRead {

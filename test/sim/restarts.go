@@ -95,6 +95,6 @@ func killAllAndWipeOne(k *strike) {
 func restoreAfter(stop func(*machine)) func(*strike) {
 	return downBy(func(m *machine) {
 		stop(m)
-		m.changeDisk((*disk).restore)
+		m.changeDisk((*disk).restoreLatest)
 	})
 }
