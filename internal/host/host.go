@@ -15,7 +15,9 @@ package host
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/fnv"
 	"slices"
 	"sort"
 	"sync"
@@ -105,6 +107,7 @@ type Host struct {
 
 	mu     sync.Mutex
 	closed bool
+	edited chan struct{} // closed when shards is next replaced
 	leads  sync.WaitGroup
 	quit   context.Context
 	stop   context.CancelFunc
@@ -139,6 +142,7 @@ func New(c Config) *Host {
 	h.quit, h.stop = context.WithCancel(context.Background())
 	h.workers.idle = make(chan *activation)
 	h.shards.Store(new([]*shard))
+	h.edited = make(chan struct{})
 	h.metrics = newMetrics(h)
 	h.relay = newRelay(c, h.metrics.delivered)
 	h.leads.Go(func() { h.relay.run(h.quit) })
@@ -210,6 +214,24 @@ func (h *Host) edit(change func([]*shard) []*shard) {
 	shards := change(slices.Clone(*h.shards.Load()))
 	slices.SortFunc(shards, func(a, b *shard) int { return cmp.Compare(a.session.Range().Start, b.session.Range().Start) })
 	h.shards.Store(&shards)
+	close(h.edited)
+	h.edited = make(chan struct{})
+}
+
+// Ranges lists, in order, the slices whose actors this node runs. The version is never zero, and
+// differs whenever a shard has been lost or gained, even by the same node. changed is closed then.
+func (h *Host) Ranges() (ranges []ident.Range, version uint64, changed <-chan struct{}) {
+	h.mu.Lock()
+	shards, changed := *h.shards.Load(), h.edited
+	h.mu.Unlock()
+	sum := fnv.New64a()
+	for _, sh := range shards {
+		if s := sh.session; s.Context().Err() == nil {
+			ranges = append(ranges, s.Range())
+			_ = binary.Write(sum, binary.BigEndian, []uint64{uint64(s.Shard()), uint64(s.Token())})
+		}
+	}
+	return ranges, sum.Sum64() | 1, changed
 }
 
 func (h *Host) shardOf(slice ident.Slice) *shard {

@@ -22,10 +22,12 @@ type call struct {
 	slice    ident.Slice
 	deadline time.Time
 	done     func(*pb.Answer)
-	held     int64 // what it counts for while it is queued
+	tried    time.Time   // when it was last sent
+	held     int64       // what it counts for while it is queued
+	expiry   *time.Timer // which ends that
 	// doubtful is set once a try may have had an effect.
 	doubtful bool
-	// futile is set if it is refused for a stranded shard, and ends when that is back.
+	// futile is set if it is refused for want of a host, and ends when there is one.
 	futile context.Context
 }
 
@@ -59,7 +61,7 @@ func (r *Router) route(c *call) {
 	} else if to := rt.host(); to != 0 {
 		r.try(c, rt, to)
 	} else {
-		rt.wait(c, 0)
+		r.finder.wait(rt, c, 0)
 	}
 }
 
@@ -76,6 +78,7 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 			return
 		}
 	}
+	c.tried = time.Now()
 	r.ask(to, c.request, c.deadline, func(a *pb.Answer) {
 		if a.Outcome == pb.Outcome_DROPPED {
 			a = answerDropped(c.request)
@@ -86,7 +89,7 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 		}
 		c.doubtful = c.doubtful || a.Outcome == pb.Outcome_LOST
 		if time.Now().Before(c.deadline) {
-			rt.wait(c, to)
+			r.finder.wait(rt, c, to)
 		} else {
 			c.fail(errTimedOut)
 		}

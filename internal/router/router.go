@@ -5,9 +5,9 @@
 // failover reaches most clients as a delay, not as an error.
 //
 // The router remembers one host for each shard. When that turns out wrong, the
-// shard's requests queue here while a single search asks the replicas who hosts
-// it now. However many clients are waiting, the cluster sees one question. If the
-// shard is cut off, it sees next to none (stranded.go).
+// shard's requests queue here during a search for the new one (search.go). However
+// many clients wait, and for however many shards, a peer has at most one question
+// from this node, and holds it until it has news (probe.go).
 package router
 
 import (
@@ -15,7 +15,6 @@ import (
 	"encoding/json"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -48,13 +47,10 @@ type Config struct {
 // Router is one node's way to every actor, and other nodes' way to its own.
 type Router struct {
 	Config
-	routes   sync.Map // ident.Shard to *route
-	detours  sync.Map // ident.Node to the ident.Node that last got through to it
-	windows  windows
-	searches atomic.Int64
-	waiting  atomic.Int64
-
-	strandings chan struct{} // tells the watch of a route that is newly stranded
+	routes  sync.Map // ident.Shard to *route
+	detours sync.Map // ident.Node to the ident.Node that last got through to it
+	windows windows
+	finder  *finder
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -64,11 +60,12 @@ type Router struct {
 
 // New makes a router, and registers it with the transport.
 func New(c Config) *Router {
-	r := &Router{Config: c, strandings: make(chan struct{}, 1)}
+	r := &Router{Config: c}
+	r.finder = newFinder(r)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	c.Transport.HandleCall(transport.KindActor, r.handle)
 	c.Transport.HandleCall(transport.KindDetour, r.passOn)
-	r.spawn(r.watchStranded)
+	r.spawn(r.finder.run)
 	return r
 }
 

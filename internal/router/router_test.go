@@ -2,7 +2,6 @@ package router
 
 import (
 	"testing"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -49,23 +48,5 @@ func TestNotAppliedIsNeverSaidAfterADoubtfulTry(t *testing.T) {
 			}
 		}}
 		c.fail(api.Errorf(code, "no"))
-	}
-}
-
-// Mail has 15 s from when its shards can work, and must still be delivered after it wakes.
-func TestMailWakesInOrderAndInGoodTime(t *testing.T) {
-	for shards, want := range map[int]struct{ least, most time.Duration }{
-		8:            {0, 20 * time.Millisecond},
-		4096:         {2 * time.Second, 6 * time.Second},
-		ident.Slices: {2 * time.Second, 6 * time.Second},
-	} {
-		last := want.least
-		for i := range shards {
-			wait := lieIn(i, shards)
-			if wait < last || wait > want.most {
-				t.Fatalf("shard %d of %d waits %v, and the one before %v", i, shards, wait, last)
-			}
-			last = wait
-		}
 	}
 }

@@ -52,11 +52,11 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 // other node's. The request waits its turn in the admission queue, and the answer says for how long.
 func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
 	slice := sliceOf(request)
-	if r.Ready() != nil || !r.Host.Hosts(slice) {
-		done(answerOf(nil, host.ErrNotHost))
+	if probe := request.GetProbe(); probe != nil {
+		r.serveProbe(probe, done)
 		return
-	} else if request.GetProbe() != nil {
-		done(answerOf(new(pb.Answer), nil))
+	} else if r.Ready() != nil || !r.Host.Hosts(slice) {
+		done(answerOf(nil, host.ErrNotHost))
 		return
 	}
 	size := request.SizeVT()

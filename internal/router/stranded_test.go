@@ -19,11 +19,16 @@ import (
 )
 
 // failedDials is how often some nodes have dialled in vain.
-func failedDials(nodes []*memcluster.Node) (sum int) {
+func failedDials(nodes []*memcluster.Node) int {
+	return total(nodes, "keelhaul_transport_failed_dials_total")
+}
+
+// total sums a metric over some nodes.
+func total(nodes []*memcluster.Node, metric string) (sum int) {
 	for _, n := range nodes {
 		_, metrics := n.Get("/metrics")
-		_, rest, _ := strings.Cut(metrics, "\nkeelhaul_transport_failed_dials_total ")
-		count, _ := strconv.Atoi(strings.Fields(rest)[0])
+		_, rest, _ := strings.Cut(metrics, "\n"+metric+" ")
+		count, _ := strconv.Atoi(strings.Fields(rest + " 0")[0])
 		sum += count
 	}
 	return sum

@@ -624,6 +624,13 @@ var safeguards = []safeguard{
 		unseen: "only its drills take backups",
 	},
 	{
+		name: "probes are held until there is news",
+		file: "internal/router/probe.go",
+		find: "if hosted.Version == probe.Known {", put: "if !BROKEN && hosted.Version == probe.Known {",
+		pkg: "internal/router", test: "TestSearchesCostTheReplicasNextToNothingHoweverManyShardsHaveNoHost",
+		unseen: "it takes hundreds of nodes to bury one",
+	},
+	{
 		name: "credit for deliveries of mail",
 		file: "internal/host/credit.go",
 		find: "	if topic <= 0 {", put: "if BROKEN { return 1 << 30, levels }\nif topic <= 0 {",

@@ -120,7 +120,7 @@ func (x Parked_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Parked_Action.Descriptor instead.
 func (Parked_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // Request is work for an actor's host.
@@ -631,9 +631,11 @@ func (x *History) GetLimit() uint32 {
 	return 0
 }
 
-// Probe asks whether the node hosts the actor.
+// Probe asks a node what it hosts. It is a long poll: while that is what the asker knows
+// already, the answer is held back.
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Known         uint64                 `protobuf:"fixed64,1,opt,name=known,proto3" json:"known,omitempty"` // the version of the last Hosted; zero for none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +670,66 @@ func (*Probe) Descriptor() ([]byte, []int) {
 	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *Probe) GetKnown() uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return 0
+}
+
+// Hosted is the slices whose actors a node runs.
+type Hosted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"fixed64,1,opt,name=version,proto3" json:"version,omitempty"`
+	Bounds        []uint32               `protobuf:"varint,2,rep,packed,name=bounds,proto3" json:"bounds,omitempty"` // the start and the end of each range, in order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hosted) Reset() {
+	*x = Hosted{}
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hosted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hosted) ProtoMessage() {}
+
+func (x *Hosted) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hosted.ProtoReflect.Descriptor instead.
+func (*Hosted) Descriptor() ([]byte, []int) {
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Hosted) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Hosted) GetBounds() []uint32 {
+	if x != nil {
+		return x.Bounds
+	}
+	return nil
+}
+
 // ListStuck asks for a page of a shard's parked or refused messages.
 type ListStuck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -679,7 +741,7 @@ type ListStuck struct {
 
 func (x *ListStuck) Reset() {
 	*x = ListStuck{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +753,7 @@ func (x *ListStuck) String() string {
 func (*ListStuck) ProtoMessage() {}
 
 func (x *ListStuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +766,7 @@ func (x *ListStuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStuck.ProtoReflect.Descriptor instead.
 func (*ListStuck) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{6}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListStuck) GetRefused() bool {
@@ -732,7 +794,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +806,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +819,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{7}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Parked) GetId() string {
@@ -784,7 +846,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +858,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +871,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{8}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Await) GetPosition() uint64 {
@@ -830,7 +892,7 @@ type ListActors struct {
 
 func (x *ListActors) Reset() {
 	*x = ListActors{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +904,7 @@ func (x *ListActors) String() string {
 func (*ListActors) ProtoMessage() {}
 
 func (x *ListActors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +917,7 @@ func (x *ListActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActors.ProtoReflect.Descriptor instead.
 func (*ListActors) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{9}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListActors) GetFrom() []byte {
@@ -881,7 +943,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +955,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +968,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{10}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{11}
 }
 
 // Items asks for a page of one of the actor's collections.
@@ -921,7 +983,7 @@ type Items struct {
 
 func (x *Items) Reset() {
 	*x = Items{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +995,7 @@ func (x *Items) String() string {
 func (*Items) ProtoMessage() {}
 
 func (x *Items) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1008,7 @@ func (x *Items) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Items.ProtoReflect.Descriptor instead.
 func (*Items) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{11}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Items) GetCollection() string {
@@ -982,7 +1044,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1056,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1069,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -1043,14 +1105,15 @@ type Answer struct {
 	Saved         uint32                 `protobuf:"varint,8,opt,name=saved,proto3" json:"saved,omitempty"`
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
-	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`                          // where the next page of a list begins
+	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
+	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"` // where the next page of a list begins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1125,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1138,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{13}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1148,6 +1211,13 @@ func (x *Answer) GetWaitedMs() uint32 {
 	return 0
 }
 
+func (x *Answer) GetHosted() *Hosted {
+	if x != nil {
+		return x.Hosted
+	}
+	return nil
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -1198,8 +1268,12 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x04Read\"3\n" +
 	"\aHistory\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"\a\n" +
-	"\x05Probe\"9\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"\x1d\n" +
+	"\x05Probe\x12\x14\n" +
+	"\x05known\x18\x01 \x01(\x06R\x05known\":\n" +
+	"\x06Hosted\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x16\n" +
+	"\x06bounds\x18\x02 \x03(\rR\x06bounds\"9\n" +
 	"\tListStuck\x12\x18\n" +
 	"\arefused\x18\x01 \x01(\bR\arefused\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\"y\n" +
@@ -1227,7 +1301,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xb6\x02\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xe7\x02\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1239,7 +1313,8 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x05saved\x18\b \x01(\rR\x05saved\x12!\n" +
 	"\fbackup_epoch\x18\t \x01(\x04R\vbackupEpoch\x12\x1b\n" +
 	"\twaited_ms\x18\n" +
-	" \x01(\rR\bwaitedMs\x12\x12\n" +
+	" \x01(\rR\bwaitedMs\x12/\n" +
+	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +
@@ -1260,7 +1335,7 @@ func file_internal_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),           // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),     // 1: keelhaul.router.Parked.Action
@@ -1270,15 +1345,16 @@ var file_internal_router_routerpb_router_proto_goTypes = []any{
 	(*Read)(nil),           // 5: keelhaul.router.Read
 	(*History)(nil),        // 6: keelhaul.router.History
 	(*Probe)(nil),          // 7: keelhaul.router.Probe
-	(*ListStuck)(nil),      // 8: keelhaul.router.ListStuck
-	(*Parked)(nil),         // 9: keelhaul.router.Parked
-	(*Await)(nil),          // 10: keelhaul.router.Await
-	(*ListActors)(nil),     // 11: keelhaul.router.ListActors
-	(*Pending)(nil),        // 12: keelhaul.router.Pending
-	(*Items)(nil),          // 13: keelhaul.router.Items
-	(*Detour)(nil),         // 14: keelhaul.router.Detour
-	(*Answer)(nil),         // 15: keelhaul.router.Answer
-	(*journalpb.Mail)(nil), // 16: keelhaul.journal.Mail
+	(*Hosted)(nil),         // 8: keelhaul.router.Hosted
+	(*ListStuck)(nil),      // 9: keelhaul.router.ListStuck
+	(*Parked)(nil),         // 10: keelhaul.router.Parked
+	(*Await)(nil),          // 11: keelhaul.router.Await
+	(*ListActors)(nil),     // 12: keelhaul.router.ListActors
+	(*Pending)(nil),        // 13: keelhaul.router.Pending
+	(*Items)(nil),          // 14: keelhaul.router.Items
+	(*Detour)(nil),         // 15: keelhaul.router.Detour
+	(*Answer)(nil),         // 16: keelhaul.router.Answer
+	(*journalpb.Mail)(nil), // 17: keelhaul.journal.Mail
 }
 var file_internal_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
@@ -1286,20 +1362,21 @@ var file_internal_router_routerpb_router_proto_depIdxs = []int32{
 	5,  // 2: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
 	6,  // 3: keelhaul.router.Request.history:type_name -> keelhaul.router.History
 	7,  // 4: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
-	8,  // 5: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
-	9,  // 6: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
-	10, // 7: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
-	11, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
-	12, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
-	13, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	16, // 11: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	9,  // 5: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
+	10, // 6: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
+	11, // 7: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
+	12, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
+	13, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
+	14, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
+	17, // 11: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
 	1,  // 12: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
 	0,  // 13: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	8,  // 14: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_router_routerpb_router_proto_init() }
@@ -1326,7 +1403,7 @@ func file_internal_router_routerpb_router_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_router_routerpb_router_proto_rawDesc), len(file_internal_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
