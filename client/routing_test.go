@@ -326,3 +326,19 @@ func TestSlowHandshakesDoNotMultiply(t *testing.T) {
 		time.Sleep(5 * time.Second) // for the last of them
 	})
 }
+
+func TestTrialsAreNotSpentOnMessagesWhoseCallersHaveLeft(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Play(standin.Script{Before: func(int, *api.Send) *api.Error { return scripted(api.CodeUnavailable) }})
+		ctx, cancel := context.WithCancel(w.Context())
+		for i := range 1000 {
+			if w.send(ctx, keyOn(0, i), "a", client.AnyOrder); i == 0 {
+				time.Sleep(time.Second) // for the breaker to open
+			}
+		}
+		cancel()
+		w.Play(standin.Script{})
+		w.send(w.Context(), keyOn(0, 0), "b", client.InOrder).want(nil).within(time.Second)
+	})
+}

@@ -233,10 +233,8 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 	} else {
 		s.requests--
 	}
-	if trip := now.Sub(b.left) - f.waited; f.worked && (trip < s.trip || s.trip == 0) {
-		s.trip = max(trip, 1)
-	} else if f.worked {
-		s.trip += (trip - s.trip) / 8 // slowly, as it may be one actor that is slow
+	if f.worked {
+		s.noteTrip(max(now.Sub(b.left)-f.waited, 1), now)
 	}
 	if f.refused {
 		f.waited = max(f.waited, 2*window.Target)
@@ -248,6 +246,19 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 	}
 	s.waited = f.waited
 	s.window.Answered(len(b.calls), b.inFlight, f.waited, now)
+}
+
+// noteTrip follows a rise slowly and a fall at once, since what looked like distance may
+// have been a slow actor or a failover.
+func (s *sender) noteTrip(trip time.Duration, now time.Time) {
+	if s.trip > 0 && trip >= s.trip {
+		s.trip += (trip - s.trip) / 8
+		return
+	}
+	if s.paced.After(now) {
+		s.paced = now.Add(time.Duration(float64(s.paced.Sub(now)) * float64(trip) / float64(s.trip)))
+	}
+	s.trip = trip
 }
 
 func pop[T any](queue *[]*T) *T {

@@ -117,10 +117,13 @@ func (c *Client) stranded(sh *shard) bool {
 // try lets a few of a shard's reads go, and the first message of a few of its lines.
 func (c *Client) try(sh *shard) {
 	sh.resumeReads(trialActors, false)
-	for range min(len(sh.lines), trialActors) {
+	for tried := 0; tried < trialActors && len(sh.lines) > 0; {
 		l := pop(&sh.lines)
-		l.failures = sh.breaker.trials // by which they go round the nodes
-		sh.sender.retries = append(sh.sender.retries, l)
+		if l.queued = l.sendable() != nil; l.queued { // its callers may have left
+			l.failures = sh.breaker.trials // by which they go round the nodes
+			sh.sender.retries = append(sh.sender.retries, l)
+			tried++
+		}
 	}
 	c.stir(sh.sender)
 }

@@ -23,6 +23,8 @@ type safeguard struct {
 
 const soundValues = "its actors store only values that come back"
 
+const clientManners = "without it answers are late, and not wrong"
+
 var safeguards = []safeguard{
 	{
 		name: "token check",
@@ -282,6 +284,41 @@ var safeguards = []safeguard{
 		find: "case k.droppable():", put: "case BROKEN || k.droppable():",
 		test:   "TestDelayedCopyDoesNotOvertakeOnACluster",
 		unseen: "a copy must outlast its retries in a paused node, and then not be rejected as they were",
+	},
+	{
+		name: "a client's window follows the queue",
+		file: "client/dispatch.go",
+		find: "	s.done(b, f, now)", put: "	if BROKEN {\n f.waited = 0\n}\n s.done(b, f, now)",
+		test:   "TestBacklogLeavesRoomForFreshMessages",
+		unseen: clientManners,
+	},
+	{
+		name: "room in a client's window beside stuck actors",
+		file: "client/sender.go",
+		find: "sh.actors < reservedActors", put: "!BROKEN && sh.actors < reservedActors",
+		test:   "TestFullBatchesOfStuckActorsKeepNoOthersOut",
+		unseen: clientManners,
+	},
+	{
+		name: "a far client paces its window",
+		file: "client/sender.go",
+		find: "if s.paced.After(now) &&", put: "if !BROKEN && s.paced.After(now) &&",
+		test:   "TestSendersShareAHost",
+		unseen: clientManners,
+	},
+	{
+		name: "few handshakes at a time",
+		file: "client/sender.go",
+		find: "int(s.connecting.Load()) >= eager", put: "!BROKEN && int(s.connecting.Load()) >= eager",
+		test:   "TestSlowHandshakesDoNotMultiply",
+		unseen: clientManners,
+	},
+	{
+		name: "a client's circuit breaker",
+		file: "client/breaker.go",
+		find: "if b.open || b.worked.After(left) {", put: "if BROKEN || b.open || b.worked.After(left) {",
+		test:   "TestStrandedShardSlowsNoOther",
+		unseen: clientManners,
 	},
 	{
 		name: "wait for the predecessor",
