@@ -20,7 +20,7 @@ import (
 // carried a good token. The lobby has lobbySize places. What a request may do is still
 // for the server's handler to decide. admit is called before each connection enters.
 func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize int, admit func(), out *slog.Logger) net.Listener {
-	d := &door{Listener: inner, admit: admit, lobby: Lobby{size: lobbySize}, out: out, warnings: rate.Sometimes{Interval: warnEvery}}
+	d := &door{Listener: inner, admit: admit, lobby: NewLobby(lobbySize, tlsGrace), out: out, warnings: rate.Sometimes{Interval: warnEvery}}
 	server.ErrorLog = log.New(d, "", 0)
 	server.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
 		return context.WithValue(ctx, visitKey{}, visitUnder(c))
@@ -64,7 +64,7 @@ type visitKey struct{}
 type door struct {
 	net.Listener
 	admit    func()
-	lobby    Lobby
+	lobby    *Lobby
 	out      *slog.Logger
 	warnings rate.Sometimes
 }

@@ -18,7 +18,7 @@ const handshakeTimeout = 5 * time.Second
 type listener struct {
 	net.Listener
 	network  *network
-	lobby    Lobby
+	lobby    *Lobby
 	arrivals chan arrival
 
 	ctx     context.Context // ends at Close
@@ -36,7 +36,7 @@ func (n *network) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{Listener: inner, network: n, lobby: Lobby{size: n.env.Files.Lobby()}, arrivals: make(chan arrival)}
+	l := &listener{Listener: inner, network: n, lobby: NewLobby(n.env.Files.Lobby(), tlsGrace), arrivals: make(chan arrival)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.running.Go(l.run)
 	return l, nil

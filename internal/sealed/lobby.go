@@ -8,22 +8,26 @@ import (
 )
 
 const (
-	// grace is how long a connection that has proved nothing is safe from being closed to make room.
-	grace     = time.Second
+	// tlsGrace is the grace of a connection that must get through a TLS handshake.
+	tlsGrace  = time.Second
 	lobbyPoll = 10 * time.Millisecond
 )
 
-// Lobby holds the connections of one port that have yet to show a key or a token.
+// Lobby holds the connections of one port that have yet to say who they are.
 //
 // When it is full the oldest is closed: to turn away the newest would let a few
 // slow strangers lock everyone out. But a burst of honest clients must not close
 // each other's either, so a newcomer waits until the oldest has had its grace.
 type Lobby struct {
 	size   int
+	grace  time.Duration
 	mu     sync.Mutex
 	queue  list.List // of guest, oldest first
 	places map[net.Conn]*list.Element
 }
+
+// NewLobby returns a lobby of that many places. For its grace, a connection is safe from being closed to make room.
+func NewLobby(size int, grace time.Duration) *Lobby { return &Lobby{size: size, grace: grace} }
 
 type guest struct {
 	conn  net.Conn
@@ -43,7 +47,7 @@ func (l *Lobby) tryEnter(c net.Conn) bool {
 	defer l.mu.Unlock()
 	if l.queue.Len() >= l.size {
 		oldest := l.queue.Front().Value.(guest)
-		if time.Since(oldest.since) < grace {
+		if time.Since(oldest.since) < l.grace {
 			return false
 		}
 		l.remove(oldest.conn)

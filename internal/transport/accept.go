@@ -1,13 +1,11 @@
 package transport
 
 import (
-	"container/list"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os"
-	"sync"
 	"time"
 )
 
@@ -43,13 +41,15 @@ func (t *Transport) accept() {
 // serve is the whole life of a connection that a peer opened.
 func (t *Transport) serve(c *conn) {
 	defer c.Close()
-	place := t.lobby.enter(c, t.cfg.Env.Files.Lobby())
+	t.lobby.Enter(c)
+	c.SetDeadline(time.Now().Add(admitTimeout))
 	h, err := t.admit(c)
-	t.lobby.leave(place)
+	c.SetDeadline(time.Time{})
+	t.lobby.Leave(c)
 	switch {
 	case err == io.EOF: // a port check, or a dialler that gave up
 		return
-	case errors.Is(err, os.ErrDeadlineExceeded):
+	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, net.ErrClosed):
 		t.reject(c, errors.New("it was too slow to finish the handshake"))
 		return
 	case err != nil:
@@ -75,28 +75,4 @@ func (t *Transport) reject(c *conn, why error) {
 		t.metrics.rejected.Inc()
 		t.warnings.warn("rejected a connection to the cluster port", "from", c.RemoteAddr(), "err", why)
 	}
-}
-
-// lobby bounds the handshakes under way, in time and in number. When it is full
-// the oldest goes: turning away the newest would let a few slow strangers lock
-// out every real peer.
-type lobby struct {
-	mu      sync.Mutex
-	waiting list.List // of net.Conn
-}
-
-func (l *lobby) enter(c net.Conn, size int) *list.Element {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.waiting.Len() >= size {
-		l.waiting.Remove(l.waiting.Front()).(net.Conn).SetDeadline(time.Now())
-	}
-	c.SetDeadline(time.Now().Add(admitTimeout))
-	return l.waiting.PushBack(c)
-}
-
-func (l *lobby) leave(place *list.Element) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting.Remove(place).(net.Conn).SetDeadline(time.Time{})
 }

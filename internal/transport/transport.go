@@ -32,6 +32,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/sealed"
 )
 
 // Kind says which handler a payload is for. The numbers are on the wire:
@@ -107,8 +108,8 @@ type Transport struct {
 	warnings  throttledLog
 	watchdog  watchdog
 	greetings greetings
-	lobby     lobby
-	peers     sync.Map // ident.Node to *peer
+	lobby     *sealed.Lobby // without grace: a hello takes no round trip, and with keys no stranger gets this far
+	peers     sync.Map      // ident.Node to *peer
 
 	// Written only before Start.
 	onPost   [256]func(ident.Node, []byte)
@@ -136,6 +137,7 @@ func New(cfg Config) (*Transport, error) {
 		warnings: throttledLog{log: cfg.Env.Log},
 		watchdog: watchdog{wake: make(signal, 1), pulse: cfg.Env.Pulse},
 		started:  make(chan struct{}),
+		lobby:    sealed.NewLobby(cfg.Env.Files.Lobby(), 0),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.spawn(func() { t.watchdog.run(t.ctx) })
