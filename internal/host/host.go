@@ -116,6 +116,7 @@ type Host struct {
 // New makes a host that has no shards yet.
 func New(c Config) *Host {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, 128<<20)
+	c.Workspace = cmp.Or(c.Workspace, 64<<20)
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	c.Memory = cmp.Or(c.Memory, admission.NewBudget(96<<20))
@@ -127,13 +128,13 @@ func New(c Config) *Host {
 	}
 	h := &Host{
 		Config: c, services: map[string]service{},
-		workspace: newWorkspace(cmp.Or(c.Workspace, 64<<20)), forecasts: map[*app.Handler]*forecast{},
+		workspace: newWorkspace(c.Workspace), forecasts: map[*app.Handler]*forecast{},
 		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	for _, typ := range c.Types {
 		for _, handler := range typ.Handlers {
-			h.forecasts[handler] = newForecast()
+			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
 		}
 	}
 	for name, s := range c.Services {

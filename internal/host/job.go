@@ -53,6 +53,7 @@ type job struct {
 	held  admission.Claim // what it was admitted at
 	to    *activation     // once it is admitted
 	work  admission.Claim // on the workspace
+	run   run             // of its handler
 	done  func(api.Ack, error)
 }
 

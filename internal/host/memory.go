@@ -2,9 +2,7 @@ package host
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -153,57 +151,6 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 		return journal.ErrEnded
 	}
 	return errTooLate
-}
-
-const (
-	// forecastTurns is about how many turns a forecast remembers a large one for.
-	forecastTurns = 256
-	// firstRunAlone is the longest that a handler's first run keeps its others waiting.
-	firstRunAlone = 250 * time.Millisecond
-)
-
-// forecast is how much a handler writes beyond the state and the message that it is given.
-//
-// That is known only afterwards. To reserve the limit would allow a handful of turns at
-// once, so a turn reserves the most that its handler has lately needed.
-type forecast struct {
-	bytes atomic.Int64
-
-	begun, known atomic.Bool
-	learn        func() // sets known, and closes learnt
-	learnt       chan struct{}
-}
-
-func newForecast() *forecast {
-	f := &forecast{learnt: make(chan struct{})}
-	f.learn = sync.OnceFunc(func() {
-		f.known.Store(true)
-		close(f.learnt)
-	})
-	return f
-}
-
-// get waits for the outcome of the handler's first run on this node, unless this is to be it.
-func (f *forecast) get() int {
-	if !f.known.Load() && f.begun.Swap(true) {
-		select {
-		case <-f.learnt:
-		case <-time.After(firstRunAlone):
-			f.learn()
-		}
-	}
-	return int(f.bytes.Load())
-}
-
-func (f *forecast) observe(bytes int) {
-	for {
-		old := f.bytes.Load()
-		next := max(int64(bytes), old-old/forecastTurns)
-		if next == old || f.bytes.CompareAndSwap(old, next) {
-			break
-		}
-	}
-	f.learn()
 }
 
 // keep has a read's result counted until ctx ends, by when the caller has passed it on.

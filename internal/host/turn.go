@@ -57,7 +57,9 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	}
 	forecast, given := a.shard.forecasts[handler], len(j.body)+len(j.result.GetData())
-	if err := a.reserve(j, given+forecast.get()); err != nil {
+	j.run = forecast.begin(a.shard.TurnTimeout)
+	if err := a.reserve(j, given+int(forecast.bytes.Load())); err != nil {
+		j.run.cancel()
 		return err
 	}
 	a.traceTurn(j)
@@ -69,7 +71,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if err == errOverran {
 		return err // the job and the activation are another goroutine's by now
 	}
-	forecast.observe(out.Size() - given)
+	j.run.end(out.Size() - given)
 	if out.Ends {
 		err = a.cancelTimers(&out)
 	}

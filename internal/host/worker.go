@@ -125,6 +125,7 @@ func (w *worker) countHung(delta int) {
 // replace fails the job, and carries on in place of the goroutine that was running it.
 func (w *worker) replace(why error) {
 	a, j := w.activation, w.job
+	j.run.cancel()
 	a.turnAway(j, a.failed(j, why))
 	a.shard.workers.work(a)
 }

@@ -112,7 +112,7 @@ func (s *Session) Routes(in Stretch, limit int) (routes []Route, err error) {
 	if bytes.Compare(in.span.Start, in.span.End) >= 0 {
 		return nil, s.checked(nil)
 	}
-	err = walk(s.DB, in.span, func(it *pebble.Iterator) error {
+	err = s.walk(in.span, func(it *pebble.Iterator) error {
 		for ok := it.First(); ok && len(routes) < limit; {
 			from, name, okFrom := cutActor(it.Key()[min(sliceKeyLen+topicLen, len(it.Key())):])
 			to, number, okTo := cutActor(name)
@@ -132,7 +132,7 @@ func (s *Session) Routes(in Stretch, limit int) (routes []Route, err error) {
 // there is more. The run ends once it has that many pieces, or bytes in their bodies.
 func (s *Session) Outbox(r Route, first uint64, pieces, bytes int) (run []*pb.Mail, more bool, err error) {
 	pieces, bytes = min(pieces, MaxMails), min(bytes, limits.MailFull)
-	err = walk(s.DB, outboxSpan(r, first), func(it *pebble.Iterator) error {
+	err = s.walk(outboxSpan(r, first), func(it *pebble.Iterator) error {
 		for more = it.First(); more; more = it.Next() {
 			number := binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
 			if len(run) > 0 && (len(run) >= pieces || bytes <= 0 || number != run[len(run)-1].Number+1) {

@@ -162,6 +162,11 @@ func (s *Session) get(key []byte, m codec.Message) (found bool, err error) {
 	return found, err
 }
 
+// walk is a bounded read of a span.
+func (s *Session) walk(rows replication.Span, f func(*pebble.Iterator) error) error {
+	return s.bounded(func() error { return walk(s.DB, rows, f) })
+}
+
 // checked passes judgement on a read of the disk. A replica's rows may be
 // replaced once its Lead is over, so only what was read before that counts.
 func (s *Session) checked(err error) error {

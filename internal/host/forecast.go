@@ -1,0 +1,97 @@
+package host
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// forecastTurns is about how many turns a forecast remembers a large one for.
+	forecastTurns = 256
+	// workspacePerRun sets how many runs of a handler may be under way. It is about the most that one writes.
+	workspacePerRun = 8 << 20
+	// quickRun is the longest that a handler takes if it only computes, on little data.
+	quickRun = time.Millisecond
+	// maxPlaceWait is longer than it takes to compute the largest output.
+	maxPlaceWait = 250 * time.Millisecond
+)
+
+// forecast is how much a handler writes beyond the state and the message that it is given.
+//
+// That is known only afterwards. To reserve the limit would allow a turn or two at once, so a
+// turn reserves the most that its handler has lately needed. It may be wrong, and Go would
+// begin a thousand runs before the first had ended to say so. Hence only a few run at once.
+//
+// That costs a quick handler nothing. But no actor may wait for a slow one, so once a run has
+// had to wait long, the handler counts as slow: its forecast is trusted, and any number may run.
+type forecast struct {
+	bytes  atomic.Int64
+	places chan struct{}
+
+	born      time.Time
+	slowUntil atomic.Int64 // since born
+}
+
+func newForecast(places int) *forecast {
+	return &forecast{places: make(chan struct{}, places), born: time.Now()}
+}
+
+// run is one run of a handler.
+type run struct {
+	forecast *forecast
+	placed   bool
+	began    time.Duration
+}
+
+// begin waits until a run may begin. No run lasts longer than timeout.
+func (f *forecast) begin(timeout time.Duration) run {
+	now := time.Since(f.born)
+	if f.slow(now) {
+		return run{f, false, now}
+	}
+	select {
+	case f.places <- struct{}{}:
+		return run{f, true, now}
+	default:
+	}
+	patience := time.NewTimer(maxPlaceWait)
+	defer patience.Stop()
+	placed := false
+	select {
+	case f.places <- struct{}{}:
+		if now = time.Since(f.born); f.slow(now) {
+			<-f.places // and so all who wait go on
+		} else {
+			placed = true
+		}
+	case <-patience.C:
+		now = time.Since(f.born)
+		f.slowUntil.Store(int64(now + timeout))
+	}
+	return run{f, placed, now}
+}
+
+func (f *forecast) slow(now time.Duration) bool { return int64(now) < f.slowUntil.Load() }
+
+// end notes what the run wrote. A slow handler stays so for as long again as the run took.
+func (r run) end(bytes int) {
+	f := r.forecast
+	for {
+		old := f.bytes.Load()
+		next := max(int64(bytes), old-old/forecastTurns)
+		if next == old || f.bytes.CompareAndSwap(old, next) {
+			break
+		}
+	}
+	if now := time.Since(f.born); now-r.began > quickRun && f.slow(now) {
+		f.slowUntil.Store(max(f.slowUntil.Load(), int64(2*now-r.began)))
+	}
+	r.cancel()
+}
+
+// cancel ends a run that has shown nothing.
+func (r run) cancel() {
+	if r.placed {
+		<-r.forecast.places
+	}
+}
