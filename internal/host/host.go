@@ -15,7 +15,9 @@ package host
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/fnv"
 	"slices"
 	"sort"
 	"sync"
@@ -105,6 +107,7 @@ type Host struct {
 
 	mu     sync.Mutex
 	closed bool
+	edited chan struct{} // closed when shards is next replaced
 	leads  sync.WaitGroup
 	quit   context.Context
 	stop   context.CancelFunc
@@ -113,6 +116,7 @@ type Host struct {
 // New makes a host that has no shards yet.
 func New(c Config) *Host {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, 128<<20)
+	c.Workspace = cmp.Or(c.Workspace, 64<<20)
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	c.Memory = cmp.Or(c.Memory, admission.NewBudget(96<<20))
@@ -124,13 +128,13 @@ func New(c Config) *Host {
 	}
 	h := &Host{
 		Config: c, services: map[string]service{},
-		workspace: newWorkspace(cmp.Or(c.Workspace, 64<<20)), forecasts: map[*app.Handler]*forecast{},
+		workspace: newWorkspace(c.Workspace), forecasts: map[*app.Handler]*forecast{},
 		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	for _, typ := range c.Types {
 		for _, handler := range typ.Handlers {
-			h.forecasts[handler] = newForecast()
+			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
 		}
 	}
 	for name, s := range c.Services {
@@ -139,6 +143,7 @@ func New(c Config) *Host {
 	h.quit, h.stop = context.WithCancel(context.Background())
 	h.workers.idle = make(chan *activation)
 	h.shards.Store(new([]*shard))
+	h.edited = make(chan struct{})
 	h.metrics = newMetrics(h)
 	h.relay = newRelay(c, h.metrics.delivered)
 	h.leads.Go(func() { h.relay.run(h.quit) })
@@ -210,6 +215,24 @@ func (h *Host) edit(change func([]*shard) []*shard) {
 	shards := change(slices.Clone(*h.shards.Load()))
 	slices.SortFunc(shards, func(a, b *shard) int { return cmp.Compare(a.session.Range().Start, b.session.Range().Start) })
 	h.shards.Store(&shards)
+	close(h.edited)
+	h.edited = make(chan struct{})
+}
+
+// Ranges lists, in order, the slices whose actors this node runs. The version is never zero, and
+// differs whenever a shard has been lost or gained, even by the same node. changed is closed then.
+func (h *Host) Ranges() (ranges []ident.Range, version uint64, changed <-chan struct{}) {
+	h.mu.Lock()
+	shards, changed := *h.shards.Load(), h.edited
+	h.mu.Unlock()
+	sum := fnv.New64a()
+	for _, sh := range shards {
+		if s := sh.session; s.Context().Err() == nil {
+			ranges = append(ranges, s.Range())
+			_ = binary.Write(sum, binary.BigEndian, []uint64{uint64(s.Shard()), uint64(s.Token())})
+		}
+	}
+	return ranges, sum.Sum64() | 1, changed
 }
 
 func (h *Host) shardOf(slice ident.Slice) *shard {
