@@ -129,7 +129,7 @@ func Crash(status, printed string) *Failure {
 }
 
 // Main is the whole life of a child that [Self] has started. It ends the process when
-// the parent hangs up or dies, or when the heap has passed that many bytes.
+// the parent hangs up or dies, or when the heap has grown by that many bytes.
 func Main(p Program, random *rand.Rand, memory int64) {
 	// A signal to the whole group is for the parent, which may need this process to the end.
 	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
@@ -138,7 +138,8 @@ func Main(p Program, random *rand.Rand, memory int64) {
 	_ = os.Unsetenv(variable)
 	syscall.CloseOnExec(3)
 	syscall.CloseOnExec(4)
-	go limitHeap(memory)
+	runtime.GC()
+	go limitHeap(heapBytes(), memory)
 	Serve(struct {
 		io.Reader
 		io.Writer
@@ -146,12 +147,18 @@ func Main(p Program, random *rand.Rand, memory int64) {
 	os.Exit(0)
 }
 
-// limitHeap makes a hard limit of Go's soft one.
-func limitHeap(limit int64) {
-	debug.SetMemoryLimit(limit / 2)
+func heapBytes() int64 {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(heap)
+	return int64(heap[0].Value.Uint64())
+}
+
+// limitHeap makes a hard limit of Go's soft one. The base is what the program loaded as it
+// started, for which no call must be blamed.
+func limitHeap(base, limit int64) {
+	debug.SetMemoryLimit(base + limit/2)
 	for range time.Tick(10 * time.Millisecond) {
-		if metrics.Read(heap); heap[0].Value.Uint64() > uint64(limit) {
+		if heapBytes() > base+limit {
 			stacks := make([]byte, maxLastWords)
 			fmt.Fprintf(os.Stderr, "fatal error: out of memory: over the sandbox's %d MiB\n\n%s", limit>>20, stacks[:runtime.Stack(stacks, true)])
 			os.Exit(2)

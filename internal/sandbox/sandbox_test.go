@@ -22,11 +22,18 @@ var program = Program{Types: app.Registry{"t": {Handlers: map[string]*app.Handle
 			time.Sleep(time.Millisecond)
 		}
 	}},
+	"nap": {Run: func(app.Input) (app.Output, error) {
+		time.Sleep(300 * time.Millisecond)
+		return app.Output{}, nil
+	}},
 	"block": {Run: func(app.Input) (app.Output, error) { select {} }},
 }}}}
 
 func TestMain(m *testing.M) {
 	if IsChild() {
+		if os.Getenv("LARGE_SETUP") != "" {
+			hoard = append(hoard, make([]byte, 100<<20))
+		}
 		Main(program, rand.New(rand.NewPCG(1, 2)), 64<<20)
 	}
 	os.Exit(m.Run())
@@ -44,6 +51,15 @@ func TestRunawayAllocationIsACrash(t *testing.T) {
 	}
 	if r, err := pool.Run(t.Context(), handler("echo"), time.Minute); err != nil || len(r.Output.State.Data) != 200 {
 		t.Errorf("the next call got %+v, %v", r, err)
+	}
+}
+
+func TestWhatTheProgramLoadsAtItsStartIsNoCallsFault(t *testing.T) {
+	t.Setenv("LARGE_SETUP", "1")
+	pool := NewPool(Self)
+	defer pool.Close()
+	if _, err := pool.Run(t.Context(), handler("nap"), time.Minute); err != nil {
+		t.Error(err)
 	}
 }
 
