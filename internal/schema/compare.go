@@ -172,8 +172,15 @@ func findEquality(t reflect.Type) equality {
 		return func(a, b reflect.Value) bool {
 			return a.Addr().Interface().(*time.Time).Equal(*b.Addr().Interface().(*time.Time))
 		}
+	case t.ConvertibleTo(timeType): // a time in a format of the program's own, which has lost the method
+		return func(a, b reflect.Value) bool {
+			return a.Convert(timeType).Interface().(time.Time).Equal(b.Convert(timeType).Interface().(time.Time))
+		}
 	case t == rawType || t == numberType: // encoding/json compacts the one, and writes 0 for the other if it is empty
 		return func(a, b reflect.Value) bool {
+			if a.Len() == 0 && b.Len() == 0 { // omitempty has left it out
+				return true
+			}
 			first, _ := json.Marshal(a.Interface())
 			second, _ := json.Marshal(b.Interface())
 			return bytes.Equal(first, second)

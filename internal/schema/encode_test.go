@@ -243,3 +243,29 @@ func TestBinaryStateThatWouldNotComeBackIsRefused(t *testing.T) {
 	wantError(t, "renamed", DecodeState([]byte(`{"Amount":7}`), new(jsonInside)), "renamed or retyped")
 	wantError(t, "added", DecodeState([]byte(`{"note":"n"}`), new(jsonInside)), "")
 }
+
+// millis is a time that is stored as a number.
+type millis time.Time
+
+func (m millis) MarshalJSON() ([]byte, error) { return json.Marshal(time.Time(m).UnixMilli()) }
+
+func (m *millis) UnmarshalJSON(data []byte) error {
+	var ms int64
+	err := json.Unmarshal(data, &ms)
+	*m = millis(time.UnixMilli(ms))
+	return err
+}
+
+func TestOrdinaryValuesAreNotTakenForLosses(t *testing.T) {
+	type note struct {
+		At    millis
+		Extra json.RawMessage `json:",omitempty"`
+	}
+	at := time.Date(2020, 1, 2, 3, 4, 5, 0, time.UTC)
+	if _, err := Encode(note{millis(at), json.RawMessage{}}); err != nil {
+		t.Error(err)
+	}
+	if _, err := Encode(note{At: millis(at.Add(time.Nanosecond))}); err == nil {
+		t.Error("a time lost its nanoseconds")
+	}
+}
