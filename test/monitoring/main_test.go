@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"log"
 	"net/http"
 	"os"
 	"os/exec"
@@ -27,7 +28,8 @@ const patience = 90 * time.Second
 // The test program doubles as a node, since no handler of Parcelwise fails.
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
-		keelhaul.Main(actor.Define("note", actor.Holds(lines), actor.On[write]("write"), actor.On[mend]("mend"), actor.On[file]("file", actor.Internal)))
+		keelhaul.Main(actor.Define("note", actor.Holds(lines), actor.On[write]("write"), actor.On[mend]("mend"), actor.On[file]("file", actor.Internal),
+			actor.On[doom]("doom")))
 	}
 	os.Exit(m.Run())
 }
@@ -62,6 +64,17 @@ func (m file) Apply(t *actor.Turn[note]) error {
 	if !t.State.Mended {
 		panic(m.Text)
 	}
+	return nil
+}
+
+// doom sets a timer that ends its process.
+type doom struct{ Due bool }
+
+func (m doom) Apply(t *actor.Turn[note]) error {
+	if m.Due {
+		log.Fatal(markup)
+	}
+	t.SetTimer("doom", time.Second, doom{Due: true})
 	return nil
 }
 
