@@ -7,22 +7,22 @@ import (
 )
 
 const (
-	// maxAlone children at a time each run a single call. Any of them may use all the
-	// memory that it is allowed.
-	maxAlone = 2
+	// maxRepeating children at a time repeat calls after a crash. Any of them may use all
+	// the memory that it is allowed.
+	maxRepeating = 2
 	// keepIdle spares a trickle of calls the start of a process each.
 	keepIdle = 10 * time.Second
 )
 
 // Pool makes calls in child processes, and finds out which call ends one.
 //
-// Most suspects are innocent, so they share one child. If that dies, each call that was
-// in it is repeated in a child of its own, and only one that ends that child too has
+// Most suspects are innocent, so they share one child. If that dies, the calls that were
+// in it are repeated in ever smaller groups, and only one that ends a child of its own has
 // crashed. Repeating is safe: a handler's run has no effect until the parent journals
 // it, and a provider gets the same key.
 type Pool struct {
-	launch Launch
-	alone  chan struct{}
+	launch    Launch
+	repeating chan struct{}
 
 	mu     sync.Mutex
 	shared *sharedChild // nil if there is none that takes calls
@@ -32,10 +32,13 @@ type sharedChild struct {
 	*child
 	users int
 	idle  *time.Timer
+	split split
 }
 
 // NewPool starts no process until it is used.
-func NewPool(launch Launch) *Pool { return &Pool{launch: launch, alone: make(chan struct{}, maxAlone)} }
+func NewPool(launch Launch) *Pool {
+	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating)}
+}
 
 // Run is [Program.Run] in a child. It can also end with [ErrUnavailable], or ctx's error.
 func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
@@ -48,19 +51,14 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Retu
 	if !Is(err, Crashed) {
 		return r, err
 	}
-
-	select {
-	case p.alone <- struct{}{}:
-		defer func() { <-p.alone }()
-	case <-ctx.Done():
-		return Return{}, ctx.Err()
+	for from := &shared.split; ; {
+		g := p.enlist(from)
+		r, err = g.run(ctx, call, timeout)
+		if alone := p.discharge(g); alone || !Is(err, Crashed) {
+			return r, err
+		}
+		from = &g.split
 	}
-	own, err := start(p.launch)
-	if err != nil {
-		return Return{}, err
-	}
-	defer own.process.Kill()
-	return own.run(ctx, call, timeout)
 }
 
 func (p *Pool) join() (*sharedChild, error) {
