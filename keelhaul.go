@@ -97,7 +97,8 @@ type Node struct {
 	// Isolate lets the node start this program again, with the same arguments, as a sandbox
 	// for code that is suspected of having crashed it. In that process Run serves the node's
 	// calls and then exits. So whatever the program does before Run must be harmless to do
-	// twice, or be left out if [Sandboxed]. [Main] and [App] set it.
+	// twice, or be left out if [Sandboxed]. [Main] and [App] set it. The node also
+	// takes over [runtime/debug.SetCrashOutput].
 	//
 	// Without it, a message that was running at three deaths is taken to be their cause.
 	Isolate bool
@@ -154,7 +155,7 @@ func (n Node) Run(ctx context.Context) error {
 	}
 	var launch sandbox.Launch
 	if n.Isolate {
-		launch = sandbox.Self
+		launch, e.KeepCrash = sandbox.Self, env.KeepCrash
 	}
 	page, release, err := cmp.Or(env.RunDir(n.RunDir), env.DefaultRunDir).Reserve(n.Data)
 	switch {

@@ -39,6 +39,8 @@ type Env struct {
 	// it with zeros. What is stored there outlives the process, however that ends, at the
 	// cost of a store to memory. It need not outlive the machine's power. May be nil.
 	Map func(path string, size int) (memory []byte, unmap func(), err error)
+	// KeepCrash is [KeepCrash] in a process that is the node's own, and otherwise nil.
+	KeepCrash func(path string) (last string, err error)
 }
 
 // Network opens TCP and UDP sockets. Addresses are "host:port".

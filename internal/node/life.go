@@ -149,6 +149,7 @@ func (l *life) live(ctx context.Context) error {
 	}()
 	l.chores.Go(func() { l.rest(living) })
 	l.chores.Go(func() { l.watchShards(living) })
+	l.chores.Go(func() { l.spreadProofs(living) })
 	spinning := make(chan error, 1)
 	go func() {
 		spinning <- l.quarantine.AwaitSpinning(living, l.cfg.Cores)
@@ -173,6 +174,17 @@ func (l *life) live(ctx context.Context) error {
 // warnPeers tells the nodes that may host this one's actors which code is suspect.
 func (l *life) warnPeers() {
 	l.quarantine.Warn(l.transport, slices.Sorted(maps.Keys(l.directory.Table().ReplicaPeers(l.self.ID))))
+}
+
+func (l *life) spreadProofs(ctx context.Context) {
+	for {
+		select {
+		case <-l.quarantine.Proved():
+			l.warnPeers()
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // end stops the parts, those that use another before it.

@@ -43,6 +43,10 @@ func (q *Quarantine) Warn(t *transport.Transport, peers []ident.Node) {
 	calls.Wait()
 }
 
+// Proved signals when code has been proven deadly. Peers should then be warned, since
+// they host other actors that run it, and this one after the next handover.
+func (q *Quarantine) Proved() <-chan struct{} { return q.proved }
+
 // history returns a value that never changes.
 func (q *Quarantine) history() *pb.History {
 	q.mu.Lock()

@@ -23,6 +23,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +34,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/env"
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
@@ -55,10 +57,30 @@ type Call struct {
 
 func (c *Call) id() callID {
 	var buffer [256]byte
-	b := appendText(appendText(append(buffer[:0], byte(c.Role)), c.Name), c.Part)
+	b := appendCode(buffer[:0], c.Code)
 	code := xxhash.Sum64(b)
 	b = binary.AppendUvarint(appendText(appendText(b, c.Input.Actor.Key), c.Source), c.Number)
 	return callID{code, max(xxhash.Sum64(b), 1)}
+}
+
+// view is the call that only reads the state which a handler's call was given.
+func (c *Call) view() *Call {
+	in := app.Input{Actor: c.Input.Actor, State: c.Input.State}
+	return &Call{Call: sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: c.Name}, Input: in}}
+}
+
+// reader names the code that reads the call's state: a type's Migrate functions and
+// unmarshalers. It is that of the type's view, and each of its handlers runs it too.
+func (c *Call) reader() uint64 {
+	if c.Role != sandbox.Handler {
+		return 0
+	}
+	var buffer [128]byte
+	return xxhash.Sum64(appendCode(buffer[:0], sandbox.Code{Role: sandbox.View, Name: c.Name}))
+}
+
+func appendCode(b []byte, c sandbox.Code) []byte {
+	return appendText(appendText(append(b, byte(c.Role)), c.Name), c.Part)
 }
 
 func appendText(b []byte, text string) []byte {
@@ -83,6 +105,7 @@ type Quarantine struct {
 	pool     *sandbox.Pool // nil if there is no sandbox
 	recorder recorder
 	overran  chan struct{} // a call has been abandoned
+	proved   chan struct{} // there is proof that peers may lack
 
 	isolated, crashed prometheus.Counter
 	complaint         rate.Sometimes
@@ -106,7 +129,7 @@ func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
 		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{},
-		overran: make(chan struct{}, 1), complaint: rate.Sometimes{Interval: time.Minute},
+		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), complaint: rate.Sometimes{Interval: time.Minute},
 		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were made in a child process."}),
 		crashed:  metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_crashes_total", Help: "Those of them that crashed it."}),
 	}
@@ -115,7 +138,11 @@ func Open(c Config) *Quarantine {
 	}
 	q.recorder = newRecorder(mapFile(c))
 	deaths := q.recorder.load().Deaths
-	if d := q.recorder.running(); len(d.Calls) > 0 {
+	d := q.recorder.running()
+	if crashedOutsideCall(c) {
+		addCalls(d, q.recorder.returned[:])
+	}
+	if len(d.Calls) > 0 {
 		d.Id, d.TimeMs = c.Env.Rand.Uint64(), c.Env.Now().UnixMilli()
 		deaths = append(deaths, d)
 		c.Env.Log.Warn("this node died while it ran the application's code; those calls are now suspects", "calls", len(d.Calls), "sandbox", q.pool != nil)
@@ -123,6 +150,21 @@ func Open(c Config) *Quarantine {
 	q.learn(deaths...)
 	q.recorder.clear()
 	return q
+}
+
+// crashedOutsideCall reports whether Go ended the last process on a goroutine that was in
+// no call. A call may have started that one and returned, and its turn may not be saved yet.
+func crashedOutsideCall(c Config) bool {
+	if c.File == "" || c.Env.KeepCrash == nil {
+		return false
+	}
+	report, err := c.Env.KeepCrash(c.File + "-crash")
+	if err != nil {
+		c.Env.Log.Error("if a goroutine that a handler has started crashes this node, the node may not know which handler", "err", err)
+	}
+	_, stacks, crashed := strings.Cut(report, "\ngoroutine ")
+	culprit, _, _ := strings.Cut(stacks, "\n\n") // Go prints it first
+	return crashed && !inCall(culprit)
 }
 
 // mapFile never unmaps, since an abandoned call may return at any time and free its slot.
@@ -157,7 +199,7 @@ func (q *Quarantine) learn(deaths ...*pb.Death) {
 // for a call that [Quarantine.Divert] has passed.
 func (q *Quarantine) Run(ctx context.Context, c *Call) (sandbox.Return, error) {
 	id := c.id()
-	defer q.recorder.enter(id).leave(id)
+	defer q.recorder.leave(q.recorder.enter(id), id)
 	return q.program.Run(ctx, &c.Call)
 }
 
@@ -178,9 +220,12 @@ func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration)
 	if !c.Crashed && !q.wary.Load() {
 		return r, false, nil
 	}
-	id := c.id()
+	id, reader, now := c.id(), c.reader(), q.env.Now()
 	q.mu.Lock()
-	v, last := q.suspects.judge(id, q.env.Now()), q.crashes[c.Code]
+	v, last := q.suspects.judge(id, now), q.crashes[c.Code]
+	if q.suspects.proven(reader, now) {
+		v = max(v, suspected)
+	}
 	q.mu.Unlock()
 	switch {
 	case c.Crashed:
@@ -200,6 +245,7 @@ func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration)
 			q.isolated.Inc()
 			if failure, ok := err.(*sandbox.Failure); ok && failure.Kind == sandbox.Crashed {
 				q.convict(c, failure)
+				q.tryReader(ctx, c, timeout)
 			}
 			return r, true, err
 		}
@@ -220,9 +266,25 @@ func (q *Quarantine) convict(c *Call, failure *sandbox.Failure) {
 	q.crashes[c.Code] = crash{id, c.Input.Actor.String(), failure, time.Now()}
 }
 
+// tryReader finds out whether a handler's crash came of reading its state. If so, each of
+// the type's other messages, and each read, would otherwise have deaths of its own.
+func (q *Quarantine) tryReader(ctx context.Context, c *Call, timeout time.Duration) {
+	q.mu.Lock()
+	known := q.suspects.proven(c.reader(), q.env.Now())
+	q.mu.Unlock()
+	if known || c.Role != sandbox.Handler || c.Input.State.Version == 0 {
+		return
+	}
+	view := c.view()
+	if _, err := q.pool.Run(ctx, &view.Call, 2*timeout); sandbox.Is(err, sandbox.Crashed) {
+		q.prove(view.id())
+	}
+}
+
 // prove records that some code is deadly. The history keeps only the latest proof for each.
 func (q *Quarantine) prove(id callID) {
 	q.learn(&pb.Death{Id: id.code, TimeMs: q.env.Now().UnixMilli(), Proven: true, Codes: []uint64{id.code}, Calls: []uint64{id.call}})
+	wake.Up(q.proved)
 }
 
 // Await makes a call wherever it may run, and gives up on it after the timeout. It costs

@@ -116,3 +116,19 @@ func BenchmarkTurn(b *testing.B) {
 		})
 	}
 }
+
+func TestCallsThatHadReturnedAreSuspectOnlyAfterACrashOutsideAnyCall(t *testing.T) {
+	const inside, outside = "goroutine 7 [running]:\ninternal/sandbox.Program.Run(...)\n\n", "goroutine 9 [running]:\nmain.notify()\n\n"
+	for report, want := range map[string]verdict{
+		"": trusted, // SIGKILL
+		"fatal error: stack overflow\n\n" + inside + outside: trusted,
+		"panic: nil map\n\n" + outside + inside:              suspected,
+	} {
+		c := Config{Env: env.System(slog.New(slog.DiscardHandler)), Program: program, File: filepath.Join(t.TempDir(), "quarantine")}
+		_, _ = open(c.File).Run(t.Context(), call(1))
+		c.Env.KeepCrash = func(string) (string, error) { return report, nil }
+		if got := Open(c).suspects.judge(call(1).id(), time.Now()); got != want {
+			t.Errorf("after %q: verdict %d, want %d", report, got, want)
+		}
+	}
+}

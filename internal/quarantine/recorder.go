@@ -10,13 +10,16 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
 )
 
-// The recorder's file is the slots, and then the history after its length and checksum.
+// The recorder's file is the slots, those of calls that have returned, and then the
+// history after its length and checksum.
 const (
 	slotCount     = 4096
 	slotBytes     = slotCount * 16
+	returnedCount = 1024
+	historyAt     = slotBytes + returnedCount*16
 	historyHeader = 8
 	historyBytes  = 3 * slotBytes
-	fileBytes     = slotBytes + historyHeader + historyBytes
+	fileBytes     = historyAt + historyHeader + historyBytes
 
 	maxProbes = 8
 )
@@ -25,14 +28,20 @@ const (
 // kernel keeps it however the process ends, so it needs no system call and no fsync.
 // A loss of power may leave it old or torn, which at worst adds innocent suspects.
 type recorder struct {
-	slots   *[slotCount]slot
-	history []byte
+	slots *[slotCount]slot
+	// returned has the latest calls to return, each until another takes its place.
+	returned *[returnedCount]slot
+	history  []byte
 }
 
 type slot struct{ call, code atomic.Uint64 } // free while call is zero
 
 func newRecorder(memory []byte) recorder {
-	return recorder{(*[slotCount]slot)(unsafe.Pointer(&memory[0])), memory[slotBytes:fileBytes]}
+	return recorder{
+		slots:    (*[slotCount]slot)(unsafe.Pointer(&memory[0])),
+		returned: (*[returnedCount]slot)(unsafe.Pointer(&memory[slotBytes])),
+		history:  memory[historyAt:fileBytes],
+	}
 }
 
 // enter records that a call is running. If thousands are, it takes an older one's slot,
@@ -50,22 +59,33 @@ func (r recorder) enter(id callID) *slot {
 	return s
 }
 
-func (s *slot) leave(id callID) { s.call.CompareAndSwap(id.call, 0) }
+func (r recorder) leave(s *slot, id callID) {
+	last := &r.returned[id.call%returnedCount]
+	last.call.Store(id.call)
+	last.code.Store(id.code)
+	s.call.CompareAndSwap(id.call, 0)
+}
 
-// running returns the recorded calls, as a death that lacks its id and time.
+// running returns the calls that have not returned, as a death that lacks its id and time.
 func (r recorder) running() *pb.Death {
 	d := new(pb.Death)
-	for i := range r.slots {
-		if call := r.slots[i].call.Load(); call != 0 {
-			d.Calls, d.Codes = append(d.Calls, call), append(d.Codes, r.slots[i].code.Load())
-		}
-	}
+	addCalls(d, r.slots[:])
 	return d
 }
 
+func addCalls(d *pb.Death, slots []slot) {
+	for i := range slots {
+		if call := slots[i].call.Load(); call != 0 {
+			d.Calls, d.Codes = append(d.Calls, call), append(d.Codes, slots[i].code.Load())
+		}
+	}
+}
+
 func (r recorder) clear() {
-	for i := range r.slots {
-		r.slots[i].call.Store(0)
+	for _, slots := range [][]slot{r.slots[:], r.returned[:]} {
+		for i := range slots {
+			slots[i].call.Store(0)
+		}
 	}
 }
 

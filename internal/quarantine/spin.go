@@ -84,9 +84,12 @@ var busyHeader = regexp.MustCompile(`^goroutine (\d+) \[(?:running|runnable)`)
 func busyInApplication() (ids []string) {
 	dump := make([]byte, min(runtime.NumGoroutine()<<12, 64<<20))
 	for stack := range strings.SplitSeq(string(dump[:runtime.Stack(dump, true)]), "\n\n") {
-		if m := busyHeader.FindStringSubmatch(stack); m != nil && strings.Contains(stack, "sandbox.Program.Run") {
+		if m := busyHeader.FindStringSubmatch(stack); m != nil && inCall(stack) {
 			ids = append(ids, m[1])
 		}
 	}
 	return ids
 }
+
+// inCall reports whether the stack of a goroutine, as Go prints it, is in the application's code.
+func inCall(stack string) bool { return strings.Contains(stack, "sandbox.Program.Run") }

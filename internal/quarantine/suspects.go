@@ -105,7 +105,7 @@ func recent(deaths []*pb.Death, now time.Time) (count int, proven bool) {
 // suspicion of a whole piece of code ends too soon.
 func (s *suspects) judge(id callID, now time.Time) verdict {
 	deaths, _ := recent(s.calls[id.call], now)
-	_, proven := recent(s.codes[id.code], now)
+	proven := s.proven(id.code, now)
 	switch abandoned := s.abandoned[id.code]; {
 	case deaths >= refuseDeaths, abandoned >= refuseAbandoned:
 		return convicted
@@ -113,6 +113,12 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 		return suspected
 	}
 	return trusted
+}
+
+// proven reports whether some code has lately been shown to be deadly.
+func (s *suspects) proven(code uint64, now time.Time) bool {
+	_, proven := recent(s.codes[code], now)
+	return proven
 }
 
 func (s *suspects) onProbation(code uint64) bool {

@@ -3,6 +3,7 @@
 package poison_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -69,6 +70,12 @@ func (b Bug) bite() error {
 	case "stray panic":
 		go func() { panic("on another goroutine") }()
 		select {}
+	case "fire and forget":
+		go func() { panic("after the call has returned") }()
+	case "hoard":
+		for {
+			hoard = append(hoard, bytes.Repeat([]byte{1}, 1<<20))
+		}
 	case "spin":
 		for {
 			_ = time.Now()
@@ -76,6 +83,8 @@ func (b Bug) bite() error {
 	}
 	return nil
 }
+
+var hoard [][]byte
 
 func recurse(n int) int {
 	if n < 0 {

@@ -1,6 +1,7 @@
 package poison_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,7 +15,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/must"
 )
 
-// supervised is three real processes, which are started again when they exit.
+// supervised is some real processes, which are started again when they exit.
 type supervised struct {
 	*cluster.Cluster
 	t      *testing.T
@@ -22,9 +23,13 @@ type supervised struct {
 }
 
 func supervise(t *testing.T, env ...string) *supervised {
-	dir := t.TempDir()
-	t.Cleanup(func() { clustertest.ShowLogs(t, dir) })
-	c, err := cluster.Start(t.Context(), cluster.Config{Program: os.Args[0], Dir: dir, Env: env})
+	return superviseAs(t, cluster.Config{Env: env})
+}
+
+func superviseAs(t *testing.T, config cluster.Config) *supervised {
+	config.Program, config.Dir = os.Args[0], t.TempDir()
+	t.Cleanup(func() { clustertest.ShowLogs(t, config.Dir) })
+	c, err := cluster.Start(t.Context(), config)
 	must.Do(t, err)
 	t.Cleanup(func() { must.Do(t, c.Close()) })
 	return &supervised{Cluster: c, t: t}
@@ -123,4 +128,29 @@ func TestRealEndlessLoopsAreShakenOff(t *testing.T) {
 	})
 	s.send(500, loops[0])
 	s.send(200, message("other", "later", `{}`))
+}
+
+// The handler has returned by the time that its goroutine panics, but its turn is not saved.
+func TestRealPanicBehindACallKillsNoHostAfterHost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("skipped under -short: it runs real processes")
+	}
+	for _, by := range []string{"timer", "call"} {
+		t.Run(by, func(t *testing.T) {
+			s := supervise(t)
+			s.send(200, message("a", "later", fmt.Sprintf(`{"By": %q, "Bug": "fire and forget"}`, by)))
+			s.until(func(n *cluster.Node) error {
+				var read struct{ State Box }
+				var list api.StuckList
+				err := errors.Join(n.Get(t.Context(), "/v1/actors/box/a", &read), n.Get(t.Context(), "/v1/parked", &list))
+				if read.State.Done+read.State.Replies+len(list.Messages) == 0 {
+					return fmt.Errorf("it is neither applied nor parked: %v", err)
+				}
+				return nil
+			})
+			if t.Logf("%d deaths", s.deaths); s.deaths > 3 {
+				t.Fail()
+			}
+		})
+	}
 }

@@ -267,3 +267,46 @@ func TestNoRecoverableBugEndsANodeOrTakesAServicesSlots(t *testing.T) {
 		})
 	}
 }
+
+// A bug in a Migrate or an unmarshaler is met by every handler of the type, and by readers.
+func TestAFatalStateKillsNoMoreForEachWayToReachIt(t *testing.T) {
+	for _, nodes := range []int{3, 5} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			play(t, nodes, func(t *testing.T, w world) {
+				keys := strings.Fields("a b c d e f")
+				for _, key := range keys {
+					w.want(200, "")(w.send(key, "1", Later{By: "read", Bug: "die"}))
+				}
+				time.Sleep(time.Until(mendedAt))
+				deaths := w.supervising(time.Minute, func() { w.want(500, fatal.Report)(w.send("a", "2", Do{})) })
+				deaths += w.supervising(time.Minute, func() {
+					for _, key := range keys {
+						w.want(500, fatal.Report)(w.send(key, "3", Later{}))
+						w.want(500, fatal.Report)(w.request("GET", "/v1/actors/box/"+key, "", nil))
+					}
+				})
+				if deaths > nodes/2+1 {
+					t.Errorf("%d deaths", deaths)
+				}
+			})
+		})
+	}
+}
+
+// Under load, hundreds of calls are in the sandbox when one crashes it.
+func TestACrowdInTheSandboxIsNotRepeatedOneByOne(t *testing.T) {
+	play(t, 3, func(t *testing.T, w world) {
+		w.supervising(20*time.Second, func() { w.want(500, fatal.Report)(w.send("a", "1", Do{"die"})) })
+		began := time.Now()
+		var crowd sync.WaitGroup
+		for i := range 200 {
+			crowd.Go(func() { w.want(200, "")(w.send(fmt.Sprint(i), "1", Do{"slow"})) })
+		}
+		time.Sleep(time.Second)
+		deaths := w.supervising(time.Second, func() { w.want(500, fatal.Report)(w.send("a", "2", Do{"die"})) })
+		crowd.Wait()
+		if took := time.Since(began); deaths > 0 || took > 15*time.Second {
+			t.Errorf("%d more deaths, and the crowd was served after %v", deaths, took)
+		}
+	})
+}
