@@ -72,7 +72,7 @@ type Program struct {
 	Services app.Services
 }
 
-// Run makes a call on this goroutine. The program must have the code that it names.
+// Run makes a call on this goroutine. The program must have the code that it names, if any.
 // The error is an [*app.Refusal] or a [*Failure].
 func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 	defer func() {

@@ -30,6 +30,9 @@ var ErrUnavailable = errors.New("no sandbox could be started")
 // startTimeout covers the application's own set-up, which the child repeats.
 const startTimeout = 20 * time.Second
 
+// dyingTimeout is how long a child that answers nothing is given to end by itself.
+const dyingTimeout = 10 * time.Second
+
 // child is one process and the calls that are under way in it.
 type child struct {
 	process  Process
@@ -94,6 +97,19 @@ func closed(c <-chan struct{}) bool {
 
 // run makes a call. If the child ends meanwhile, for whatever reason, the failure is [Crashed].
 func (c *child) run(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
+	r, err := c.exchange(ctx, call, timeout)
+	if !Is(err, Overran) {
+		return r, err
+	}
+	// Go freezes a process while it prints a crash, which for a deep stack takes seconds.
+	// So the call has overrun only if the child still answers one that does nothing.
+	if _, ended := c.exchange(ctx, new(Call), dyingTimeout); Is(ended, Crashed) {
+		return r, ended
+	}
+	return r, err
+}
+
+func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
 	select {
 	case <-c.ready:
 	case <-c.ended:

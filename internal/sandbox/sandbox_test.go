@@ -2,11 +2,15 @@ package sandbox
 
 import (
 	"context"
+	"encoding/gob"
 	"math/rand/v2"
+	"net"
 	"os"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -74,6 +78,34 @@ func TestAChildIsKilledWhenItsCallOverruns(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	<-s.ended
+}
+
+// dying is a child that Go has frozen, to print the report of a crash.
+type dying struct{ net.Conn }
+
+func (d dying) Kill()        { d.Close() }
+func (dying) Wait() *Failure { return Crash("exit status 2", "fatal error: stack overflow") }
+
+// On a busy machine, the report of a stack overflow takes longer than a turn may.
+func TestCallsInAChildThatIsSlowToDieHaveNotOverrun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var launches atomic.Int32
+		pool := NewPool(func() (Process, error) {
+			near, far := net.Pipe()
+			if launches.Add(1) > 1 {
+				go Serve(far, program, nil)
+			} else {
+				go func() { _ = gob.NewEncoder(far).Encode(new(response)) }()
+				time.AfterFunc(5*time.Second, func() { far.Close() })
+			}
+			return dying{near}, nil
+		})
+		defer pool.Close()
+		if _, err := pool.Run(t.Context(), handler("echo"), time.Second); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(5 * time.Second)
+	})
 }
 
 // A field that is added to app.Input must be added to begin, or the sandbox would lose it.
