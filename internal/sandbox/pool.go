@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 )
@@ -10,6 +12,8 @@ const (
 	// maxRepeating children at a time repeat calls after a crash. Any of them may use all
 	// the memory that it is allowed.
 	maxRepeating = 2
+	// settleTime is how long a child must last with no call, for its end to be a call's doing.
+	settleTime = time.Second
 	// keepIdle spares a trickle of calls the start of a process each.
 	keepIdle = 10 * time.Second
 )
@@ -24,6 +28,9 @@ type Pool struct {
 	launch    Launch
 	repeating chan struct{}
 
+	testing chan struct{} // held for the test of an idle child, and guards sound
+	sound   bool          // one has passed it
+
 	mu     sync.Mutex
 	shared *sharedChild // nil if there is none that takes calls
 }
@@ -37,7 +44,7 @@ type sharedChild struct {
 
 // NewPool starts no process until it is used.
 func NewPool(launch Launch) *Pool {
-	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating)}
+	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1)}
 }
 
 // Run is [Program.Run] in a child. It can also end with [ErrUnavailable], or ctx's error.
@@ -54,10 +61,39 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Retu
 	for from := &shared.split; ; {
 		g := p.enlist(from)
 		r, err = g.run(ctx, call, timeout)
-		if alone := p.discharge(g); alone || !Is(err, Crashed) {
+		switch alone := p.discharge(g); {
+		case !Is(err, Crashed):
 			return r, err
+		case alone:
+			return r, cmp.Or(p.checkSound(), err)
 		}
 		from = &g.split
+	}
+}
+
+// checkSound fails if a child ends with no call in it, as it does when the program's set-up
+// goes on in the background to open a port that the node has.
+func (p *Pool) checkSound() error {
+	p.testing <- struct{}{}
+	defer func() { <-p.testing }()
+	if p.sound {
+		return nil
+	}
+	idle, err := start(p.launch)
+	if err != nil {
+		return err
+	}
+	defer idle.process.Kill()
+	select {
+	case <-idle.ready:
+	case <-idle.ended:
+	}
+	select {
+	case <-time.After(settleTime):
+		p.sound = true
+		return nil
+	case <-idle.ended:
+		return fmt.Errorf("%w: with no call in it, %s", ErrUnavailable, idle.exit.Text)
 	}
 }
 

@@ -3,6 +3,8 @@ package sandbox
 import (
 	"context"
 	"encoding/gob"
+	"errors"
+	"log"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -38,6 +40,9 @@ func TestMain(m *testing.M) {
 		if os.Getenv("LARGE_SETUP") != "" {
 			hoard = append(hoard, make([]byte, 100<<20))
 		}
+		if os.Getenv("PORT_TAKEN") != "" {
+			time.AfterFunc(100*time.Millisecond, func() { log.Fatal("address already in use") })
+		}
 		Main(program, rand.New(rand.NewPCG(1, 2)), 64<<20)
 	}
 	os.Exit(m.Run())
@@ -64,6 +69,16 @@ func TestWhatTheProgramLoadsAtItsStartIsNoCallsFault(t *testing.T) {
 	defer pool.Close()
 	if _, err := pool.Run(t.Context(), handler("nap"), time.Minute); err != nil {
 		t.Error(err)
+	}
+}
+
+// A program that serves its own metrics in the background finds the port taken by the node.
+func TestAChildThatEndsByItselfConvictsNoCall(t *testing.T) {
+	t.Setenv("PORT_TAKEN", "1")
+	pool := NewPool(Self)
+	defer pool.Close()
+	if _, err := pool.Run(t.Context(), handler("block"), time.Minute); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("got %v", err)
 	}
 }
 

@@ -534,6 +534,13 @@ var safeguards = []safeguard{
 		unseen: "a simulated sandbox has no heap of its own",
 	},
 	{
+		name: "an idle sandbox must last",
+		file: "internal/sandbox/pool.go",
+		find: "if p.sound {", put: "if BROKEN || p.sound {",
+		test:   "TestAChildThatEndsByItselfConvictsNoCall",
+		unseen: "a simulated sandbox has no set-up",
+	},
+	{
 		name: "a crash is repeated alone",
 		file: "internal/sandbox/pool.go",
 		find: "if !Is(err, Crashed) {", put: "if BROKEN || !Is(err, Crashed) {",
