@@ -1,28 +1,35 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"time"
 )
 
 const (
-	// maxAlone children at a time each run a single call. Any of them may use all the
-	// memory that it is allowed.
-	maxAlone = 2
+	// maxRepeating children at a time repeat calls after a crash. Any of them may use all
+	// the memory that it is allowed.
+	maxRepeating = 2
+	// settleTime is how long a child must last with no call, for its end to be a call's doing.
+	settleTime = time.Second
 	// keepIdle spares a trickle of calls the start of a process each.
 	keepIdle = 10 * time.Second
 )
 
 // Pool makes calls in child processes, and finds out which call ends one.
 //
-// Most suspects are innocent, so they share one child. If that dies, each call that was
-// in it is repeated in a child of its own, and only one that ends that child too has
+// Most suspects are innocent, so they share one child. If that dies, the calls that were
+// in it are repeated in ever smaller groups, and only one that ends a child of its own has
 // crashed. Repeating is safe: a handler's run has no effect until the parent journals
 // it, and a provider gets the same key.
 type Pool struct {
-	launch Launch
-	alone  chan struct{}
+	launch    Launch
+	repeating chan struct{}
+
+	testing chan struct{} // held for the test of an idle child, and guards sound
+	sound   bool          // one has passed it
 
 	mu     sync.Mutex
 	shared *sharedChild // nil if there is none that takes calls
@@ -32,10 +39,13 @@ type sharedChild struct {
 	*child
 	users int
 	idle  *time.Timer
+	split split
 }
 
 // NewPool starts no process until it is used.
-func NewPool(launch Launch) *Pool { return &Pool{launch: launch, alone: make(chan struct{}, maxAlone)} }
+func NewPool(launch Launch) *Pool {
+	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1)}
+}
 
 // Run is [Program.Run] in a child. It can also end with [ErrUnavailable], or ctx's error.
 func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
@@ -48,19 +58,43 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Retu
 	if !Is(err, Crashed) {
 		return r, err
 	}
+	for from := &shared.split; ; {
+		g := p.enlist(from)
+		r, err = g.run(ctx, call, timeout)
+		switch alone := p.discharge(g); {
+		case !Is(err, Crashed):
+			return r, err
+		case alone:
+			return r, cmp.Or(p.checkSound(), err)
+		}
+		from = &g.split
+	}
+}
 
-	select {
-	case p.alone <- struct{}{}:
-		defer func() { <-p.alone }()
-	case <-ctx.Done():
-		return Return{}, ctx.Err()
+// checkSound fails if a child ends with no call in it, as it does when the program's set-up
+// goes on in the background to open a port that the node has.
+func (p *Pool) checkSound() error {
+	p.testing <- struct{}{}
+	defer func() { <-p.testing }()
+	if p.sound {
+		return nil
 	}
-	own, err := start(p.launch)
+	idle, err := start(p.launch)
 	if err != nil {
-		return Return{}, err
+		return err
 	}
-	defer own.process.Kill()
-	return own.run(ctx, call, timeout)
+	defer idle.process.Kill()
+	select {
+	case <-idle.ready:
+	case <-idle.ended:
+	}
+	select {
+	case <-time.After(settleTime):
+		p.sound = true
+		return nil
+	case <-idle.ended:
+		return fmt.Errorf("%w: with no call in it, %s", ErrUnavailable, idle.exit.Text)
+	}
 }
 
 func (p *Pool) join() (*sharedChild, error) {

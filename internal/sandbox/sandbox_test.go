@@ -2,11 +2,17 @@ package sandbox
 
 import (
 	"context"
+	"encoding/gob"
+	"errors"
+	"log"
 	"math/rand/v2"
+	"net"
 	"os"
 	"reflect"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -22,11 +28,21 @@ var program = Program{Types: app.Registry{"t": {Handlers: map[string]*app.Handle
 			time.Sleep(time.Millisecond)
 		}
 	}},
+	"nap": {Run: func(app.Input) (app.Output, error) {
+		time.Sleep(300 * time.Millisecond)
+		return app.Output{}, nil
+	}},
 	"block": {Run: func(app.Input) (app.Output, error) { select {} }},
 }}}}
 
 func TestMain(m *testing.M) {
 	if IsChild() {
+		if os.Getenv("LARGE_SETUP") != "" {
+			hoard = append(hoard, make([]byte, 100<<20))
+		}
+		if os.Getenv("PORT_TAKEN") != "" {
+			time.AfterFunc(100*time.Millisecond, func() { log.Fatal("address already in use") })
+		}
 		Main(program, rand.New(rand.NewPCG(1, 2)), 64<<20)
 	}
 	os.Exit(m.Run())
@@ -47,6 +63,25 @@ func TestRunawayAllocationIsACrash(t *testing.T) {
 	}
 }
 
+func TestWhatTheProgramLoadsAtItsStartIsNoCallsFault(t *testing.T) {
+	t.Setenv("LARGE_SETUP", "1")
+	pool := NewPool(Self)
+	defer pool.Close()
+	if _, err := pool.Run(t.Context(), handler("nap"), time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+// A program that serves its own metrics in the background finds the port taken by the node.
+func TestAChildThatEndsByItselfConvictsNoCall(t *testing.T) {
+	t.Setenv("PORT_TAKEN", "1")
+	pool := NewPool(Self)
+	defer pool.Close()
+	if _, err := pool.Run(t.Context(), handler("block"), time.Minute); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "in use") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAChildIsKilledWhenItsCallOverruns(t *testing.T) {
 	pool := NewPool(Self)
 	s, err := pool.join()
@@ -58,6 +93,34 @@ func TestAChildIsKilledWhenItsCallOverruns(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	<-s.ended
+}
+
+// dying is a child that Go has frozen, to print the report of a crash.
+type dying struct{ net.Conn }
+
+func (d dying) Kill()        { d.Close() }
+func (dying) Wait() *Failure { return Crash("exit status 2", "fatal error: stack overflow") }
+
+// On a busy machine, the report of a stack overflow takes longer than a turn may.
+func TestCallsInAChildThatIsSlowToDieHaveNotOverrun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var launches atomic.Int32
+		pool := NewPool(func() (Process, error) {
+			near, far := net.Pipe()
+			if launches.Add(1) > 1 {
+				go Serve(far, program, nil)
+			} else {
+				go func() { _ = gob.NewEncoder(far).Encode(new(response)) }()
+				time.AfterFunc(5*time.Second, func() { far.Close() })
+			}
+			return dying{near}, nil
+		})
+		defer pool.Close()
+		if _, err := pool.Run(t.Context(), handler("echo"), time.Second); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(5 * time.Second)
+	})
 }
 
 // A field that is added to app.Input must be added to begin, or the sandbox would lose it.
