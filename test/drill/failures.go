@@ -163,6 +163,8 @@ func split(s *stage) {
 	s.time(Target, "the larger side's p99, from 10 s until the heal", stream.of(bystander, displaced).between(s.faulted.Add(shock), s.healed).wait(0.99), bystandersP99)
 	s.count(Target, "lapses of a lease on the larger side", larger.sum("lease_lapses_total"), 0)
 	s.time(Promise, "every shard has served after the heal", all.between(s.began, s.healed).lastAfter(s.healed), checker.ResumeWithin)
+	most, _ := s.stream.hostChanges()
+	s.count(Noted, "changes of one shard's host, most", float64(most), 0)
 }
 
 func (s *stage) lastServedByVictims() (last time.Duration) {
