@@ -46,6 +46,10 @@ func Preload(ctx context.Context, config Config) error {
 
 // touch gives every active shipment an event, so that all are in memory.
 func (r *run) touch(ctx context.Context) error {
+	if r.Via != ViaClient { // whose callers may give up, and whose attempts are counted
+		defer func(d driver) { r.driver = d }(r.driver)
+		r.driver = r.cluster
+	}
 	return r.fill(ctx, "Touched", r.picker.keys, func(i int) bool {
 		return r.send(r.newEvent(i, r.shipmentKey(i), carrierEvent), func() {})
 	})

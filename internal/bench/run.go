@@ -63,7 +63,7 @@ func open(ctx context.Context, config Config) (*run, error) {
 		http:   &http.Client{Transport: config.transport},
 	}
 	if config.transport == nil {
-		transport := &http.Transport{MaxIdleConnsPerHost: config.Window, DisableCompression: true}
+		transport := &http.Transport{MaxIdleConns: config.Connections, MaxIdleConnsPerHost: config.Connections, DisableCompression: true}
 		if config.Dial != nil {
 			transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) }
 		}
