@@ -26,6 +26,7 @@ func (c *cli) drillCommand() *cobra.Command {
 it. Each has its history checked and its figures held against their limits, and
 leaves a chart. 300 nodes need about 16 cores. The splits need root on
 Linux, with iproute2 and nftables, and storm-slow-disks needs strace.
+split-narrow and split-starved have sizes of their own.
 See docs/scale.md.
 
 Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",

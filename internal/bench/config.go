@@ -56,7 +56,7 @@ type Workload struct {
 	Duration time.Duration `json:"duration_ns"`
 	Via      string        `json:"via"`
 	Mix      Mix           `json:"mix"`
-	// Connections is the most plain HTTP requests that each part has under way.
+	// Connections is the most plain HTTP requests that each part has under way. Each node has an equal share.
 	Connections int `json:"connections,omitempty"`
 	// HangUp has plain HTTP callers send no Keelhaul-Timeout-Ms, and close the connection when their time is up.
 	HangUp bool `json:"hang_up,omitempty"`
@@ -161,6 +161,8 @@ func (c *Config) Complete() error {
 
 	m := c.Mix
 	switch {
+	case len(c.URLs) == 0:
+		return errors.New("a run needs a --url")
 	case c.Part < 1 || c.Part > c.Parts:
 		return fmt.Errorf("there is no part %d of %d", c.Part, c.Parts)
 	case len(c.Run) > 64 || strings.ContainsFunc(c.Run, func(r rune) bool { return r <= ' ' || r > '~' || r == '"' || r == '\\' }):

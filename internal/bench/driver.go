@@ -220,11 +220,16 @@ func (d *httpDriver) attempt(method, url, id string, body []byte, answer any) (r
 	if d.HangUp {
 		patience = httpNodeTimeout
 	}
-	ctx, cancel := context.WithTimeout(d.ctx, patience)
+	ctx, cancel := context.WithCancel(d.ctx)
 	defer cancel()
-	// A node's time begins when it has the request, so the handshake is left out.
+	timer := time.AfterFunc(patience, cancel)
+	defer timer.Stop()
+	// A node's time begins when it has the request. Getting a connection may take as long again.
 	var connected time.Time
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected = time.Now() }})
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) {
+		connected = time.Now()
+		timer.Reset(patience)
+	}})
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return 0, err

@@ -63,7 +63,9 @@ func open(ctx context.Context, config Config) (*run, error) {
 		http:   &http.Client{Transport: config.transport},
 	}
 	if config.transport == nil {
-		transport := &http.Transport{MaxIdleConns: config.Connections, MaxIdleConnsPerHost: config.Connections, DisableCompression: true}
+		// Without a limit, a load that is short of time dials for every request, and drowns in its own handshakes.
+		perNode := config.Connections/len(config.URLs) + 1
+		transport := &http.Transport{MaxConnsPerHost: perNode, MaxIdleConnsPerHost: perNode, DisableCompression: true}
 		if config.Dial != nil {
 			transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return config.Dial(ctx, address) }
 		}

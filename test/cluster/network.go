@@ -78,6 +78,19 @@ func (c *Cluster) Lose(one, other []*Node, percent int) error {
 	return c.nft(dropRule(one, other, chance), dropRule(other, one, chance))
 }
 
+// Narrow lets only so many packets a second reach a node, from clients too. Heal leaves that so.
+// Their size hardly matters, as on a virtual machine's network. A quarter of a
+// second's worth may wait, and the rest are lost.
+func (c *Cluster) Narrow(n *Node, packetsPerSecond int) error {
+	if c.hub == nil {
+		return errors.New("only an isolated cluster has links to narrow")
+	}
+	const packet, burst = 16_000, 50 // what each is taken to weigh beside its own bytes; and how many may come at once
+	rate := packetsPerSecond * packet
+	return c.hub.run(fmt.Sprintf("qdisc replace dev %s root stab overhead %d tbf rate %dbps burst %d limit %d",
+		n.Name, packet, rate, burst*packet, rate/4), "tc", "-batch", "-")
+}
+
 // Heal ends all cuts and loss.
 func (c *Cluster) Heal() error { return c.nft("flush chain ip faults forward") }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"strconv"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -104,6 +105,22 @@ func smallestZone(c *chart, r *rand.Rand) []string {
 	}
 	return machines(least, len(least), r)
 }
+
+// clique returns the set of replicas that the most shards have.
+func (c *chart) clique() (clique []string) {
+	shared, most := map[string]int{}, 0
+	for _, s := range c.shards {
+		replicas := slices.Sorted(slices.Values(s.Replicas))
+		key := strings.Join(replicas, " ")
+		if shared[key]++; shared[key] > most {
+			clique, most = replicas, shared[key]
+		}
+	}
+	return clique
+}
+
+// mostOfTheClique strands its shards.
+func mostOfTheClique(c *chart, _ *rand.Rand) []string { return c.clique()[1:] }
 
 // smallerSide is 130 nodes of 300.
 func smallerSide(nodes int) int { return nodes * 13 / 30 }

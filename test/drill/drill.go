@@ -13,7 +13,8 @@
 //
 // [Local] starts the processes and causes the faults itself. [Observe] watches a
 // cluster on other machines, whose faults somebody else causes at an agreed time.
-// Both play the same scenarios, so their figures compare.
+// Both play the same scenarios, so their figures compare. [Flood] stands apart: it
+// has three nodes, and no fault but too much load.
 package drill
 
 import (
@@ -81,6 +82,7 @@ func (site Site) play(ctx context.Context, config Config, deck []scenario, repor
 	setup := cluster.Config{
 		Program: site.Program, Dir: filepath.Join(site.Data, "nodes-"+deck[0].name),
 		Nodes:  cmp.Or(deck[0].shape.founders, site.Nodes),
+		Shards: deck[0].shape.shards,
 		Zone:   func(i int) string { return deck[0].shape.zone(i, site.Nodes) },
 		Secure: !site.Insecure, SyncDelay: deck[0].shape.syncDelay,
 		// Left to itself, each node would size itself for the whole machine.

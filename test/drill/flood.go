@@ -49,11 +49,11 @@ type route struct {
 }
 
 var routes = map[string]route{
-	"client": {[]string{"--via=client"}, 4096},
-	"batch":  {[]string{"--via=batch"}, 4096},
+	"client": {[]string{"--via=client"}, 16384},
+	"batch":  {[]string{"--via=batch"}, 16384},
 	"http":   {[]string{"--via=balancer"}, 1024},
 	"reads":  {[]string{"--via=balancer", "--mix=read=1", "--touch"}, 1024},
-	"mail":   {[]string{"--via=batch", "--mix=fee=1,deadline=1"}, 4096}, // each event leaves a letter or a timer
+	"mail":   {[]string{"--via=batch", "--mix=fee=1,deadline=1"}, 16384}, // each event leaves a letter or a timer
 }
 
 // Routes returns the names of the ways to flood.
@@ -103,8 +103,8 @@ func (f Flood) Play(ctx context.Context) (_ *Outcome, err error) {
 	if len(f.Cores) < floodNodes+2 || f.Through < 1 || f.Through > floodNodes || f.Times <= 0 || f.For <= 0 {
 		return nil, errors.New("a flood needs five --cores or more, which may repeat, --through from 1 to 3, and --times and --for above 0")
 	}
-	if out, err := exec.Command("taskset", "-acp", coreList(f.Cores[floodNodes:floodNodes+1]), strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("taskset: %w %s", err, out)
+	if err := pin(os.Getpid(), coreList(f.Cores[floodNodes:floodNodes+1])); err != nil {
+		return nil, err
 	}
 	f.Dir = filepath.Join(f.Dir, "flood-"+f.Route)
 	if err := errors.Join(os.RemoveAll(f.Dir), os.MkdirAll(f.Dir, 0o755)); err != nil {

@@ -3,6 +3,7 @@ package drill
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +20,8 @@ const (
 	busiestKey  = 200 // events a second
 	// queueSeconds of the load may be unanswered. A client lets stranded shards have half.
 	queueSeconds = 100
+	// plainConnections is the most requests that a load by plain HTTP has under way.
+	plainConnections = 8000
 	// loadLead is for the clients to connect.
 	loadLead = calm / 2
 )
@@ -34,12 +37,18 @@ func (s *stage) carryLoad() (finish func()) {
 	w.Run, w.Parts, w.Rate, w.MaxKeyRate = s.prefix+"load", loadClients, s.Load, busiestKey
 	w.Keys, w.Window = s.Load*keysPerRate, s.Load*queueSeconds/loadClients
 	w.Duration = calm - loadLead + s.hold + checker.ResumeWithin
-	start := time.Now().Add(loadLead)
+	start, urls := time.Now().Add(loadLead), s.seeds
+	if s.plainLoad {
+		w.Via, w.Mix.Read, w.EveryFee, urls = bench.ViaBalancer, 100, true, slices.Concat(s.spared, s.struck)
+		w.Parts, w.Window, w.Connections = 1, 2*s.Load*queueSeconds, plainConnections
+		start = time.Now().Add(time.Second)           // it is one client, whose first seconds go to handshakes
+		w.Duration += loadLead + checker.ResumeWithin // an outage that feeds on the load must have time to show it
+	}
 
-	parts, errs := make([]*bench.Result, loadClients), make([]error, loadClients)
+	parts, errs := make([]*bench.Result, w.Parts), make([]error, w.Parts)
 	var clients sync.WaitGroup
 	for i := range parts {
-		config := bench.Config{Workload: w, URLs: s.seeds, Credentials: s.credentials, Dial: s.dial, Part: i + 1, Start: start}
+		config := bench.Config{Workload: w, URLs: urls, Credentials: s.credentials, Dial: s.dial, Part: i + 1, Start: start}
 		clients.Go(func() { parts[i], errs[i] = bench.Run(s.ctx, config) })
 	}
 	return func() {
@@ -59,7 +68,17 @@ func (s *stage) judgeLoad(parts []*bench.Result) error {
 	s.count(Noted, "events of the load", float64(load.Counts.AllEvents), 0)
 	s.count(Noted, "and those that its clients had no room to queue", float64(load.Counts.Unsent), 0)
 	s.count(Promise, "wrong answers to the load", float64(load.Wrong), 0)
-	if s.fault == Cut {
+	if s.plainLoad {
+		after := load.RecoveryFrom(s.healed)
+		s.time(Target, "its whole backlog answered after the heal, within", after.Backlog, checker.ResumeWithin)
+		s.time(Target, "every fee from before the heal charged, within", after.Charged, checker.ResumeWithin)
+		s.note("its p99 under a second again, within", after.Slow)
+		a := load.Attempts
+		s.count(Noted, "its attempts", float64(a.Total()), 0)
+		s.count(Noted, "of which answered 429", float64(a.ByStatus[http.StatusTooManyRequests]), 0)
+		s.count(Noted, "of which answered 503", float64(a.ByStatus[http.StatusServiceUnavailable]), 0)
+		s.count(Noted, "of which not answered within their Keelhaul-Timeout-Ms", float64(a.Late), 0)
+	} else if s.fault == Cut {
 		s.note("its whole backlog answered after the heal, within", lastOwed(load, s.healed))
 	}
 	if load.Wrong > 0 {

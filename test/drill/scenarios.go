@@ -26,6 +26,7 @@ type scenario struct {
 type shape struct {
 	twoZones  bool          // of 170 and 130, and not three of 100
 	founders  int           // if not all nodes
+	shards    int           // if not as many as init chooses
 	syncDelay time.Duration // on every node
 }
 
@@ -56,6 +57,8 @@ var scenarios = []scenario{
 	{name: "split", play: split, fault: Cut, hold: 25 * time.Second, victims: randomSide(false)},
 	{name: "split-directory", play: split, fault: Cut, hold: 25 * time.Second, victims: randomSide(true)},
 	{name: "split-long", play: split, fault: Cut, hold: 5 * time.Minute, victims: randomSide(false)},
+	{name: "split-narrow", play: splitNarrow, fault: Cut, hold: 24 * time.Second, victims: mostOfTheClique, shape: shape{founders: 30, shards: 1024}, operates: true},
+	{name: "split-starved", play: splitStarved, fault: Cut, hold: 24 * time.Second, victims: mostOfTheClique, shape: shape{founders: 12}, operates: true},
 	{name: "cold-start", play: coldStart, fault: Kill, hold: 5 * time.Second, victims: everyNode},
 	{name: "rolling", play: rollingRestart, fault: None, victims: tenthInOneZone, operates: true},
 	{name: "join", play: join, fault: None, victims: nobody, operates: true},
