@@ -18,7 +18,7 @@ Their network is a tunnel on the same cores, and they differ in speed. Each row 
 | As reported | 21 s after the heal | 22 s | 22 s | 6 | 4.2M, 900 |
 | Three machines' nodes kept to two cores | 50 s; the load stopped at 40 | 52 s | 53 s | 10 | 6.7M, 3,700 |
 
-No answer was wrong, and every acknowledged fee was charged in the end. Both times the trouble kept to three machines that share shards. In the second run it was not the three that we had slowed: those had recovered within 20 s.
+No answer was wrong, and every acknowledged fee was charged in the end. Both times the trouble kept to three machines that share shards. In the second run it was not the three that we had slowed: the two of those whose metrics we kept had recovered within 20 s.
 
 ## The cause
 
@@ -34,7 +34,7 @@ It hosted almost nothing, had no queue, and was as busy as ever, answering somet
 A search asked each of a shard's replicas, again and again. A pause bounded that to 750 probes a second **for each sender**. 300 senders make 225,000, and all of them went to the three machines whose shards had no host: 75,000 each.
 
 So the backlog delays Raft on the slowest machines, and their shards lose their hosts. Every gateway then probes those very machines. Raft's messages take seconds, an election takes two or three,
-and each new host soon loses the shard: its commits are late, so it steps aside (774 times from 4 s after the heal), or its followers find its news stale and forget it (2,062 times). That needs hardly any load, and it grows with the number of gateways.
+and each new host soon loses the shard: its commits are late, so it steps aside (774 times from 4 s after the heal, in the logs of 56 machines), or its followers find its news stale and forget it (2,062 times). That needs hardly any load, and it grows with the number of gateways.
 A queue in front of the processors would not have seen it, since the time went to the kernel and the network.
 
 Nodes that are really short of processor time do fail as we had guessed. With 35 nodes, and 15 of them on three cores, `/metrics` took 11 s while the hosts' counted queues held 15 MiB at most,
@@ -44,7 +44,7 @@ and one node abandoned 4,319 turns to commit 2,790. That cluster was overloaded 
 
 We first put three nodes that share shards on one core (`split-starved`). With 12 or 15 nodes the old code came back within 9 s. With 9 it did not, but was overloaded before the cut, which proves little.
 
-What the machines had lacked was packets. So `split-narrow` lets three nodes of 30 receive 1,700 a second, where the load brings each about 800. It has 1,024 shards, because searches are by shard: with 256 it recovered.
+What the machines had lacked was packets. So `split-narrow` lets three nodes of 30 receive 1,700 a second, where the load brings each about 800. It has 1,024 shards, because searches are by shard: with 256 it recovered, in one run on a busy machine.
 The limit is the kernel's, so it hardly depends on the machine. To test the cause we also built the old code with one change, a pause of 1 s between a search's probes. Runs on idle eight-core machines, at `--rate 100`:
 
 | Nodes, packets a second | The old code | With slower probes | With one long poll to each peer (`439e734`) |

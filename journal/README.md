@@ -129,3 +129,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [101](101-a-search-by-the-front-door.md) A search for what else a client or a handler can break: forged hashes, timers that never end, and runaway mail.
 - [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox.
 - [109](109-a-review-of-the-hostile-work.md) A review of this work: were the fault tests kept as strict, and what got past the sandbox.
+
+## Overload
+
+- [103](103-an-outage-of-questions.md) An outage at full size, whose cause was not its backlog, and its smallest form.
