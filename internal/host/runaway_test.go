@@ -1,8 +1,10 @@
 package host_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strconv"
 	"strings"
 	"testing"
@@ -111,4 +113,61 @@ func TestMailThatMultipliesHarmsNobodyElseAndEndsWithAFix(t *testing.T) {
 			})
 		})
 	}
+}
+
+// scatter has a weed send pong to that many others.
+type scatter struct{ Count int }
+
+func (m scatter) Apply(t *actor.Turn[weed]) error {
+	for i := range m.Count {
+		actor.Send(t, actor.Key[weed](fmt.Sprint(t.Key(), "-", i)), pong{})
+	}
+	return nil
+}
+
+func TestABacklogLargerThanMemoryDrainsSoonAfterALongCut(t *testing.T) {
+	weeds := []actor.Definition{actor.Define("weed", actor.On[scatter]("scatter"), actor.On[pong]("pong"))}
+	memcluster.Run(t, weeds, func(t *testing.T, c *memcluster.Cluster) {
+		const each = 4000
+		c.Found(5, `"shards": 16`)
+		total := func(series string) (sum int) {
+			for _, n := range c.Nodes {
+				sum += int(gauge(n, series))
+			}
+			return sum
+		}
+		c.Net.Cut([]string{c.Nodes[0].IP, c.Nodes[1].IP, c.Nodes[2].IP}, []string{c.Nodes[3].IP, c.Nodes[4].IP})
+		time.Sleep(10 * time.Second)
+		sent := 0
+		for i := 0; sent < 15*each; i++ {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			response, err := c.HTTP.Do(post(ctx, fmt.Sprint(c.Nodes[0].URL, "/v1/actors/weed/", i, "/scatter"), fmt.Sprint(`{"Count":`, each, `}`)))
+			if err == nil {
+				if response.Body.Close(); response.StatusCode == http.StatusOK {
+					sent += each
+				}
+			}
+			cancel()
+		}
+		time.Sleep(5 * time.Minute)
+		waiting := sent - total("keelhaul_host_mail_delivered_total")
+		if inMemory := total("keelhaul_host_routes_waiting"); inMemory >= waiting {
+			t.Errorf("%d messages wait, and %d routes are in memory", waiting, inMemory)
+		}
+
+		c.Net.Heal()
+		healed := time.Now()
+		for total("keelhaul_host_turns_total") < sent+sent/each {
+			if time.Sleep(250 * time.Millisecond); time.Since(healed) > 15*time.Second {
+				t.Fatalf("%d turns for %d messages", total("keelhaul_host_turns_total"), sent)
+			}
+		}
+		t.Logf("%d messages waited, and had their turns %v after the heal", waiting, time.Since(healed))
+	})
+}
+
+func post(ctx context.Context, url, body string) *http.Request {
+	r, _ := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+	r.Header.Set("Idempotency-Key", "1")
+	return r
 }

@@ -20,20 +20,16 @@ import (
 const (
 	// holdFor is how long a peer holds a question without news.
 	holdFor = 2 * time.Second
-	// The back-off between two questions to one peer, while they end no search. A hand-over takes milliseconds.
+	// The back-off between two questions to one peer, while they end no search. A hand-over takes
+	// milliseconds. To ask a peer that is out of reach costs nothing: the transport paces its own dials.
 	firstPause = 2 * time.Millisecond
 	lastPause  = 250 * time.Millisecond
-	// absentPause takes their place for a peer that is out of reach and that gossip counts out.
-	// After a cut those are hundreds. But gossip may be wrong.
-	absentPause = 8 * time.Second
 )
 
 // peer is a replica of some shards that are searched for, and what it last said. The finder's lock guards it.
 type peer struct {
 	id       ident.Node
 	searches []*search
-	absent   bool
-	back     chan struct{} // told when gossip counts it in again
 
 	hosted []uint32 // as in [pb.Hosted]
 	heard  time.Time
@@ -63,16 +59,12 @@ func (f *finder) listen(s *search) {
 	for _, id := range slices.Concat(shard.Replicas, shard.Target) {
 		p := f.peers[id]
 		if p == nil {
-			p = &peer{id: id, back: make(chan struct{}, 1)}
+			p = &peer{id: id}
 			f.peers[id] = p
 			f.router.spawn(func() { f.poll(p) })
 		}
 		if !slices.Contains(s.peers, p) {
 			s.peers, p.searches = append(s.peers, p), append(p.searches, s)
-		}
-		if p.absent && f.router.Willing(id) {
-			p.absent = false
-			wake.Up(p.back)
 		}
 	}
 }
@@ -93,19 +85,10 @@ func (f *finder) poll(p *peer) {
 		case <-ctx.Done():
 			return
 		}
-		found, absent := f.hear(p, hosted)
-		if known = hosted.GetVersion(); found {
+		if known = hosted.GetVersion(); f.hear(p, hosted) {
 			pause = firstPause
 		}
-		rest := f.router.Env.Jitter(pause) - time.Since(asked)
-		if absent {
-			rest = f.router.Env.Jitter(absentPause)
-		}
-		select {
-		case <-time.After(rest):
-		case <-p.back:
-			pause = firstPause
-		case <-ctx.Done():
+		if !wake.After(ctx, f.router.Env.Jitter(pause)-time.Since(asked)) {
 			return
 		}
 	}
@@ -122,10 +105,9 @@ func (f *finder) wanted(p *peer) bool {
 }
 
 // hear ends the searches for what a peer hosts. hosted is nil if it gave no answer.
-func (f *finder) hear(p *peer, hosted *pb.Hosted) (found, absent bool) {
+func (f *finder) hear(p *peer, hosted *pb.Hosted) (found bool) {
 	f.locked(func(then *later) {
-		absent = hosted == nil && !f.router.Willing(p.id)
-		p.hosted, p.heard, p.absent = hosted.GetBounds(), time.Now(), absent
+		p.hosted, p.heard = hosted.GetBounds(), time.Now()
 		for _, s := range slices.Clone(p.searches) {
 			if p.hosts(s.slice) {
 				f.finish(s, p.id, then)
@@ -133,7 +115,7 @@ func (f *finder) hear(p *peer, hosted *pb.Hosted) (found, absent bool) {
 			}
 		}
 	})
-	return found, absent
+	return found
 }
 
 // serveProbe says what this node hosts, once that is news to the asker. It is control
