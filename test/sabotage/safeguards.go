@@ -251,7 +251,7 @@ var safeguards = []safeguard{
 		find: "f := a.takeOff(j.id)",
 		put: `defer func() {
 			for i := 0; BROKEN && i < len(t.Mail); i++ {
-				sh.relay.post(journal.Route{From: a.actor, To: t.Output.Sends[i].To}, t.Mail[i])
+				sh.relay.post(sh.outbox, t.Mail[i])
 			}
 		}()
 		f := a.takeOff(j.id)`,
