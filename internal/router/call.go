@@ -23,7 +23,6 @@ type call struct {
 	deadline time.Time
 	done     func(*pb.Answer)
 	tried    time.Time   // when it was last sent
-	held     int64       // what it counts for while it is queued
 	expiry   *time.Timer // which ends that
 	// doubtful is set once a try may have had an effect.
 	doubtful bool

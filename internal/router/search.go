@@ -19,12 +19,10 @@ const (
 	// openAfter is how long a shard may have no host before its circuit breaker opens. That is
 	// longer than a failover. Its calls then fail at once, and so crowd out no other shard's.
 	openAfter = 5 * time.Second
-
-	maxWaitingBytes = 64 << 20 // over all shards
-	callOverhead    = 1 << 10
 )
 
-// finder holds the calls whose shards have no known host, and finds them one.
+// finder holds the calls whose shards have no known host, and finds them one. Their memory is
+// counted by the gateway or the relay that made them.
 type finder struct {
 	router *Router
 	probes prometheus.Counter
@@ -33,7 +31,6 @@ type finder struct {
 	mu       sync.Mutex
 	searches []*search
 	peers    map[ident.Node]*peer
-	waiting  int64 // bytes
 }
 
 // search is one spell of a shard's having no known host. It has no goroutine and sends
@@ -120,20 +117,13 @@ func (f *finder) enqueue(s *search, c *call, then *later) {
 	if f.open(s, then) {
 		f.refuse(s, c, then)
 		return
-	} else if f.waiting > maxWaitingBytes {
-		then.add(func() {
-			c.fail(api.Errorf(api.CodeOverloaded, "too many requests are waiting for a host; retry shortly"))
-		})
-		return
 	}
-	c.held = callOverhead + int64(c.request.SizeVT())
-	f.waiting += c.held
 	s.queue = append(s.queue, c)
 	c.expiry = time.AfterFunc(time.Until(c.deadline), func() {
 		f.locked(func(then *later) {
 			if i := slices.Index(s.queue, c); i >= 0 {
 				copy(s.queue[1:], s.queue[:i]) // it is mostly the first, and so nothing moves
-				s.queue[0], s.queue, f.waiting = nil, s.queue[1:], f.waiting-c.held
+				s.queue[0], s.queue = nil, s.queue[1:]
 				f.refuse(s, c, then)
 			}
 		})
@@ -150,7 +140,6 @@ func (f *finder) takeQueue(s *search) (calls []*call) {
 	calls, s.queue = s.queue, nil
 	for _, c := range calls {
 		c.expiry.Stop()
-		f.waiting -= c.held
 	}
 	return calls
 }

@@ -14,6 +14,9 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/router/routerpb"
 )
 
+// callOverhead is what a request holds besides its own bytes, while it is in the admission queue.
+const callOverhead = 1 << 10
+
 // handle serves another node's request.
 func (r *Router) handle(from ident.Node, payload []byte, answer func([]byte)) {
 	done := func(a *pb.Answer) { answer(codec.Encode(a)) }

@@ -66,3 +66,26 @@ func TestBacklogOfOneSlowActorKeepsNobodyOut(t *testing.T) {
 		bystander(t, c, 9*time.Second)
 	})
 }
+
+// Unlike padding, bodies must be kept while they wait.
+func TestWaitingBodiesKeepNobodyOut(t *testing.T) {
+	memcluster.Run(t, alarms, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(1, `"shards": 1`)
+		n := 0
+		for size := 1<<20 - 100; size >= 64; size /= 2 {
+			for range 40 {
+				n++
+				go post(c, "/v1/batch", fmt.Sprintf(`{"sends":[{"type":"alarm","key":"%d","message":"ring","id":"a","after":"never","body":{"Pad":%q}}]}`, n, strings.Repeat("x", size)), "Keelhaul-Timeout-Ms", "300000")
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		go post(c, "/v1/actors/alarm/ordered/set", "{}", "Idempotency-Key", "second", "Keelhaul-After", "first")
+		time.Sleep(time.Second)
+		post(c, "/v1/actors/alarm/ordered/set", "{}", "Idempotency-Key", "first")
+		time.Sleep(time.Second)
+		if _, state := c.Nodes[0].Get("/v1/actors/alarm/ordered"); !strings.Contains(state, `"position":2`) {
+			t.Errorf("another caller's message could not wait for its predecessor: %s", state)
+		}
+		bystander(t, c, 30*time.Second)
+	})
+}
