@@ -20,15 +20,23 @@ type Budget struct {
 	limit int64
 	used  atomic.Int64
 
-	awaited atomic.Bool   // spares Release the lock
-	waiting atomic.Int32  // claims in [Claim.Wait]
-	first   chan struct{} // held by the first of them; Go lets the others have it in order
+	awaited atomic.Bool  // spares Release the lock
+	waiting atomic.Int32 // claims in [Claim.Wait]
+	// A claim waits to be the first of its class, and then of all. Go lets goroutines into a channel in order.
+	firstOf [classes]chan struct{}
+	first   chan struct{}
 	mu      sync.Mutex
 	freed   chan struct{} // closed by the next Release
 }
 
 // NewBudget returns a budget of that many bytes.
-func NewBudget(bytes int64) *Budget { return &Budget{limit: bytes, first: make(chan struct{}, 1)} }
+func NewBudget(bytes int64) *Budget {
+	b := &Budget{limit: bytes, first: make(chan struct{}, 1)}
+	for class := range classes {
+		b.firstOf[class] = make(chan struct{}, 1)
+	}
+	return b
+}
 
 // Limit is in bytes.
 func (b *Budget) Limit() int64 { return b.limit }

@@ -60,22 +60,24 @@ func (c *Claim) GrowTo(n int) bool {
 	return n <= 0 || c.Grow(n)
 }
 
-// Wait is [Claim.Grow] for work that would rather wait. It is first come, first served, so
-// that large work is not passed for ever. It reports false if ctx ends first.
+// Wait is [Claim.Grow] for work that would rather wait. Each class is served in order, so that large
+// work is not passed for ever, and the classes take turns. It reports false if ctx ends first.
 //
 // The caller must hold nothing that others have to have before they release their claims.
-func (c *Claim) Wait(ctx context.Context, n int) bool {
+func (c *Claim) Wait(ctx context.Context, class Class, n int) bool {
 	if c.Grow(n) {
 		return true
 	}
 	b := c.budget
 	b.waiting.Add(1)
 	defer b.waiting.Add(-1)
-	select {
-	case b.first <- struct{}{}:
-		defer func() { <-b.first }()
-	case <-ctx.Done():
-		return false
+	for _, line := range []chan struct{}{b.firstOf[class], b.first} {
+		select {
+		case line <- struct{}{}:
+			defer func() { <-line }()
+		case <-ctx.Done():
+			return false
+		}
 	}
 	return b.Await(ctx, func() bool { return c.take(n) })
 }

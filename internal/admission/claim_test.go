@@ -46,7 +46,7 @@ func TestClaimsWaitInOrderAndAreNotPassed(t *testing.T) {
 			go func() {
 				ctx, cancel := context.WithTimeout(t.Context(), w.patience)
 				defer cancel()
-				if c := b.Claim(nil); c.Wait(ctx, w.bytes) {
+				if c := b.Claim(nil); c.Wait(ctx, Client, w.bytes) {
 					served <- i
 					c.Release()
 				}
@@ -61,5 +61,26 @@ func TestClaimsWaitInOrderAndAreNotPassed(t *testing.T) {
 		if order := []int{<-served, <-served}; !slices.Equal(order, []int{1, 2}) {
 			t.Errorf("served %v", order)
 		}
+	})
+}
+
+func TestClientDoesNotWaitBehindAllPromisedWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := NewBudget(100)
+		work := func(class Class) {
+			c := b.Claim(nil)
+			c.Wait(t.Context(), class, 70)
+			time.Sleep(time.Second)
+			c.Release()
+		}
+		for range 100 {
+			go work(Promised)
+		}
+		synctest.Wait()
+		began := time.Now()
+		if work(Client); time.Since(began) > 3*time.Second {
+			t.Errorf("it took %v", time.Since(began))
+		}
+		time.Sleep(time.Hour)
 	})
 }

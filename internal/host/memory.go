@@ -91,11 +91,11 @@ func (w workspace) reserve(c *admission.Claim, holder *admission.Holder, size in
 }
 
 // wait gives up a claim, and waits for one that suits data of that size.
-func (w workspace) wait(ctx context.Context, c *admission.Claim, holder *admission.Holder, size int) bool {
+func (w workspace) wait(ctx context.Context, class admission.Class, c *admission.Claim, holder *admission.Holder, size int) bool {
 	c.Release()
 	budget, n := w.need(size)
 	*c = budget.Claim(holder)
-	return c.Wait(ctx, n)
+	return c.Wait(ctx, class, n)
 }
 
 // settle makes a claim suit data that is in memory already.
@@ -134,8 +134,9 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 		return journal.ErrEnded
 	}
 	session := a.shard.session.Context()
-	ctx := session
+	ctx, class := session, admission.Promised
 	if j.id != "" {
+		class = admission.Client
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, j.deadline)
 		defer cancel()
@@ -145,7 +146,7 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 	}
 	a.journal = nil
 	switch {
-	case a.shard.workspace.wait(ctx, &j.work, &a.working, int(short)):
+	case a.shard.workspace.wait(ctx, class, &j.work, &a.working, int(short)):
 		return nil
 	case session.Err() != nil:
 		return journal.ErrEnded

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -124,12 +125,20 @@ func readFrom[T any](ctx context.Context, h *Host, slice ident.Slice, read func(
 			keep(ctx, work)
 			return found, nil
 		}
-		patience, cancel := context.WithTimeout(ctx, admission.MaxWait)
-		room := h.workspace.wait(patience, &work, nil, size)
+		// It waits for half of the time that it has, so that it can still be served, or told why not.
+		patience, cancel := context.WithTimeout(ctx, halfOfTimeLeft(ctx))
+		room := h.workspace.wait(patience, admission.Client, &work, nil, size)
 		if cancel(); !room {
 			return nothing, h.shed()
 		}
 	}
+}
+
+func halfOfTimeLeft(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline) / 2
+	}
+	return api.DefaultTimeout / 2
 }
 
 func readError(err error) error {
