@@ -47,7 +47,7 @@ func TestMistakesInTheCommandLine(t *testing.T) {
 		"bench --part 1/2":            "same --run and --start",
 		"bench --mix parcels=1":       `no "parcels"`,
 		"bench --cold 1":              "needs --stored",
-		"bench --via pigeon":          "client or http",
+		"bench --via pigeon":          "client, http, batch or balancer",
 	} {
 		expect(t, line, exitUsage, pattern)
 	}
