@@ -1,7 +1,9 @@
 package check
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/test/audit/record"
@@ -34,10 +36,56 @@ func (s *story) send(actor, id, name string, body record.Body, reply record.Repl
 		Answer: record.Answer{Status: 200, Position: t.Position, Token: t.Token, Reply: reply}})
 }
 
+const crate, busy = "crate/c", "locker/busy"
+
+// fails adds a send that leaves no turn.
+func (s *story) fails(actor, id, name string, body record.Body, status int, code string) *record.Event {
+	return s.add(record.Event{Kind: record.Send, Node: "n1", Actor: actor, ID: id, Message: name,
+		Body: record.Canonical([]byte(record.Text(body))), Answer: record.Answer{Status: status, Code: code}})
+}
+
+func (s *story) hostility() {
+	s.fails(busy, "fatal", "put", record.Body{Serial: 9, Fatal: "exit"}, 500, "handler_failed")
+	for _, node := range []string{"n1", "n2"} {
+		s.add(record.Event{Kind: record.Death, Node: node, Serial: 9})
+	}
+	s.add(record.Event{Kind: record.Parked})
+
+	cargo := record.DigestOf([]byte("abc"))
+	s.send(crate, "pack", "pack", record.Body{Size: 3, Digest: cargo}, record.Reply{Cargo: cargo})
+	s.fails(crate, "huge", "pack", record.Body{Size: 4 << 20}, 500, "handler_failed")
+	reason := strings.Repeat("<", longestReason-len(cutMark)) + cutMark
+	s.send(crate, "rant", "pack", record.Body{Rant: 1 << 20}, record.Reply{}).Answer = record.Answer{Status: 422, Code: "refused", Position: 2, Detail: reason}
+	s.journals[crate][1].Outcome, s.journals[crate][1].Reason = "refused", reason
+	s.add(record.Event{Kind: record.Read, Actor: crate, Answer: record.Answer{Status: 200, Position: 2, State: &record.State{Turns: 1, Cargo: cargo}}})
+}
+
+func (s *story) flood() {
+	start := s.now
+	for i, caller := range []string{record.Light, record.Heavy, record.Light} {
+		s.send(busy, fmt.Sprint("during", i), "poke", record.Body{}, record.Reply{}).Caller = caller
+	}
+	refused := s.fails(busy, "excess", "poke", record.Body{}, 429, "overloaded")
+	refused.Caller, refused.RetryAfter = record.Heavy, "1"
+	s.add(record.Event{Kind: record.Resident, Node: "n1", Bytes: 200 << 20, Limit: 256 << 20})
+	s.add(record.Event{Kind: record.Flood}).Start = start
+	s.now += normalWithin
+	s.send(busy, "after", "poke", record.Body{}, record.Reply{}).Caller = record.Light
+}
+
+func TestALightCallerMayNotBeCrowdedOut(t *testing.T) {
+	events := sound()
+	turnAway(events[slices.IndexFunc(events, func(e *record.Event) bool { return e.Caller == record.Light })])
+	j := &judge{facts: study(events)}
+	if flood(j); len(j.Violations) != 1 {
+		t.Errorf("the violations are %q", j.Violations)
+	}
+}
+
 func sound() []*record.Event {
 	const box, acme, a, b = "shipment/box", "account/acme", "locker/a", "locker/b"
 	s := &story{now: 1e5 * record.Second, journals: map[string][]record.Turn{}}
-	s.add(record.Event{Kind: record.Begin, Setup: &record.Setup{Standing: []string{box}, Domains: map[string]string{"n1": "x", "n2": "y", "n3": "z"}}})
+	s.add(record.Event{Kind: record.Begin, Setup: &record.Setup{Replicas: 3, Standing: []string{box}, Domains: map[string]string{"n1": "x", "n2": "y", "n3": "z"}}})
 
 	s.send(box, "p", "payment", record.Body{Cents: 5}, record.Reply{Events: 1})
 	for i, id := range []string{"f1", "f2"} {
@@ -65,6 +113,9 @@ func sound() []*record.Event {
 	s.send(b, "beat", "beat", beat, record.Reply{})
 	s.turn(b, record.Turn{Message: "tick", Timer: "beat"}, beat)
 
+	s.hostility()
+	s.flood()
+
 	start := s.now
 	s.now += 6 * record.Second
 	refusal := record.Answer{Status: 503, Code: "minority"}
@@ -83,7 +134,7 @@ func sound() []*record.Event {
 	for _, name := range []string{"disks", "operate", "logs"} {
 		s.add(record.Event{Kind: record.Case, Check: name, Want: "0", Got: "0"})
 	}
-	for _, actor := range []string{box, acme, a, b} {
+	for _, actor := range []string{box, acme, a, b, crate, busy} {
 		s.add(record.Event{Kind: record.Journal, Actor: actor, Answer: record.Answer{Turns: s.journals[actor]}})
 	}
 	s.add(record.Event{Kind: record.Finish})

@@ -142,7 +142,7 @@ func contract(j *judge) {
 		case http.StatusTooManyRequests:
 			codes = []string{"overloaded"}
 		case http.StatusInternalServerError:
-			if then := e.Body.Fields().Then; then == "panic" || then == "stall" {
+			if b := e.Body.Fields(); b.Then == "panic" || b.Then == "stall" || kills(e.Message, b) || oversized(b) {
 				codes = []string{"handler_failed"}
 			}
 		case http.StatusServiceUnavailable:

@@ -129,7 +129,7 @@ func succeed(e *record.Event) { e.Status = 200 }
 
 // Forgeries has at least one for each check.
 func Forgeries() []Forgery {
-	forgeries := slices.Concat(forgedJournals, forgedAnswers, forgedOperations)
+	forgeries := slices.Concat(forgedJournals, forgedAnswers, forgedOperations, forgedHostility)
 	for _, c := range checks {
 		if c.run == nil {
 			forgeries = append(forgeries, Forgery{c.name, "a case of " + c.name + " that went otherwise",
@@ -237,4 +237,45 @@ var forgedOperations = []Forgery{
 	}, succeed)},
 	{"recover", "a plan that leaves shards out", where(record.Recovery, always, func(e *record.Event) { e.Loss = &record.Loss{At: e.Loss.At, Nodes: e.Loss.Nodes} })},
 	{"complete", "a run that broke off", where(record.Finish, always, func(e *record.Event) { e.Kind = "" })},
+}
+
+func ranted(_ *facts, s *step) bool { return s.refused && s.body.Rant > longestReason }
+
+func by(caller string, when func(*facts, *record.Event) bool) func(*facts, *record.Event) bool {
+	return func(f *facts, e *record.Event) bool { return e.Caller == caller && e.OK() && when(f, e) }
+}
+
+func turnAway(e *record.Event) { e.Status, e.Code, e.RetryAfter = 429, "overloaded", "1" }
+
+func turnedAway(f *facts, e *record.Event) bool { return e.Status == 429 && e.Caller != "" }
+
+var forgedHostility = []Forgery{
+	{"fatal", "a death that no fatal message explains", where(record.Death, always, func(e *record.Event) { e.Serial = -1 })},
+	{"fatal", "a fatal message that is acknowledged", where(record.Send, func(_ *facts, e *record.Event) bool {
+		return e.Status == 500 && kills(e.Message, e.Body.Fields())
+	}, succeed)},
+	{"fatal", "more deaths than the replicas allow", where(record.Begin, func(f *facts, _ *record.Event) bool {
+		return slices.ContainsFunc(f.of[record.Death], func(e *record.Event) bool { return len(f.deaths()[e.Serial]) > 1 })
+	}, func(e *record.Event) { e.Setup = &record.Setup{Replicas: 1} })},
+	{"parked", "an innocent message that is parked", where(record.Parked, func(f *facts, _ *record.Event) bool { return len(f.of[record.Death]) > 0 },
+		func(e *record.Event) {
+			e.Stuck = append(slices.Clip(e.Stuck), record.Stuck{Actor: "locker/l0", From: "locker/l1"})
+		})},
+	{"limits", "a reason that was not cut", inJournal(ranted, alter(func(t *record.Turn) { t.Reason = strings.Repeat("<", longestReason+1) }))},
+	{"limits", "a refusal that does not say it was cut", where(record.Send, func(_ *facts, e *record.Event) bool {
+		return e.Status == 422 && e.Body.Fields().Rant > longestReason
+	}, func(e *record.Event) { e.Detail = strings.TrimSuffix(e.Detail, cutMark) })},
+	{"limits", "a turn of over 8 MiB", where(record.Send, func(_ *facts, e *record.Event) bool { return e.Status == 500 && oversized(e.Body.Fields()) }, succeed)},
+	{"answers", "a cargo that has changed", where(record.Read, func(_ *facts, e *record.Event) bool { return e.OK() && e.State.Cargo != "" },
+		func(e *record.Event) { e.State = &record.State{Turns: e.State.Turns, Cargo: "#0"} })},
+	{"once", "a 429 that was applied", where(record.Send, by(record.Heavy, always), turnAway)},
+	{"flood", "a 429 without Retry-After", where(record.Send, turnedAway, func(e *record.Event) { e.RetryAfter = "" })},
+	{"flood", "a 429 long after the flood", where(record.Send, by(record.Light, (*facts).afterFlood), turnAway)},
+	{"flood", "hosts that change under overload alone", inJournal(func(f *facts, s *step) bool {
+		journal := f.journals[s.Actor]
+		return s.Position > 1 && int(s.Position) < len(journal) && !slices.ContainsFunc(journal[s.Position-2:s.Position+1],
+			func(near *step) bool { return !f.floodAlone(near.Time(), near.Time()) || near.Node != s.Node })
+	}, alter(func(t *record.Turn) { t.Node = "forged" }))},
+	{"memory", "a node over its memory", where(record.Resident, func(_ *facts, e *record.Event) bool { return e.Bytes <= e.Limit },
+		func(e *record.Event) { e.Bytes = e.Limit + 1 })},
 }

@@ -118,8 +118,8 @@ func asks(j *judge) {
 	}
 }
 
-// parked: what keeps failing is listed, after 15 s and until it is freed; nothing
-// else is; and a retry or a skip does what it says.
+// parked: what keeps failing is listed, after 15 s (at once if it kills) and until it is
+// freed; nothing else is; and a retry or a skip does what it says.
 func parked(j *judge) {
 	letters, cures := j.letters(), j.cures()
 	fragile := map[string]bool{} // by sender, which has only one
@@ -162,7 +162,7 @@ func listedWhileStuck(j *judge, l *letter, cure *record.Event) {
 	for _, e := range j.of[record.Parked] {
 		switch {
 		case slices.ContainsFunc(e.Stuck, func(s record.Stuck) bool { return sender(s.Actor, s.From) == l.Told.Actor }):
-			j.that(e.End >= l.Told.Time()+parkAfter, "parked too soon", l, e)
+			j.that(e.End >= l.Told.Time()+parkAfter || l.Told.body.Fatal != "", "parked too soon", l, e)
 			j.that(l.Arrivals[0].Position > j.known(l.receiver(), e.Start), "listed after its turn", l, e)
 			first = cmp.Or(first, e)
 		case first != nil && first.End < e.Start && e.End < cure.Start:

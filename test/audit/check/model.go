@@ -43,6 +43,9 @@ func (f *facts) replay(actor string, turns []record.Turn) []*step {
 }
 
 func refuses(s *step) bool {
+	if s.body.Rant > 0 && s.Message != "tell" {
+		return true
+	}
 	switch s.Message {
 	case "payment", "customs_fee":
 		return s.body.Cents <= 0
@@ -76,6 +79,9 @@ func (m *model) apply(s *step, debits map[string]*record.Event) (reply record.Re
 	case "put":
 		m.Turns++
 		return m.put(b.Key, b.Value)
+	case "pack":
+		m.Turns, m.Cargo = m.Turns+1, b.Digest
+		return record.Reply{Cargo: b.Digest}
 	case "answered":
 		position, _ := strconv.ParseInt(string(s.Result.Reply), 10, 64)
 		m.Turns, m.Heard = m.Turns+1, m.Heard+position

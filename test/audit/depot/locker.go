@@ -13,6 +13,7 @@ import (
 var lockers = actor.Define("locker",
 	actor.Holds(slots),
 	actor.On[Poke]("poke"),
+	actor.On[Toil]("toil"),
 	actor.OnQuestion[Put]("put"),
 	actor.On[End]("end"),
 	actor.On[Tell]("tell"),
@@ -58,11 +59,23 @@ func (Poke) Apply(t *actor.Turn[Locker]) error {
 	return nil
 }
 
+// Toil keeps a processor busy, so that one recorder can overload several nodes.
+type Toil struct{}
+
+func (Toil) Apply(t *actor.Turn[Locker]) error {
+	t.State.Turns++
+	for start := time.Now(); time.Since(start) < 5*time.Millisecond; {
+	}
+	return nil
+}
+
 // Put fills a slot, or empties it if the value is 0.
 type Put struct {
-	Key   string `json:"key"`
-	Value int64  `json:"value"`
-	Then  Ending `json:"then"`
+	Key    string   `json:"key"`
+	Value  int64    `json:"value"`
+	Then   Ending   `json:"then"`
+	Fatal  Fatality `json:"fatal"`
+	Serial int64    `json:"serial"`
 }
 
 // Found is what a Put saw: the value before it, and the length and the first key
@@ -85,6 +98,7 @@ func (m Put) Answer(t *actor.Turn[Locker]) (found Found, err error) {
 	for key := range slots.Scan(t, m.Key, 1) {
 		found.Next = key
 	}
+	m.Fatal.strike(m.Serial)
 	return found, m.Then.play()
 }
 
@@ -119,19 +133,26 @@ func (m Tell) Apply(t *actor.Turn[Locker]) error {
 }
 
 // Letter is known by its serial. Its receiver refuses it if it says Spurn, and
-// panics at it, for as long as the audit likes, if it is Fragile.
+// panics at it, for as long as the audit likes, if it is Fragile. One that is
+// also Fatal ends the process instead. A refusal is Rant bytes long, if that is set.
 type Letter struct {
-	Serial  int64 `json:"serial"`
-	Spurn   bool  `json:"spurn"`
-	Fragile bool  `json:"fragile"`
+	Serial  int64    `json:"serial"`
+	Spurn   bool     `json:"spurn"`
+	Fragile bool     `json:"fragile"`
+	Fatal   Fatality `json:"fatal"`
+	Rant    int      `json:"rant"`
 }
 
 func (m Letter) Apply(t *actor.Turn[Locker]) error {
 	t.State.Turns++
 	if m.Fragile {
 		if _, err := os.Stat(filepath.Join(*hazards, fmt.Sprint(m.Serial))); err == nil {
+			m.Fatal.strike(m.Serial)
 			return Ending("panic").play()
 		}
+	}
+	if m.Rant > 0 {
+		return rant(m.Rant)
 	}
 	if m.Spurn {
 		return errRefused

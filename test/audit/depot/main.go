@@ -1,8 +1,8 @@
 // Depot is the program that the audit runs where Parcelwise is too well behaved.
-// It has Parcelwise's shipments and accounts, and four more types: lockers, which
+// It has Parcelwise's shipments and accounts, and five more types: lockers, which
 // use collections, questions and repeating timers and fail on request; tallies,
-// which differ between its two releases; porters, which are slow; and gauges,
-// whose state is binary.
+// which differ between its two releases; porters, which are slow; gauges,
+// whose state is binary; and crates, which hold any bytes and many.
 package main
 
 import (
@@ -25,7 +25,7 @@ var (
 
 func main() {
 	types := func(tallies actor.Definition) []actor.Definition {
-		return []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings, lockers, tallies, porters, gauges}
+		return []actor.Definition{freight.Shipments, freight.Accounts, freight.Bookings, lockers, tallies, porters, gauges, crates}
 	}
 	keelhaul.App{Types: types(oldTallies), Flags: flags, Setup: func(n *keelhaul.Node) error {
 		if *release == 2 {

@@ -2,8 +2,10 @@ package record
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 )
 
@@ -44,6 +46,7 @@ type Reply struct {
 	Was    int64  `json:"was,omitempty"`
 	Len    int    `json:"len,omitempty"`
 	Next   string `json:"next,omitempty"`
+	Cargo  Digest `json:"cargo,omitempty"`
 }
 
 // State has the fields of every actor's state.
@@ -63,6 +66,8 @@ type State struct {
 	Turns int64 `json:"turns,omitempty"`
 	Heard int64 `json:"heard,omitempty"`
 	Total int64 `json:"total,omitempty"`
+	// A crate's.
+	Cargo Digest `json:"cargo,omitempty"`
 }
 
 // Body has the fields of every message.
@@ -86,6 +91,30 @@ type Body struct {
 	Then      string `json:"then,omitempty"`
 	Spurn     bool   `json:"spurn,omitempty"`
 	Fragile   bool   `json:"fragile,omitempty"`
+	Fatal     string `json:"fatal,omitempty"`
+	Size      int    `json:"size,omitempty"`
+	Rant      int    `json:"rant,omitempty"`
+	// Digest is that of the cargo which the sender means a crate to have. The crate ignores it.
+	Digest Digest `json:"digest,omitempty"`
+}
+
+// Digest stands in a record for bytes that are too many to keep.
+type Digest string
+
+// DigestOf begins with a character that base64 lacks.
+func DigestOf(content []byte) Digest {
+	return Digest(fmt.Sprintf("#%d:%08x", len(content), crc32.ChecksumIEEE(content)))
+}
+
+// UnmarshalText takes a digest from a record, or makes one of the base64 in an answer.
+func (d *Digest) UnmarshalText(text []byte) error {
+	if bytes.HasPrefix(text, []byte("#")) {
+		*d = Digest(text)
+		return nil
+	}
+	content, err := base64.StdEncoding.AppendDecode(nil, text)
+	*d = DigestOf(content)
+	return err
 }
 
 // Turn is one entry of a history.
@@ -97,6 +126,7 @@ type Turn struct {
 	Message  string `json:"message"`
 	Body     JSON   `json:"body"`
 	Outcome  string `json:"outcome"`
+	Reason   string `json:"reason,omitempty"`
 	ID       string `json:"id,omitempty"`
 	From     string `json:"from,omitempty"`
 	Timer    string `json:"timer,omitempty"`

@@ -57,11 +57,14 @@ const (
 	Backup    Kind = "backup"    // the run of the command
 	Restore   Kind = "restore"   // the run of the command that succeeded
 	Recovery  Kind = "recovery"  // the run of the command, and the Loss that it mended
+	Death     Kind = "death"     // the message with this Serial ended a node's process
+	Resident  Kind = "resident"  // the most Bytes that a node's process has had in memory, and its Limit
 	Case      Kind = "case"      // a single observation for some Check, which holds if Got is Want
 
 	// The run itself.
 	Begin   Kind = "begin" // with the Setup
 	Outage  Kind = "fault" // a Fault that was in force all the way from Start to End
+	Flood   Kind = "flood" // the time for which the Heavy caller offered too much
 	Strain  Kind = "strain"
 	Rebirth Kind = "rebirth" // the cluster is gone, and later events are of the one restored from its backup
 	Finish  Kind = "finish"
@@ -71,6 +74,12 @@ const (
 const (
 	NoAnswer   = 0  // the outcome is unknown
 	NotApplied = -1 // a library gave its word that the message will never be applied
+)
+
+// The two callers in a flood, each with its own token.
+const (
+	Heavy = "heavy"
+	Light = "light"
 )
 
 // Event is something that happened between two times.
@@ -84,6 +93,7 @@ type Event struct {
 	// The request.
 	Node      string `json:"node,omitempty"`
 	Library   string `json:"library,omitempty"`
+	Caller    string `json:"caller,omitempty"`
 	Actor     string `json:"actor,omitempty"` // type/key
 	ID        string `json:"id,omitempty"`
 	After     string `json:"after,omitempty"`
@@ -94,9 +104,11 @@ type Event struct {
 	TimeoutMs int64  `json:"timeout_ms,omitempty"`
 
 	Answer
-	Names []string `json:"names,omitempty"`
-	Stuck []Stuck  `json:"stuck,omitempty"`
-	View  *View    `json:"view,omitempty"`
+	RetryAfter string   `json:"retry_after,omitempty"`
+	Bytes      int      `json:"bytes,omitempty"`
+	Names      []string `json:"names,omitempty"`
+	Stuck      []Stuck  `json:"stuck,omitempty"`
+	View       *View    `json:"view,omitempty"`
 
 	Check string `json:"check,omitempty"`
 	Want  string `json:"want,omitempty"`
@@ -111,6 +123,7 @@ type Event struct {
 
 // Setup is what the checks must know of a cluster.
 type Setup struct {
+	Replicas  int               `json:"replicas,omitempty"`
 	Retention Time              `json:"retention,omitempty"` // if it is short enough to pass during the run
 	Repairs   bool              `json:"repairs,omitempty"`   // whether replicas are rebuilt within one fault
 	Domains   map[string]string `json:"domains,omitempty"`   // each node's machine or zone

@@ -79,7 +79,7 @@ func (s *stage) levels(metric string) []float64 {
 	return levels
 }
 
-// longCut keeps the largest minority away for so long that its replay is put off, while a Go
+// longCut keeps the largest minority away for so long that it has much to catch up on, while a Go
 // client gathers a backlog. After the heal it kills a node that had stayed, before the others have caught up.
 func longCut(s *stage) {
 	s.found()

@@ -78,11 +78,11 @@ func backupToS3(s *stage) {
 
 // backUp takes a backup while a node is killed, and lets the cluster work on for a
 // while. It returns a function that sends again what was sent since, and a little more.
-func (s *stage) backUp(place string) (resend func()) {
+func (s *stage) backUp(place string, flags ...string) (resend func()) {
 	since := max(0, len(s.settledSoFar())-500)
 	s.killDuring(s.nodes()[2], 0.07, func() {
 		start := record.Now()
-		s.operate(s.nodes()[0], "backup", place, "--parallel", "1", "--node-rate", "1")
+		s.operate(s.nodes()[0], append([]string{"backup", place, "--parallel", "1", "--node-rate", "1"}, flags...)...)
 		s.record.Add(record.Event{Kind: record.Backup, Start: start})
 	})
 	s.awaitWhole("backup")

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,11 +26,13 @@ type node struct {
 	domain   int      // nodes with the same one may be lost together
 	flags    []string // of a flag that is given twice, the last counts
 
+	control sync.Mutex // keeps the supervisor from starting what the plan is stopping
 	process *exec.Cmd
 	exited  chan struct{}
 	mayExit *atomic.Bool // this process
 	pid     atomic.Int64
 	shunned atomic.Bool // by probes, as it would be by a load balancer
+	dead    atomic.Bool // of a fatal message
 }
 
 func (n *node) url() string  { return "https://" + n.ip + ":7700" }
@@ -135,8 +138,12 @@ func (n *node) launch(mayExit bool) {
 	n.pid.Store(int64(process.Process.Pid))
 	go func() {
 		err := process.Wait()
-		s.expect("contract", n.name+" exits only when it has a reason", true, allowed.Load(), err)
+		death := n.recordDeath(process.Process.Pid)
+		s.expect("contract", n.name+" exits only when it has a reason", true, allowed.Load() || death != nil, err)
 		close(exited)
+		if death != nil {
+			n.revive(death, allowed)
+		}
 	}()
 }
 
@@ -154,12 +161,16 @@ func (n *node) pause()                    { n.signal(syscall.SIGSTOP) }
 func (n *node) wake()                     { n.signal(syscall.SIGCONT) }
 
 func (n *node) kill() {
+	n.control.Lock()
+	defer n.control.Unlock()
 	n.mayExit.Store(true)
 	n.signal(syscall.SIGKILL)
 	<-n.exited
 }
 
 func (n *node) terminate() {
+	n.control.Lock()
+	defer n.control.Unlock()
 	n.mayExit.Store(true)
 	n.signal(syscall.SIGTERM)
 	select {

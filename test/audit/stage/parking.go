@@ -49,20 +49,30 @@ func (s *stage) endanger(f *fragile) { must(os.WriteFile(s.hazard(f), nil, 0o644
 func (s *stage) park() (letters []*fragile) {
 	for _, cure := range []string{"retry", "skip", "both", "deploy"} {
 		for _, by := range []string{"mail", "question", "timer"} {
-			f := &fragile{serial: s.serials.Add(1), sender: "locker/" + by + "-" + cure, cure: cure}
-			letters = append(letters, f)
-			s.track(f.sender)
-			s.endanger(f)
-			to, behind := keyOf(pick(lockers)), 2
-			if by == "timer" {
-				to, behind = keyOf(f.sender), 0
-			}
-			s.insist(s.compose(f.sender, "tell", record.Body{Serial: f.serial, To: to, By: by, TimeoutMs: 3600_000, Fragile: true}), s.anyNode)
-			for range behind {
-				s.insist(s.compose(f.sender, "tell", record.Body{Serial: s.serials.Add(1), To: to, By: "mail"}), s.anyNode)
-			}
+			letters = append(letters, s.post(by, cure, ""))
 		}
 	}
+	s.awaitParked(letters)
+	return letters
+}
+
+// post sends one fragile letter, and the sound ones behind it.
+func (s *stage) post(by, cure, fatal string) *fragile {
+	f := &fragile{serial: s.serials.Add(1), sender: "locker/" + by + "-" + cure, cure: cure}
+	s.track(f.sender)
+	s.endanger(f)
+	to, behind := keyOf(pick(lockers)), 2
+	if by == "timer" {
+		to, behind = keyOf(f.sender), 0
+	}
+	s.insist(s.compose(f.sender, "tell", record.Body{Serial: f.serial, To: to, By: by, TimeoutMs: 3600_000, Fragile: true, Fatal: fatal}), s.anyNode)
+	for range behind {
+		s.insist(s.compose(f.sender, "tell", record.Body{Serial: s.serials.Add(1), To: to, By: "mail"}), s.anyNode)
+	}
+	return f
+}
+
+func (s *stage) awaitParked(letters []*fragile) {
 	if !s.await("parked", "every fragile letter is parked", 45*time.Second, func() bool {
 		stuck, _ := s.listStuck(record.Parked)
 		for _, f := range letters {
@@ -76,7 +86,6 @@ func (s *stage) park() (letters []*fragile) {
 	}) {
 		panic(abandon("nothing to retry or skip"))
 	}
-	return letters
 }
 
 // unpark retries or skips a letter until some node says what became of that.

@@ -21,6 +21,7 @@ type Plan struct {
 	rest             float64 // seconds between faults, or 0 for the default
 	repairs          bool    // within one long fault
 	depot            bool    // in place of Parcelwise
+	supervised       bool    // a node that a fatal message ends is started again
 	anyProcessors    bool    // nodes have as many as Go chooses, in place of four
 	flags            func(node int) []string
 	play             func(*stage)
@@ -58,6 +59,10 @@ var Plans = []Plan{
 	{Name: "rolling", nodes: 3, shards: 12, rest: 1, play: rolling},
 	{Name: "resize", nodes: 3, spares: 4, shards: 12, rest: 1, play: resize},
 	{Name: "retention", nodes: 3, shards: 12, retention: 14 * time.Second, rest: 1, play: shortRetention},
+	{Name: "fatal", nodes: 3, shards: 12, depot: true, supervised: true, play: fatalHandlers},
+	{Name: "fatal-five", nodes: 5, replicas: 5, shards: 12, depot: true, supervised: true, play: fatalHandlers},
+	{Name: "large", nodes: 3, shards: 12, depot: true, flags: given("--memory 512MiB"), rest: 1, play: largeValues},
+	{Name: "hostile-bytes", nodes: 3, shards: 12, depot: true, flags: given("--memory 256MiB"), play: hostileBytes},
 	{Name: "bad-links", nodes: 3, play: under("loss lag")},
 	{Name: "bad-links-five", nodes: 5, play: under("loss lag")},
 	{Name: "two-zones", nodes: 5, together: 3, flags: zoned(3), play: twoZones},
@@ -65,6 +70,8 @@ var Plans = []Plan{
 	{Name: "watchers", nodes: 3, shards: 12, play: func(s *stage) { manyWatchers(s, 8192) }}, // on a machine with 6 GiB or more
 	{Name: "watchers-2gib", nodes: 3, shards: 12, flags: given("--memory 2GiB"), play: func(s *stage) { manyWatchers(s, 4096) }},
 	{Name: "single", nodes: 1, depot: true, play: single},
+	{Name: "flood", Alone: true, nodes: 3, shards: 12, depot: true, flags: given("--memory 256MiB"), play: flooded(manySends)},
+	{Name: "flood-large", Alone: true, nodes: 3, shards: 12, depot: true, flags: given("--memory 256MiB"), play: flooded(largeReplies)},
 	{Name: "contract", Alone: true, nodes: 3, flags: given("--memory 256MiB"), play: contract},
 }
 

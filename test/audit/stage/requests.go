@@ -93,6 +93,7 @@ func (s *stage) doFor(e *record.Event, n *node, method, path, body string, timeo
 	if err != nil {
 		return record.NoAnswer, []byte(err.Error())
 	}
+	e.RetryAfter = response.Header.Get("Retry-After")
 	const problem = "application/problem+json"
 	if kind := response.Header.Get("Content-Type"); response.StatusCode >= 400 && strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(kind, problem) {
 		s.expect("contract", "the type of an error", problem, kind, path)
@@ -146,12 +147,22 @@ func (s *stage) sent(m message, e record.Event, a record.Answer) record.Event {
 	return e
 }
 
+// caller is whom a node takes a request to be from.
+type caller struct{ name, authorization string }
+
+func (s *stage) asAdmin() caller { return caller{authorization: "Bearer " + s.admin} }
+
 func (s *stage) send(n *node, m message, timeoutMs int64) record.Event {
-	headers := []string{"Idempotency-Key", m.id}
+	return s.sendAs(s.asAdmin(), n, m, timeoutMs)
+}
+
+func (s *stage) sendAs(c caller, n *node, m message, timeoutMs int64) record.Event {
+	headers := []string{"Authorization", c.authorization, "Idempotency-Key", m.id}
 	if m.after != "" {
 		headers = append(headers, "Keelhaul-After", m.after)
 	}
 	e := m.attempt(timeoutMs)
+	e.Caller = c.name
 	a := s.answer(s.doFor(&e, n, "POST", route(m.actor)+"/"+m.name, m.body, timeoutMs, headers...))
 	return s.sent(m, e, a)
 }
@@ -176,9 +187,13 @@ func batchOf(messages ...message) string {
 	return text.String()
 }
 
-func (s *stage) batch(n *node, messages []message, timeoutMs int64) (events []record.Event) {
+func (s *stage) batch(n *node, messages []message, timeoutMs int64) []record.Event {
+	return s.batchAs(s.asAdmin(), n, messages, timeoutMs)
+}
+
+func (s *stage) batchAs(c caller, n *node, messages []message, timeoutMs int64) (events []record.Event) {
 	var times record.Event
-	status, body := s.doFor(&times, n, "POST", "/v1/batch", batchOf(messages...), timeoutMs)
+	status, body := s.doFor(&times, n, "POST", "/v1/batch", batchOf(messages...), timeoutMs, "Authorization", c.authorization)
 	var all struct {
 		record.Answer
 		Results []record.Answer
@@ -190,6 +205,7 @@ func (s *stage) batch(n *node, messages []message, timeoutMs int64) (events []re
 	}
 	for i, m := range messages {
 		e, a := m.attempt(timeoutMs), all.Answer
+		e.Caller, e.RetryAfter = c.name, times.RetryAfter
 		if e.Node, e.Start, e.Connected, e.End = n.name, times.Start, times.Connected, times.End; all.OK() {
 			a = all.Results[i]
 		}

@@ -10,6 +10,7 @@
 package stage
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -42,6 +43,7 @@ type stage struct {
 	machines []*node                 // all that are wired
 	roster   atomic.Pointer[[]*node] // those that should be in the cluster
 	secrets  []string                // what no log may hold
+	deaths   atomic.Int64            // by fatal messages
 	load
 }
 
@@ -71,6 +73,7 @@ func Run(plan Plan, config Config) (err error) {
 	s.serveProvider()
 	s.begin()
 	go s.watchStrain()
+	go s.watchMemory()
 	plan.play(s)
 	each(s.nodes(), (*node).kill)
 	s.readLogs()
@@ -79,7 +82,7 @@ func Run(plan Plan, config Config) (err error) {
 }
 
 func (s *stage) begin() {
-	setup := &record.Setup{Retention: record.Time(s.plan.retention.Microseconds()), Repairs: s.plan.repairs, Domains: map[string]string{}, Standing: standing}
+	setup := &record.Setup{Replicas: cmp.Or(s.plan.replicas, 3), Retention: record.Time(s.plan.retention.Microseconds()), Repairs: s.plan.repairs, Domains: map[string]string{}, Standing: standing}
 	for _, n := range s.machines {
 		setup.Domains[n.name] = strconv.Itoa(n.domain)
 	}
@@ -148,6 +151,9 @@ const hush = "hush-hush"
 func (s *stage) readLogs() {
 	for _, n := range s.machines {
 		log, _ := os.ReadFile(n.log()) // a spare node has none
+		if s.plan.supervised {
+			log = []byte(lessIntendedCrashes.Replace(string(log)))
+		}
 		for _, word := range append([]string{hush, "diverged", "\npanic:", "\nfatal error:"}, s.secrets...) {
 			_, after, found := strings.Cut(string(log), word)
 			s.expect("logs", fmt.Sprintf("%s's log has %q", n.name, word), false, found, after[:min(200, len(after))])
