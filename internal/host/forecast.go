@@ -3,13 +3,15 @@ package host
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 const (
 	// forecastTurns is about how many turns a forecast remembers a large one for.
 	forecastTurns = 256
-	// workspacePerRun sets how many runs of a handler may be under way. It is about the most that one writes.
-	workspacePerRun = 8 << 20
+	// workspacePerRun sets how many runs of a handler may be under way. It is the most that one writes.
+	workspacePerRun = limits.Change
 	// quickRun is the longest that a handler takes if it only computes, on little data.
 	quickRun = time.Millisecond
 	// maxPlaceWait is longer than it takes to compute the largest output.

@@ -17,13 +17,13 @@ const (
 // How --memory is divided, in 32nds. No share is allocated before it is used, and the
 // collector has the use of whatever they leave.
 const (
-	storeShare       = 8 // the store's cache and write buffers, and the program's code
+	storeShare       = 7 // the store's cache and write buffers, and the program's code
 	idleShare        = 2 // actors that have nothing to do
 	tipsShare        = 1 // what each replica remembers of actors' latest turns
 	connectionsShare = 6 // clients' connections, and so the watchers
 	requestsShare    = 3 // the gateway's bodies and responses
 	messagesShare    = 4 // what has come for this node's actors, until it is answered
-	workspaceShare   = 2 // what turns and reads work with
+	workspaceShare   = 3 // what turns and reads work with
 	answersShare     = 2 // answers between nodes
 	replicationShare = 2 // the logs' tails, and entries on their way
 	garbageShare     = 2 // what is allocated while the collector is at work
@@ -57,7 +57,7 @@ func (m Memory) cache(parts int64) int64 { return int64(m) / whole * parts }
 // collector's share, and on a small one the store makes room for it.
 func (m Memory) Store() int64 {
 	share := m.cache(storeShare)
-	return min(share, max(2*share-3*programMemory, 16<<20))
+	return min(share, max(2*share-KeptMemory/whole*storeShare-programMemory, 16<<20))
 }
 
 // Heap is what Go's collector is to keep within, if the store is part of its heap. Garbage
