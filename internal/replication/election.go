@@ -87,7 +87,6 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	}
 	g.stopFetching()
 	g.resetGait(now)
-	g.inheritWariness(role == raft.StateLeader, now)
 	g.role, g.leader, g.heirReady, g.roleSince = role, leader, 0, now
 }
 
@@ -131,17 +130,12 @@ func (g *group) doubtsLeader(now tick) bool {
 	return silence > 0 && g.store.Transport.Refused(p.node) ||
 		silence > beat+1 && !g.store.Advisor.Willing(p.node) ||
 		silence > patience*g.allowance(p) ||
-		g.stale(p, now)
-}
-
-func (g *group) stale(leader *peer, now tick) bool {
-	return leader.reply.age(g.hard.term, now) > staleAfter*g.allowance(leader)
+		p.reply.age(g.hard.term, now) > staleAfter*g.allowance(p)
 }
 
 func (g *group) forgetLeader() {
 	if g.leader != raft.None {
-		p, now := g.peers[g.leader], g.store.now()
-		g.lost, g.leaderLate = p.node, g.leaderLate || now-p.heard <= patience && g.stale(p, now+stagger)
+		g.lost = g.peers[g.leader].node
 		_ = g.raft.ForgetLeader()
 		g.advance()
 	}
@@ -212,7 +206,7 @@ func (g *group) tickLeader(now tick) {
 		g.resign(g.candidates())
 	case g.limps(now):
 		g.stepAside(now)
-	case now%beat == 0 && !g.wary(now):
+	case now%beat == 0:
 		g.yieldToPreferred(now)
 	}
 	g.reviewLead()

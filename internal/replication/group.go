@@ -55,7 +55,6 @@ type group struct {
 
 	lead *Lead // while this node may propose
 	gait gait
-	wariness
 	fetcher
 	election
 	audit
@@ -328,7 +327,7 @@ func (g *group) send(m *raftpb.Message) {
 		w.Window = uint32(g.window())
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
-		w.Starved, w.Limping = g.store.starved.Load() || g.wary(g.store.now()), g.gait.commits >= limpAt/2
+		w.Starved = g.store.starved.Load()
 		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
@@ -361,14 +360,14 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		}
 		p.beat, p.reply = tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 		g.reassure(w)
-		g.mayKeepBack, p.starved, g.leaderLate = w.Unhurried, w.Starved, w.Limping
+		g.mayKeepBack, p.starved = w.Unhurried, w.Starved
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 		p.feed.window, p.feed.check, p.starved = int(w.Window), true, w.Starved
 	case raftpb.MsgAppResp:
 		p.feed.window, p.feed.check = int(w.Window), w.Reject
 	case raftpb.MsgTimeoutNow:
-		if g.leaderLate = w.Limping; w.Limping {
+		if w.Limping {
 			p.lateness = maxLateness
 		}
 	case raftpb.MsgPreVote:

@@ -85,9 +85,6 @@ type gait struct {
 func (g *group) watchGait(now tick) {
 	slot := &g.gait.synced[now%lateAfter]
 	due := *slot
-	if g.hard.commit < due {
-		g.stayWary(now)
-	}
 	g.gait.commits.note(g.hard.commit < due && g.inTouch(g.desc, now) && g.linksSlow(now))
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if id == g.id {
@@ -108,9 +105,7 @@ func (g *group) linksSlow(now tick) bool {
 }
 
 // limps reports whether commits have been late for long enough to hand over.
-func (g *group) limps(now tick) bool {
-	return g.gait.commits >= limpAt && now >= g.gait.restUntil && !g.wary(now)
-}
+func (g *group) limps(now tick) bool { return g.gait.commits >= limpAt && now >= g.gait.restUntil }
 
 // resetGait runs at every change of leader.
 func (g *group) resetGait(now tick) {

@@ -701,7 +701,6 @@ type Message struct {
 	Context    []byte                 `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
 	Entries    []*Entry               `protobuf:"bytes,17,rep,name=entries,proto3" json:"entries,omitempty"`
 	// On a hand-over: the sender's commits were slow, so it should not get the shard back soon.
-	// On a heartbeat: they are becoming so.
 	Limping bool `protobuf:"varint,18,opt,name=limping,proto3" json:"limping,omitempty"`
 	// On a heartbeat: the leader's tick. The answer repeats it, and so times the link without the disk.
 	Beat int64 `protobuf:"varint,19,opt,name=beat,proto3" json:"beat,omitempty"`
@@ -715,7 +714,7 @@ type Message struct {
 	Window uint32 `protobuf:"varint,23,opt,name=window,proto3" json:"window,omitempty"`
 	// On an append without entries: the leader has some after index, which the receiver must fetch.
 	Withheld *Withheld `protobuf:"bytes,24,opt,name=withheld,proto3" json:"withheld,omitempty"`
-	// On a heartbeat or its answer: the sender is being kept waiting for a processor, or is a wary leader.
+	// On a heartbeat or its answer: the sender is being kept waiting for a processor.
 	Starved       bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
