@@ -15,6 +15,8 @@
 // its followers', and any majority of them will do. Only a node that is short of
 // processor time waits; see pace.go.
 //
+// A follower is sent only what it says it has room for, and fetches the rest; see feed.go.
+//
 // A replica has a simple life: it is opened from rows on disk, runs, and stops.
 // Whatever changes it from outside (a snapshot, removal, a forced recovery)
 // stops it, rewrites its rows in one atomic step, and opens it again, which is

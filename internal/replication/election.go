@@ -129,8 +129,8 @@ func (g *group) doubtsLeader(now tick) bool {
 	silence := now - p.heard
 	return silence > 0 && g.store.Transport.Refused(p.node) ||
 		silence > beat+1 && !g.store.Advisor.Willing(p.node) ||
-		silence > patience*g.allowance(p) ||
-		p.reply.age(g.hard.term, now) > staleAfter*g.allowance(p)
+		silence > lenient(patience, p.starved || g.store.starved.Load()) ||
+		p.reply.age(g.hard.term, now) > lenient(staleAfter, p.starved || g.store.wouldLeadBadly())
 }
 
 func (g *group) forgetLeader() {

@@ -331,7 +331,7 @@ func (g *group) send(m *raftpb.Message) {
 		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
-		w.Window, w.Starved = uint32(g.window()), g.store.starved.Load()
+		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
 	}

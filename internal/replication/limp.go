@@ -85,7 +85,13 @@ type gait struct {
 func (g *group) watchGait(now tick) {
 	slot := &g.gait.synced[now%lateAfter]
 	due := *slot
-	g.gait.commits.note(g.hard.commit < due && g.inTouch(g.desc, now) && g.linksSlow(now))
+	late := g.hard.commit < due && g.inTouch(g.desc, now) && !g.linksPrompt(now, false)
+	g.gait.commits.note(late && !g.store.starved.Load() && !g.linksPrompt(now, true))
+	if late {
+		g.store.census.late++
+	} else if g.hard.commit > g.commits[1] {
+		g.store.census.prompt++
+	}
 	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 		if id == g.id {
 			*slot = pr.Match
@@ -95,12 +101,13 @@ func (g *group) watchGait(now tick) {
 	})
 }
 
-// linksSlow reports whether no quorum answers heartbeats in time, which takes no sync, and
-// no starved node explains that. Otherwise late commits are for want of disks or processors, as
-// under overload, and another would lead no better. A leader that waits beats at every tick.
-func (g *group) linksSlow(now tick) bool {
-	return !g.store.starved.Load() && !g.desc.hasQuorum(func(id uint64) bool {
-		return id == g.id || now-g.peers[id].echoed <= lateAfter || g.peers[id].starved && g.responsive(id, now)
+// linksPrompt reports whether a quorum answers heartbeats in time, which takes no
+// sync. If it does and commits are late, the followers are slow at their disks, as
+// under overload, and would lead no better. Nor would starved ones, who may be excused.
+// A leader that waits beats at every tick.
+func (g *group) linksPrompt(now tick, excuse bool) bool {
+	return g.desc.hasQuorum(func(id uint64) bool {
+		return id == g.id || now-g.peers[id].echoed <= lateAfter || excuse && g.peers[id].starved && g.responsive(id, now)
 	})
 }
 

@@ -6,6 +6,11 @@ import "time"
 // were bad. But moving its shards would only move the load, and throw away the turns under way.
 // So a node tells its peers when it is starved, and lateness with a starved node at either end is
 // not blamed on the link: nobody limps for it, followers wait longer, and no shard is handed to it.
+//
+// If it is the kernel or the network that is overloaded, the process feels nothing. But then the
+// shards that a follower leads are as late as the one that it follows. It would lead that no better,
+// so it too says that it is starved, though only to its leaders. Where one node's links
+// are bad, the others' own shards are prompt without it, and they say no such thing.
 
 const (
 	// A tick is late if it, or the admission queue's round, has been waited for this long. A few such
@@ -22,10 +27,23 @@ func (s *Store) watchStarvation(score *lateness, due time.Time) {
 	s.starved.Store(*score > latePenalty)
 }
 
-// allowance is how many times the usual wait a peer is given.
-func (g *group) allowance(p *peer) tick {
-	if p.starved || g.store.starved.Load() {
-		return leniency
+// census counts, at one tick, the busy shards that a node leads.
+type census struct{ prompt, late int }
+
+// noteCensus has the node count as slow for a while, if most of its shards wait for their links.
+func (s *Store) noteCensus(c census, now tick) {
+	if c.late > c.prompt {
+		s.slowUntil.Store(int64(now + patience))
 	}
-	return 1
+}
+
+// wouldLeadBadly reports whether this node is starved or slow.
+func (s *Store) wouldLeadBadly() bool { return s.starved.Load() || s.now() < tick(s.slowUntil.Load()) }
+
+// lenient is a wait, made longer if there is reason.
+func lenient(wait tick, reason bool) tick {
+	if reason {
+		return leniency * wait
+	}
+	return wait
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/rig"
@@ -77,5 +78,80 @@ func TestStarvedLeaderThatDiesIsReplacedAndNotHandedTheShardWhileStarved(t *test
 		}
 		starve(0, 0)
 		w.Leader(rig.Shard, preferred)
+	})
+}
+
+// spread prefers another node for each shard, once it is told the nodes.
+type spread struct {
+	replication.Advisor
+	nodes *atomic.Pointer[[]ident.Node]
+}
+
+func (s spread) Preference(shard ident.Shard) []ident.Node {
+	if nodes := s.nodes.Load(); nodes != nil {
+		return (*nodes)[shard-rig.Shard:]
+	}
+	return s.Advisor.Preference(shard)
+}
+
+// eachLeading has each of three nodes lead a busy shard.
+func eachLeading(t *testing.T, story func(*testing.T, *world, []*replication.Lead)) {
+	var nodes atomic.Pointer[[]ident.Node]
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.Advisor = spread{c.Advisor, &nodes} }}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		leads := w.divide(3)
+		nodes.Store(new(rig.IDs(w.Nodes...)))
+		for i, n := range w.Nodes {
+			_, leads[i] = w.Leader(rig.Shard+ident.Shard(i), n)
+			go func() {
+				for tick := time.Tick(20 * time.Millisecond); !leads[i].Over(); {
+					leads[i].Propose(cellKey(ident.Slice(i)), func(any, error) {})
+					select {
+					case <-tick:
+					case <-leads[i].Done():
+					}
+				}
+			}()
+		}
+		time.Sleep(5 * time.Second)
+		story(t, w, leads)
+	})
+}
+
+// The kernels or the network are what is overloaded, so no node feels starved.
+func TestLatenessOnEveryLinkMovesNoShard(t *testing.T) {
+	for _, delay := range []time.Duration{300 * time.Millisecond, 600 * time.Millisecond, time.Second, 2500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			eachLeading(t, func(t *testing.T, w *world, leads []*replication.Lead) {
+				for now := time.Duration(0); now <= delay; now += 50 * time.Millisecond {
+					w.Net.SetConditions(memnet.Conditions{Delay: now})
+					time.Sleep(100 * time.Millisecond)
+				}
+				time.Sleep(time.Minute)
+				w.Net.SetConditions(memnet.LAN)
+				time.Sleep(20 * time.Second)
+				for i, l := range leads {
+					if l.Over() {
+						t.Errorf("shard %d moved", i+1)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestOneNodesBadLinksMoveOnlyItsShard(t *testing.T) {
+	eachLeading(t, func(t *testing.T, w *world, leads []*replication.Lead) {
+		bad, others := ips(w.Nodes[0]), ips(w.Nodes[1:]...)
+		w.Net.Degrade(bad, others, slowLink)
+		w.Net.Degrade(others, bad, slowLink)
+		began := time.Now()
+		w.Leader(rig.Shard, w.Nodes[1:]...)
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("it moved after %v", took)
+		}
+		if time.Sleep(30 * time.Second); leads[1].Over() || leads[2].Over() {
+			t.Error("the others' shards moved")
+		}
 	})
 }

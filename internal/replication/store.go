@@ -61,13 +61,15 @@ type Store struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
-	started  atomic.Bool
-	fit      atomic.Bool // the Advisor's word at the last tick
-	starved  atomic.Bool // see starved.go
-	resting  atomic.Bool
-	ticks    atomic.Int64
-	leading  atomic.Int64
-	barriers atomic.Uint64
+	started   atomic.Bool
+	fit       atomic.Bool  // the Advisor's word at the last tick
+	starved   atomic.Bool  // see starved.go
+	slowUntil atomic.Int64 // likewise
+	census    census       // the ticker's own
+	resting   atomic.Bool
+	ticks     atomic.Int64
+	leading   atomic.Int64
+	barriers  atomic.Uint64
 
 	memory                                   *memory
 	sending, receiving, checking, catchingUp slots
@@ -209,6 +211,8 @@ func (s *Store) tickLoop() {
 		for _, g := range s.all() {
 			g.do(func() { g.tick(now) })
 		}
+		s.noteCensus(s.census, now)
+		s.census = census{}
 		rest := s.Env.Pulse.Until(tickEvery)
 		if due = time.Now().Add(rest); !wake.After(s.ctx, rest) {
 			return

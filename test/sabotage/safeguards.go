@@ -878,4 +878,11 @@ var safeguards = []safeguard{
 		test:   "TestHeadsAreLimitedInLinesAndBodiesAreNot",
 		unseen: "it does not measure memory",
 	},
+	{
+		name: "a slow follower would lead no better",
+		file: "internal/replication/starved.go",
+		find: "c.late > c.prompt", put: "c.late > c.prompt && !BROKEN",
+		test:   "TestLatenessOnEveryLinkMovesNoShard",
+		unseen: "it does not count changes of host",
+	},
 }

@@ -715,6 +715,7 @@ type Message struct {
 	// On an append without entries: the leader has some after index, which the receiver must fetch.
 	Withheld *Withheld `protobuf:"bytes,24,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// On a heartbeat or its answer: the sender is being kept waiting for a processor.
+	// On an answer also: the shards that it leads are late.
 	Starved       bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
