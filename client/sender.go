@@ -163,9 +163,10 @@ func (s *sender) takeFresh(b *batch, room int, now time.Time) (again time.Time) 
 }
 
 // linger says when another request is worth its cost, which may be a connection and a
-// handshake. At a busy host, messages that wait here for a part of what they would wait there lose little.
+// handshake. Messages wait here for as long as they would wait at a busy host, or until
+// an answer comes: small requests are much of what keeps it busy.
 func (s *sender) linger(room int, now time.Time) (until time.Time) {
-	eager, linger := eagerRequests, max(minLinger, s.waited/4)
+	eager, linger := eagerRequests, max(minLinger, s.waited)
 	if s.waited > window.Target/2 {
 		eager = 1
 	}
