@@ -88,13 +88,13 @@ var backlogAgeDesc = prometheus.NewDesc("keelhaul_host_mail_backlog_seconds",
 	"For how long, without a break, a kind of mail has waited on the disk. It is chained if mail or timers send it.",
 	[]string{"type", "message", "chained"}, nil)
 
-// backlogAges collects [Host.MailBacklogs].
+// backlogAges collects [Host.kindsOfMail].
 type backlogAges struct{ host *Host }
 
 func (backlogAges) Describe(to chan<- *prometheus.Desc) { to <- backlogAgeDesc }
 
 func (b backlogAges) Collect(to chan<- prometheus.Metric) {
-	for _, m := range b.host.MailBacklogs() {
+	for _, m := range b.host.kindsOfMail() {
 		to <- prometheus.MustNewConstMetric(backlogAgeDesc, prometheus.GaugeValue, float64(m.ForMs)/1000, m.Type, m.Message, strconv.FormatBool(m.Chained))
 	}
 }

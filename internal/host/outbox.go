@@ -101,22 +101,24 @@ func (t *topic) noteProgress() {
 }
 
 // MailBacklogs lists the kinds of mail that are waiting on the disk, the longest first.
-func (h *Host) MailBacklogs() (backlogs []api.MailBacklog) {
+func (h *Host) MailBacklogs() []api.MailBacklog {
+	backlogs := slices.DeleteFunc(h.kindsOfMail(), func(b api.MailBacklog) bool { return b.ForMs == 0 })
+	slices.SortFunc(backlogs, func(a, b api.MailBacklog) int { return cmp.Compare(b.ForMs, a.ForMs) })
+	return backlogs
+}
+
+// kindsOfMail lists all that the program can be sent, each with the age of its backlog or zero.
+func (h *Host) kindsOfMail() (kinds []api.MailBacklog) {
 	ages := h.relay.backlogAges(*h.shards.Load())
-	if len(ages) == 0 {
-		return nil
-	}
 	for _, typ := range h.Types {
 		for _, message := range append(slices.Collect(maps.Keys(typ.Handlers)), "") {
 			for _, chained := range []bool{false, true} {
-				if age, ok := ages[journal.TopicOf(typ.Name, message, chained)]; ok {
-					backlogs = append(backlogs, api.MailBacklog{Type: typ.Name, Message: message, Chained: chained, ForMs: age.Milliseconds()})
-				}
+				age := ages[journal.TopicOf(typ.Name, message, chained)]
+				kinds = append(kinds, api.MailBacklog{Type: typ.Name, Message: message, Chained: chained, ForMs: age.Milliseconds()})
 			}
 		}
 	}
-	slices.SortFunc(backlogs, func(a, b api.MailBacklog) int { return cmp.Compare(b.ForMs, a.ForMs) })
-	return backlogs
+	return kinds
 }
 
 func (r *relay) backlogAges(shards []*shard) map[journal.Topic]time.Duration {
