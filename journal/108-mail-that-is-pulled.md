@@ -28,6 +28,10 @@ One node with two processors and `--memory 768MiB`, for 40 s. Every 10 s, 16 oth
 Later, once all other memory counted too, the first peaked at 154 MiB with `--memory 256MiB`. After a restart with a mended handler, its backlog drained at 12,000 to 13,000 messages a second,
 with 1.8 of the two processors busy. In virtual time, five nodes that were cut for five minutes applied the 18,618 messages that had waited within 1.0 s of the heal.
 
+**It may cost speed.** In four pairs of runs of `keelhaul bench local` on six shared cores, the saturated rate was 24, 21, 6 and 18% lower with this change than without,
+and the processor time for an event was 2% lower, and 15, 3 and 6% higher. The old code's own rate ranged from 12,000 to 44,000 a second, so this must be repeated on a quiet machine.
+The suspects are the relay's one lock for all shards, and new mail's leaving from the goroutine that applies commits.
+
 **Not built.** A scan of the outbox in its old order needs no new format, but after a failover the good mail is somewhere among millions of keys. An index by kind would add a row and its deletion to every message.
 
 **What went wrong.** At first a backlog's own 8 KiB counted against the credit. Making one could then fill a receiver, ending it could make room again, and two backlogs passed a route to and fro
