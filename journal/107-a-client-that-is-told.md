@@ -49,8 +49,8 @@ Only large differences mean anything. The new client lingered for a quarter of t
 
 | | Old | New | Lingering for the whole wait |
 | --- | --- | --- | --- |
-| `drill flood client`: goodput | 121, 93% | 141, 104% | |
-| Its light caller's p99 | 529, 127 ms | 280, 126 ms | |
+| `drill flood client`: goodput | 121, 93% | 141, 104% | 114% |
+| Its light caller's p99 | 529, 127 ms | 280, 126 ms | 110 ms |
 | `drill split-long --nodes 9 --load 5000 --hold 45s`: all served | 8.3 s | 13.9, 11.5 s | 8.8 s |
 | Its whole backlog | 9.9 s | 14.0, 14.0 s | 11.0 s |
 | With `--load 12000`, which overloaded the nodes before the cut: all served | **25 s** | **20 s** | |
@@ -62,6 +62,7 @@ Only large differences mean anything. The new client lingered for a quarter of t
 of three or four messages each. Lingering for the whole wait costs the far client in the model some 5%.
 
 The benchmark's runs ranged from 30,000 to 53,000, so it is **not shown** that the new client is as fast. In a traced run the windows stayed above 4,000 and held little back.
+With the final code, as the load fell, pairs gave 18,250 against the old client's 23,645, 37,411 against 50,432, 64,176 against 66,953, and 55,459 against 28,344. It needs a quiet machine.
 
 ## Python and TypeScript
 
