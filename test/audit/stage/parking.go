@@ -37,6 +37,7 @@ type fragile struct {
 	serial int64
 	sender string
 	cure   string // "retry", "skip", "both" at once, or "deploy"
+	fatal  bool
 	stuck  record.Stuck
 }
 
@@ -58,7 +59,7 @@ func (s *stage) park() (letters []*fragile) {
 
 // post sends one fragile letter, and the sound ones behind it.
 func (s *stage) post(by, cure, fatal string) *fragile {
-	f := &fragile{serial: s.serials.Add(1), sender: "locker/" + by + "-" + cure, cure: cure}
+	f := &fragile{serial: s.serials.Add(1), sender: "locker/" + by + "-" + cure, cure: cure, fatal: fatal != ""}
 	s.track(f.sender)
 	s.endanger(f)
 	to, behind := keyOf(pick(lockers)), 2
@@ -90,10 +91,14 @@ func (s *stage) awaitParked(letters []*fragile) {
 
 // unpark retries or skips a letter until some node says what became of that.
 func (s *stage) unpark(f *fragile, action string) record.Event {
-	for range 60 {
+	timeoutMs, giveUp := int64(1000), record.Now()+75*record.Second
+	if f.fatal { // a retry lasts until a sandbox has started and crashed, which nobody promises within a second
+		timeoutMs, giveUp = 5000, record.Now()+15*record.Second
+	}
+	for try := 0; try < 60 && record.Now() < giveUp; try++ {
 		n := s.anyNode()
 		e := record.Event{Kind: record.Unpark, Start: record.Now(), Node: n.name, Actor: f.stuck.Actor, ID: f.stuck.ID, Message: action, Serial: f.serial}
-		e.Answer = s.answer(s.do(n, "POST", "/v1/parked/"+action, record.Text(object{"actor": e.Actor, "id": e.ID}), 1000))
+		e.Answer = s.answer(s.do(n, "POST", "/v1/parked/"+action, record.Text(object{"actor": e.Actor, "id": e.ID}), timeoutMs))
 		if s.record.Add(e); !e.Doubtful() {
 			return e
 		}
