@@ -17,14 +17,14 @@ Yes. No limit, window or check was relaxed, and no sabotage entry was dropped.
 | `ExpectCrash` | It excuses one named line for each death that a test has caused. Any other still fails. |
 
 Two things did change what a seed means. Three new scenarios reshuffle the deck of `keelhaul chaos`, and the simulator now draws storms that it used to leave out.
-And where a process restarts on an old disk, the page now stands behind the marks. Broken marks still show wherever a test reboots.
+And where a process restarts on an old disk, the page now stands behind the marks. `make sabotage` still catches broken marks.
 
 ## Confirmed, and mended
 
 | Attack | Before | Now |
 | --- | --- | --- |
-| A handler or a provider starts a goroutine that panics, and returns. | Nothing was recorded as running, and the turn was not saved. Hosts died until one won the race: over three deaths in 4 of 8 runs. | Go copies its report of a crash to a file. If the goroutine was in no call, the last 1,024 or so calls to return are suspects. At most two deaths in 14 runs. |
-| A state is fatal to read, as through a bad `Migrate`. | Each message of the type, and reads, had deaths of their own: 7 on three replicas, and 9 on five. | A handler's crash is tried again as a read. If that crashes too, the whole type is isolated. Proof goes to peers at once, and not at the next restart. Two and three deaths. |
+| A handler or a provider starts a goroutine that panics, and returns. | Nothing was recorded as running, and the turn was not saved. Hosts died until one won the race: over three deaths in 4 of 10 runs. | Go copies its report of a crash to a file. If the goroutine was in no call, the last 1,024 or so calls to return are suspects. At most two deaths in 14 runs. |
+| A state is fatal to read, as through a bad `Migrate`. | Each message of the type, and reads, had deaths of their own: 7 on three replicas, and 9 on five. | A handler's crash is tried again as a read. If that crashes too, the whole type is isolated. Proof goes to peers at once, and not at the next restart. A majority dies at most. |
 | 200 calls of 1.5 s are in the sandboxes when one crashes. | Each got its own child, two at a time: 62 s of virtual time. | They are split in four, and again, until the culprit is alone. Under 15 s. |
 | The program's set-up opens a port in the background, and exits if it cannot. | The sandbox ended by itself, so after SIGKILL an innocent timer was parked. | No call is convicted until a child has lasted a second with no call in it. |
 | The program loads more at its start than a sandbox may use. | Any suspect that took 10 ms was out of memory. | The limit counts from there. |
