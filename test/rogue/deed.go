@@ -162,7 +162,7 @@ func dieForReal(d Deed) {
 	fmt.Fprintln(os.Stderr, LastWords+d.Name)
 	if d.Fail == Overflow {
 		debug.SetMaxStack(16 << 20) // the usual 1 GB would only take longer
-		descend(0)
+		os.Exit(descend(0))
 	}
 	os.Exit(3)
 }

@@ -42,8 +42,8 @@ func Types(upgraded bool) []actor.Definition {
 		return []actor.Definition{define[plainV1](Plain), define[packedV1](Packed)}
 	}
 	return []actor.Definition{
-		define(Plain, actor.Migrate(1, func(old plainV1) (plainV2, error) { return plainV2{old.State}, nil })),
-		define(Packed, actor.Migrate(1, func(old packedV1) (packedV2, error) { return packedV2{old.State}, nil })),
+		define(Plain, actor.Migrate(1, func(old plainV1) (plainV2, error) { return plainV2(old), nil })),
+		define(Packed, actor.Migrate(1, func(old packedV1) (packedV2, error) { return packedV2(old), nil })),
 	}
 }
 
