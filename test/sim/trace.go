@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"regexp"
 	"sync/atomic"
 	"time"
 )
+
+// arguments are those of the calls in a stack trace. They hold addresses, which differ between two runs of a seed.
+var arguments = regexp.MustCompile(`\([^()\n]*\)\n`)
 
 // newTrace returns a log that is dated in seconds from now, as the history is.
 func newTrace(w io.Writer) *slog.Logger {
@@ -17,6 +21,9 @@ func newTrace(w io.Writer) *slog.Logger {
 		ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
 				return slog.String("t", fmt.Sprintf("%.6f", a.Value.Time().Sub(began).Seconds()))
+			}
+			if a.Key == "stack" {
+				return slog.String(a.Key, arguments.ReplaceAllString(a.Value.String(), "(...)\n"))
 			}
 			return a
 		},
