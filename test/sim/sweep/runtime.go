@@ -35,6 +35,10 @@ var edits = []struct{ file, old, new string }{
 	{"alg.go", "cpu.ARM64.HasAES {", "false {"},
 	{"hash64.go", "func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {",
 		"func memhash64Fallback(p unsafe.Pointer, seed uintptr) uintptr {\nword := stableWord(uintptr(r8(p)))\np = noescape(unsafe.Pointer(&word))"},
+	// Likewise the order in which a select waits on its channels, which is that in which their timers draw lots.
+	{"chan.go", "\tlock mutex\n}", "\tlock mutex\nserial uintptr\n}\nvar channels uintptr"},
+	{"chan.go", "c.elemsize = uint16(elem.Size_)", "c.elemsize = uint16(elem.Size_)\nchannels++\nc.serial = channels"},
+	{"select.go", "return uintptr(unsafe.Pointer(c))", "return c.serial"},
 	// Whether a goroutine that wakes runs next or waits its turn, so that seeds
 	// explore different interleavings.
 	{"proc.go", "if randomizeScheduler && next && randn(2) == 0 {", "if gp.bubble != nil && next && seededRand()&1 == 0 {"},
