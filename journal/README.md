@@ -126,6 +126,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [97](97-a-shard-that-stops-in-silence.md) A shard that stops in silence: a read that Raft dropped, and noticing a stall.
 - [98](98-a-message-in-doubt.md) A message in doubt, whose retry is rejected.
 - [99](99-a-missed-split-and-a-flood.md) Two suspicions confirmed: recovering from a replica that missed a split, and running out of file descriptors.
+- [100](100-a-hostile-workload.md) A hostile workload for the simulator and for chaos runs, and which known bugs it finds.
 - [101](101-a-search-by-the-front-door.md) A search for what else a client or a handler can break: forged hashes, timers that never end, and runaway mail.
 - [102](102-handlers-that-kill.md) Handlers that kill their process: a flight recorder and a sandbox.
 - [109](109-a-review-of-the-hostile-work.md) A review of this work: were the fault tests kept as strict, and what got past the sandbox.
