@@ -33,6 +33,11 @@ const startTimeout = 20 * time.Second
 // dyingTimeout is how long a child that answers nothing is given to end by itself.
 const dyingTimeout = 10 * time.Second
 
+// A row costs a child a round trip, and the node a small part of that, so a sound turn
+// with thousands of rows would overrun only here. Its waits for rows therefore do not
+// count against it, up to maxFreeScans, after which a loop that reads for ever still ends.
+const maxFreeScans = app.MaxTurnRows
+
 // child is one process and the calls that are under way in it.
 type child struct {
 	process  Process
@@ -121,6 +126,7 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 	}
 	number, responses := c.register()
 	defer c.unregister(number)
+	deadline, scans := time.Now().Add(timeout), 0
 	overrun := time.NewTimer(timeout)
 	defer overrun.Stop()
 
@@ -133,6 +139,10 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 		case r := <-responses:
 			switch {
 			case r.Scan != nil:
+				if scans++; scans <= maxFreeScans {
+					deadline = deadline.Add(r.Scan.Waited)
+					overrun.Reset(time.Until(deadline))
+				}
 				requests, next = c.requests, &request{Number: number, Page: read(in.Rows, r.Scan)}
 			case r.Refusal != nil:
 				return Return{}, r.Refusal

@@ -32,6 +32,14 @@ var program = Program{Types: app.Registry{"t": {Handlers: map[string]*app.Handle
 		time.Sleep(300 * time.Millisecond)
 		return app.Output{}, nil
 	}},
+	"read": {Run: func(in app.Input) (app.Output, error) {
+		for range in.Position {
+			if _, err := in.Rows.Get("row"); err != nil {
+				return app.Output{}, err
+			}
+		}
+		return app.Output{}, nil
+	}},
 	"block": {Run: func(app.Input) (app.Output, error) { select {} }},
 }}}}
 
@@ -120,6 +128,40 @@ func TestCallsInAChildThatIsSlowToDieHaveNotOverrun(t *testing.T) {
 			t.Error(err)
 		}
 		time.Sleep(5 * time.Second)
+	})
+}
+
+// distantRows is empty, and takes a millisecond to say so.
+type distantRows struct{ app.Rows }
+
+func (distantRows) Scan(_, _ string, _ func(app.Row) bool) error {
+	time.Sleep(time.Millisecond)
+	return nil
+}
+
+// pipeProcess is a child on goroutines of this process.
+type pipeProcess struct{ net.Conn }
+
+func (p pipeProcess) Kill()        { p.Close() }
+func (pipeProcess) Wait() *Failure { return Crash("signal: killed", "") }
+
+func TestWaitingForRowsIsNoOverrunUnlessItNeverEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(func() (Process, error) {
+			near, far := net.Pipe()
+			go Serve(far, program, nil)
+			return pipeProcess{near}, nil
+		})
+		defer pool.Close()
+		call := handler("read")
+		call.Input.Rows, call.Input.Position = distantRows{}, 25_000
+		if _, err := pool.Run(t.Context(), call, time.Second); err != nil {
+			t.Errorf("as many rows as a turn may write: %v", err)
+		}
+		call.Input.Position = 1 << 60
+		if _, err := pool.Run(t.Context(), call, time.Second); !Is(err, Overran) {
+			t.Errorf("rows without end: %v", err)
+		}
 	})
 }
 

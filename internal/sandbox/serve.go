@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
 )
@@ -58,7 +59,7 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	var err error
 	r.Return, err = s.program.Run(ctx, &Call{Code: b.Code, Key: b.Key, Items: b.Items, Input: app.Input{
 		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, State: b.State, Result: b.Result,
-		Rows: parentRows{s, number}, Rand: s.random,
+		Rows: &parentRows{server: s, number: number}, Rand: s.random,
 	}})
 	r.Refusal, _ = err.(*app.Refusal)
 	r.Failure, _ = err.(*Failure)
@@ -68,12 +69,13 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 type parentRows struct {
 	server *server
 	number uint64
+	waited time.Duration // for the last page
 }
 
 // after is the first name that sorts after another.
 func after(name string) string { return name + "\x00" }
 
-func (p parentRows) Get(name string) (value []byte, err error) {
+func (p *parentRows) Get(name string) (value []byte, err error) {
 	err = p.Scan(name, after(name), func(r app.Row) bool {
 		value = r.Value
 		return false
@@ -81,7 +83,7 @@ func (p parentRows) Get(name string) (value []byte, err error) {
 	return value, err
 }
 
-func (p parentRows) Scan(from, to string, visit func(app.Row) bool) error {
+func (p *parentRows) Scan(from, to string, visit func(app.Row) bool) error {
 	for {
 		rows, err := p.fetch(from, to)
 		for _, r := range rows {
@@ -96,10 +98,12 @@ func (p parentRows) Scan(from, to string, visit func(app.Row) bool) error {
 	}
 }
 
-func (p parentRows) fetch(from, to string) ([]app.Row, error) {
+func (p *parentRows) fetch(from, to string) ([]app.Row, error) {
+	asked := time.Now()
+	defer func() { p.waited = time.Since(asked) }()
 	pages := make(chan page, 1)
 	p.server.scans.Store(p.number, pages)
-	p.server.respond(&response{Number: p.number, Scan: &scan{from, to}})
+	p.server.respond(&response{Number: p.number, Scan: &scan{from, to, p.waited}})
 	select {
 	case got := <-pages:
 		if got.Err != "" {

@@ -46,7 +46,10 @@ type response struct {
 }
 
 // scan asks for up to pageRows of the actor's rows, from one name up to another.
-type scan struct{ From, To string }
+type scan struct {
+	From, To string
+	Waited   time.Duration // by the call, for the answer to its last scan
+}
 
 const pageRows = 64
 
