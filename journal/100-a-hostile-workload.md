@@ -63,7 +63,7 @@ and `internal/schema` has their tests.
 
 It also found a new bug, in seed 14 of `keelhaul chaos`. After a crash, all of a handler's messages run in the sandbox, where each row
 that a turn touches costs a round trip. A sound turn that put 25,000 items overran there on every try, and held up the mail behind it.
-The run of `make chaos` below had a trial fix, which does not count the waits for rows against the call.
+The waits for rows no longer count against the call, and the run of `make chaos` below had that fix.
 
 ## What it costs
 

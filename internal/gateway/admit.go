@@ -35,8 +35,9 @@ func (f *Front) AdmitHandshake() {
 	}
 }
 
-// maxRetryAfter, in seconds, is how long a refused caller may still stay away once the overload is over.
-const maxRetryAfter = 4
+// maxRetryAfter, in seconds, bounds how long an overload outlasts its cause, since a caller
+// may stay away for twice as long so as not to come back with all the others.
+const maxRetryAfter = 2
 
 // demand computes Retry-After. If n requests were refused in the last second for each one
 // that was served, a caller is asked to stay away for n seconds. The more callers there
