@@ -38,8 +38,8 @@ const (
 const (
 	// programMemory is the resident part of the executable.
 	programMemory = 32 << 20
-	// leastGarbage is the copies of one largest turn, which no smaller node makes fewer of.
-	leastGarbage = 4 * limits.Output
+	// burstGarbage is what the largest turns allocate during one collection, however small the node.
+	burstGarbage = 16 * limits.Output
 	// connectionCost is a connection's goroutines and buffers, with TLS.
 	connectionCost = 48 << 10
 	// readCost is how much of --memory it takes to allow one more read of the disk at once.
@@ -64,7 +64,7 @@ func (m Memory) Store() int64 {
 // fills any limit, and a burst passes it by what is allocated during a collection. So
 // the collector's share, and the code, are kept out of its sight.
 func (m Memory) Heap() int64 {
-	garbage := max(m.cache(garbageShare), min(leastGarbage, int64(m)/8))
+	garbage := max(m.cache(garbageShare), min(burstGarbage, int64(m)/6))
 	return int64(m) - min(programMemory, int64(m)/4) - garbage
 }
 

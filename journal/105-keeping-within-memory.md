@@ -1,0 +1,54 @@
+# Keeping within --memory
+
+`--memory` counted messages, and neither states nor replies. One batch of 86 kB that asked a thousand times for a
+saved reply of 1 MiB took a node of 768 MiB to 2.9 GB. Our floods had large *requests*, whose size is known on arrival.
+No test sent a small request for a large thing. And one client could hold a whole budget for five minutes, with
+padded batches that waited on `after`.
+
+## One mechanism
+
+[`node/memory.go`](../internal/node/memory.go) divides the flag in 32nds, and the compiler checks the sum. Each share that work can
+fill is an `admission.Budget`, and work has a `Claim` on it. A holder, such as a token or an actor, may grow only in proportion to what is free.
+
+| Where the size is learnt | What happens if it does not fit |
+| --- | --- |
+| A body, as it arrives | 429. Once a batch is parsed, only its sends' bodies count. |
+| A row, once read | Only a few such reads run at once. The row is dropped, the work waits holding nothing, and reads again. |
+| A handler's output, once it has run | The turn has reserved the most that the handler lately wrote. |
+| An answer, on the host, on the wire or at the gateway | It is dropped. A read gets 429, and a send 503, to be repeated for its reply. |
+
+Work waits for one budget only, the host's workspace, and holds none of it meanwhile. So there is no deadlock.
+One piece counts for at most three quarters of a budget, so the largest legal turn fits, and a second does not fit beside it.
+
+## What we got wrong
+
+Peaks are `VmHWM` in `go test ./test/memory`, on three nodes of 256 MiB, on six cores of a busy machine. Most are of one run.
+
+- **A forecast is not enough.** After a thousand empty replies, sixty of 4 MiB took a node to 610 MiB: all began before one had ended.
+  So only a few runs of a handler may be under way. A slow handler must be exempt, or slow actors would delay others. We first called it
+  slow after one run of a millisecond, and saw 487 MiB. Now it is slow once a run has waited 250 ms for a place: 229 MiB.
+  On starved cores a handler's first runs took longer than that, and a node had 635 MiB. We tried having the others wait until one run has ended,
+  and `TestTimersOfSlowActorsDelayNobodyElses` failed. So that is still open.
+- **The collector** overshot its limit by 60 MiB with states of 6 MB on 32 cores, and a node of 768 MiB had 776. Up to 128 MiB is now kept out of its sight.
+- **Heads.** `net/http` bounds a head in bytes, and makes a map of it. Connections with 30 KiB of tiny fields took 476 MiB.
+  With at most 100 lines and 16 KiB, and heads of 15 KiB, it is 161 MiB.
+- **Scratch space.** Each replica kept a buffer as large as the largest state that it had applied: 48 MiB on one node.
+- **Replicas' answers.** At first they shared the budget for answers between nodes, and a follower's fetch had a client's read refused.
+- **The store.** A compaction holds a block of each table that it merges, and four more copies of its largest row, all outside the cache.
+  With turns of 7 and 8 MiB that was most of the heap:
+
+| The store | Worst peak in `TestLargestTurns` and `TestLargeMail` |
+| --- | --- |
+| One compaction at a time | 264 MiB |
+| And large values in Pebble's blob files (5947543) | 238 MiB |
+| One compaction, of four flushes and not twelve; mail pulled by credit | 250 MiB |
+
+Blob files are the better cure. But Pebble 2.1 calls them experimental, and they would change the disk's format without having been
+through our faults. We took the last row, which costs a small node more rewriting.
+
+## What is still open
+
+- The store's working memory is estimated, not claimed. If compaction falls far behind on rows of 8 MiB, 256 MiB may not be enough.
+- A handler that counts as slow, as any may on starved cores, and then writes far more than ever for many actors at once, overdraws the workspace.
+- A state whose JSON is many times its binary form is counted by the binary form until it has been shown.
+- Large turns take turns. At 768 MiB a node works on two states of 6 MB at a time, and such a turn cost three nodes about 0.9 s of processor time.
