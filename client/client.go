@@ -44,7 +44,7 @@ type Config struct {
 	// AttemptTimeout is how long a node may stay silent before the Client turns
 	// to another. The default, 1.4 s, suits a cluster up to 200 ms away. A node
 	// that has been slow to answer, by distance or by its disk, gets up to three
-	// times as long.
+	// times as long. So does any while nodes report waits of over a quarter of it.
 	AttemptTimeout time.Duration
 
 	// Dial opens a connection to a host:port, in place of TCP.
@@ -68,6 +68,7 @@ type Client struct {
 	maxPending     int
 	attemptTimeout time.Duration
 	jitter         jitter
+	queued         delay         // in nodes' queues, by their answers
 	lateReads      chan struct{} // a slot for each that is under way
 
 	ctx     context.Context // ends at Close

@@ -109,7 +109,8 @@ func (c *Client) request(s *sender, b *batch, n *node) {
 		c.failed(sh, left)
 	}
 	if f.worked && len(failed) == 0 && !b.retry {
-		n.noteLatency(took - waited)
+		n.latency.note(took - waited)
+		c.queued.note(waited)
 	}
 	s.done(b, f, now)
 	c.stir(s)

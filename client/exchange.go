@@ -48,7 +48,15 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience, upload := c.patience(n), time.Duration(len(body))*time.Second/slowestUpload
-	watchdog := time.AfterFunc(patience+upload, func() { cancel(errSilent) })
+	over := ctx.Done()
+	watchdog := time.AfterFunc(patience+upload, func() {
+		// While nodes say that their queues are long, this one is more likely starved than gone.
+		select {
+		case <-time.After(c.patienceFor(&c.queued) - patience):
+			cancel(errSilent)
+		case <-over:
+		}
+	})
 	defer watchdog.Stop()
 	// The time to connect is not silence, or a far node could never answer a first request.
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { watchdog.Reset(patience + upload) }})

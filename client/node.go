@@ -17,9 +17,9 @@ import (
 type node struct {
 	url     string
 	up      bool
-	sender  *sender      // for the shards that it hosts
-	worked  time.Time    // when a message last took its turn through it
-	latency atomic.Int64 // of requests that succeeded, less their wait in its queues, smoothed; a time.Duration
+	sender  *sender   // for the shards that it hosts
+	worked  time.Time // when a message last took its turn through it
+	latency delay     // of requests that succeeded, less their wait in its queues
 
 	probing   bool
 	failures  int // probes in a row
@@ -69,16 +69,20 @@ func (c *Client) pick(sh *shard, failures int) *node {
 
 // patience is how long a node has for a request. It grows for a node that is far, or slow
 // to commit, but not for one that is busy: the window keeps that one's answers in time.
-func (c *Client) patience(n *node) time.Duration {
-	return min(max(4*time.Duration(n.latency.Load()), c.attemptTimeout), c.mostPatience())
+func (c *Client) patience(n *node) time.Duration { return c.patienceFor(&n.latency) }
+
+func (c *Client) patienceFor(d *delay) time.Duration {
+	return min(max(4*d.get(), c.attemptTimeout), c.mostPatience())
 }
 
 func (c *Client) mostPatience() time.Duration { return 3 * c.attemptTimeout }
 
-// noteLatency follows a rise at once, since the next request may be too late to report it.
-func (n *node) noteLatency(took time.Duration) {
-	n.latency.Store(max(int64(took), (3*n.latency.Load()+int64(took))/4))
-}
+// delay is a smoothed time. It follows a rise at once, since the next request may be too late to report it.
+type delay struct{ ns atomic.Int64 }
+
+func (d *delay) get() time.Duration { return time.Duration(d.ns.Load()) }
+
+func (d *delay) note(took time.Duration) { d.ns.Store(int64(max(took, (3*d.get()+took)/4))) }
 
 // anyNode returns some node that is up or, failing that, any that is known.
 func (c *Client) anyNode() *node {
