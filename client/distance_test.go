@@ -28,6 +28,11 @@ func (w *world) slowTo(roundTrip time.Duration) {
 	w.Net.SetConditions(memnet.Conditions{Delay: roundTrip / 2})
 }
 
+func sayBusy(_ int, rw http.ResponseWriter, _ *http.Request) bool {
+	rw.Header().Set(api.HeaderQueue, "500")
+	return false
+}
+
 func TestCongestionMakesFewerRequestsOnFewerConnections(t *testing.T) {
 	t.Run("later", func(t *testing.T) { congest(t, (*world).warm) })
 	t.Run("before most nodes have answered", func(t *testing.T) {
@@ -39,10 +44,6 @@ func congest(t *testing.T, begin func(*world)) {
 	inWorld(t, client.Config{}, func(w *world) {
 		begin(w)
 		w.slowTo(500 * time.Millisecond)
-		sayBusy := func(_ int, rw http.ResponseWriter, _ *http.Request) bool {
-			rw.Header().Set(api.HeaderQueue, "500")
-			return false
-		}
 		w.Play(standin.Script{Request: sayBusy})
 		w.trickle("a", 5*time.Second)
 		time.Sleep(40 * time.Second) // for the connections to expire
@@ -89,6 +90,25 @@ func TestOneNearNodeDoesNotMakeTheOthersCongested(t *testing.T) {
 		w.trickle("a", 10*time.Second)
 		for _, s := range w.trickle("b", 5*time.Second)[100:] {
 			s.within(roundTrip + roundTrip/10)
+		}
+	})
+}
+
+func TestAnswerThatCongestionMakesLateIsStillAwaited(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		w.Net.Freeze(standin.IP(0))
+		late := w.send(w.Context(), keyOn(0, 0), "a", client.InOrder)
+		w.slowTo(600 * time.Millisecond)
+		w.Play(standin.Script{Request: sayBusy})
+		for i := range 60 {
+			w.send(w.Context(), keyOn(1+i%2, i), "a", client.InOrder)
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(1500 * time.Millisecond)
+		w.Net.Thaw(standin.IP(0))
+		if late.want(nil).ack.Duplicate || late.took > 2*time.Second {
+			w.Errorf("it was answered after %v, with %+v", late.took, late.ack)
 		}
 	})
 }

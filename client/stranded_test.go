@@ -234,6 +234,32 @@ func TestBacklogOfOneActorGoesInOneGrowingBatchAtATime(t *testing.T) {
 	oneAtATime(t, 3000, 2*time.Millisecond, 62) // too slow for one: 6 s of work, in batches of the window's 100 ms
 }
 
+// The host idles for a round trip between those batches.
+func TestBacklogOfOneActorKeepsItsHostBusy(t *testing.T) {
+	const messages, perSend = 3000, 2 * time.Millisecond
+	for roundTrip, leastPercent := range map[time.Duration]time.Duration{2 * time.Millisecond: 97, 20 * time.Millisecond: 80} {
+		behindSlowNodes(t, func(w *world, slow *slowNodes) {
+			w.strand(new(tally))
+			waiting := w.chain(keyOn(0, 0), numbered(messages)...)
+			time.Sleep(10 * time.Second)
+			slow.mu.Lock()
+			slow.perSend = perSend
+			slow.away = map[string]time.Duration{standin.IP(0): roundTrip, standin.IP(1): roundTrip, standin.IP(2): roundTrip}
+			slow.mu.Unlock()
+
+			w.Play(standin.Script{})
+			waiting[0].want(nil)
+			began := time.Now()
+			for _, s := range waiting {
+				s.want(nil)
+			}
+			if took := time.Since(began); took > messages*perSend*100/leastPercent {
+				w.Errorf("from %v away it took %v", roundTrip, took)
+			}
+		})
+	}
+}
+
 func oneAtATime(t *testing.T, messages int, perSend time.Duration, requests int) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {
 		var seen tally

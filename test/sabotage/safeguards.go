@@ -284,6 +284,13 @@ var safeguards = []safeguard{
 		unseen: "a copy must outlast its retries in a paused node, and then not be rejected as they were",
 	},
 	{
+		name: "a client's patience in an overloaded cluster",
+		file: "client/dispatch.go",
+		find: "c.queued.note(waited)", put: "if !BROKEN { c.queued.note(waited) }",
+		test:   "TestAnswerThatCongestionMakesLateIsStillAwaited",
+		unseen: clientManners,
+	},
+	{
 		name: "a client's window follows the queue",
 		file: "client/dispatch.go",
 		find: "	s.done(b, f, now)", put: "	if BROKEN {\n f.waited = 0\n}\n s.done(b, f, now)",
