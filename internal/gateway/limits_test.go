@@ -6,14 +6,19 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
@@ -205,5 +210,32 @@ func TestARejectedBodyGetsItsAnswer(t *testing.T) {
 				t.Errorf("and then: %s", rest)
 			}
 		}
+	})
+}
+
+// A client that wants a whole history asks for far more turns than there are.
+func TestGenerousLimitOfAHistoryKeepsNobodyOut(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the queue's rate goes by the cores
+	synctest.Test(t, func(t *testing.T) {
+		c := config(t, &fake{turns: 3})
+		c.Queue = admission.NewQueue(admission.Config{
+			Env: env.Env{Metrics: prometheus.NewRegistry()}, Memory: admission.NewBudget(1 << 20),
+			Debt: func() int { return 100 }, // which starves it, even in virtual time
+		})
+		defer c.Queue.Close()
+		g := gateway.New(c)
+		synctest.Wait()
+		go call(g, "GET /v1/actors/shipment/slow/history?limit=1000000", "")
+		synctest.Wait()
+		var sends sync.WaitGroup
+		for range 50 { // since the first of an idle flow would start at once
+			sends.Go(func() {
+				if w := call(g, "POST /v1/actors/shipment/a/payment", "{}", api.HeaderID, "1"); w.Code != http.StatusOK {
+					t.Errorf("beside one read of three turns, a send got %d %s", w.Code, w.Body)
+				}
+			})
+		}
+		sends.Wait()
+		time.Sleep(time.Minute)
 	})
 }

@@ -116,6 +116,7 @@ func TestBadSieges(t *testing.T) {
 		{"a panic is taken for a refusal", Statuses, "should get [500]", func(s *siege) { answer(s, "panic").Status = 422 }},
 		{"a refusal is never answered", Statuses, "no conclusive answer", func(s *siege) { answer(s, "refusal").Status = 503 }},
 		{"a reply is mangled", Statuses, "another reply", func(s *siege) { answer(s, "large").Reply++ }},
+		{"a failure is acknowledged", Statuses, "should get [500]", func(s *siege) { answer(s, "panic").Status = 200 }},
 		{"an answer names another's turn", Statuses, "has the turns [1]", func(s *siege) { answer(s, "large").Position = 2 }},
 		{"a repeat claims to be the first", Statuses, "claimed to be the first", func(s *siege) { s.trial("large").Attempts[0] = *answer(s, "large") }},
 

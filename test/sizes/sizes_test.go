@@ -379,6 +379,35 @@ func TestBatchGetsItsRepliesInSeveralResponses(t *testing.T) {
 	})
 }
 
+func TestBatchGetsAllItsRepliesInTheEndWithTheLeastMemory(t *testing.T) {
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		found(c)
+		const size, count = limits.Output / 2, 2*limits.Answer/limits.Output + 2
+		body, _ := json.Marshal(echo{repeat("x", size-2)})
+		var sends []api.Send
+		for i := range count {
+			sends = append(sends, api.Send{Type: "sack", Key: "s", Message: "echo", ID: fmt.Sprint(i), Body: body})
+		}
+		for len(sends) > 0 {
+			var answer struct{ Results []struct{ Status int } }
+			post(c, c.Nodes[0], "/v1/batch", map[string]any{"sends": sends}, &answer)
+			var again []api.Send
+			for i, r := range answer.Results {
+				if r.Status != http.StatusOK {
+					again = append(again, sends[i])
+				}
+			}
+			if len(answer.Results) != len(sends) || len(again) == len(sends) {
+				t.Fatalf("%d sends made no progress: %v", len(sends), answer)
+			}
+			sends = again
+		}
+		if turns := get[api.State](t, c.Nodes[0], "/v1/actors/sack/s").Position; turns != count {
+			t.Errorf("%d turns", turns)
+		}
+	})
+}
+
 func TestEndWithTooManyTimersFailsUntilSomeAreCancelled(t *testing.T) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		found(c)
