@@ -26,9 +26,10 @@ Peaks are `VmHWM` in `go test ./test/memory`, on three nodes of 256 MiB, on six 
 
 - **A forecast is not enough.** After a thousand empty replies, sixty of 4 MiB took a node to 610 MiB: all began before one had ended.
   So only a few runs of a handler may be under way. A slow handler must be exempt, or slow actors would delay others. We first called it
-  slow after one run of a millisecond, and saw 487 MiB. Now it is slow once a run has waited 250 ms for a place: 229 MiB.
-  On starved cores a handler's first runs took longer than that, and a node had 635 MiB. We tried having the others wait until one run has ended,
-  and `TestTimersOfSlowActorsDelayNobodyElses` failed. So that is still open.
+  slow after one run of a millisecond, and saw 487 MiB. Calling it slow only once a run had waited 250 ms for a place gave 229 MiB,
+  but slow actors could then keep each wait just under that. So a run of 25 ms that writes little counts too.
+  On starved cores a handler's first runs took longer than that, and a node had 635 MiB. To wait until one run has ended would delay
+  a slow actor's neighbours by up to 2 s, so that is still open.
 - **The collector** overshot its limit by 60 MiB with states of 6 MB on 32 cores, and a node of 768 MiB had 776. Up to 128 MiB is now kept out of its sight.
 - **Heads.** `net/http` bounds a head in bytes, and makes a map of it. Connections with 30 KiB of tiny fields took 476 MiB.
   With at most 100 lines and 16 KiB, and heads of 15 KiB, it is 161 MiB.

@@ -14,6 +14,8 @@ const (
 	workspacePerRun = limits.Change
 	// quickRun is the longest that a handler takes if it only computes, on little data.
 	quickRun = time.Millisecond
+	// slowRun is too long, for a run that writes little, to be the scheduler's doing.
+	slowRun = 25 * time.Millisecond
 	// maxPlaceWait is longer than it takes to compute the largest output.
 	maxPlaceWait = 250 * time.Millisecond
 )
@@ -25,7 +27,7 @@ const (
 // begin a thousand runs before the first had ended to say so. Hence only a few run at once.
 //
 // That costs a quick handler nothing. But no actor may wait for a slow one, so once a run has
-// had to wait long, the handler counts as slow: its forecast is trusted, and any number may run.
+// been slow or had to wait long, the handler counts as slow: its forecast is trusted, and any number may run.
 type forecast struct {
 	bytes  atomic.Int64
 	places chan struct{}
@@ -75,7 +77,7 @@ func (f *forecast) begin(timeout time.Duration) run {
 
 func (f *forecast) slow(now time.Duration) bool { return int64(now) < f.slowUntil.Load() }
 
-// end notes what the run wrote. A slow handler stays so for as long again as the run took.
+// end notes what the run wrote. A handler stays slow for twice as long as a slow run took.
 func (r run) end(bytes int) {
 	f := r.forecast
 	for {
@@ -85,8 +87,9 @@ func (r run) end(bytes int) {
 			break
 		}
 	}
-	if now := time.Since(f.born); now-r.began > quickRun && f.slow(now) {
-		f.slowUntil.Store(max(f.slowUntil.Load(), int64(2*now-r.began)))
+	now := time.Since(f.born)
+	if took := now - r.began; took > slowRun && bytes <= covered || took > quickRun && f.slow(now) {
+		f.slowUntil.Store(max(f.slowUntil.Load(), int64(now+2*took)))
 	}
 	r.cancel()
 }
