@@ -276,3 +276,39 @@ With seven nodes at the most, it says little about what 69 changed for hundreds.
 
 One small change followed (`e9a02c1`), so another reader ran it once more, with seed 6. **All 30 plans held**, over 298 faults and 867,738 successful sends, and all 62 forgeries were caught.
 No plan's cut is long enough to reach that change, which ends a replay's wait at 41 s. An eighth of the longest-absent replicas now begin together at that moment, and we have not run that on many nodes.
+
+## Hostile work and overload
+
+Two promises were added: nothing that a client sends and no handler's bug loses data or stops others, and overload ends with its cause, within `--memory`.
+A reader who had written none of that work listed the promises afresh, and added six plans and four checks: `fatal`, `limits`, `flood` and `memory`.
+Two of them take no word from the runtime. A fatal handler leaves its message's serial in a file before it ends the process, and the peak of memory is the kernel's.
+Thirteen new forgeries are each caught.
+
+Every run is below, all with seed 7. The first had 32 cores, on a machine whose load was 55 to 200. The second, at `57bcb3b`, was to time each plan
+on two cores, which the recorder and other work shared. The floods ran a third time at `a45497c`, when the load had fallen to between 10 and 26, to tell the system's faults from the machine's.
+
+| Plan | Busy machine | Two shared cores | Quieter machine |
+| --- | --- | --- | --- |
+| `fatal` | Held | **Failed**, in 156 s: `deadline` once, and the retry below. With that changed it held, in 79 s. | |
+| `fatal-five` | Held | **Failed** likewise, in 172 s. With the retry changed, `deadline` **failed** 7 times, in 89 s. | |
+| `large` | Held | Held, in 84 s | |
+| `hostile-bytes` | Held | **Failed**, in 95 s: `deadline` 7 times | |
+| `flood` | **Failed:** `deadline` once | **Failed**, in 101 s: `deadline`, `resume`, `flood`, `contract` | **Failed:** `deadline` 108 times |
+| `flood-large` | **Failed:** `memory`, `flood` | **Failed**, in 87 s: those, and `deadline`, `resume`, `fees`, `timers` | **Failed:** `memory`, `flood` |
+
+In no run was a turn lost, repeated or out of order, a 429 applied or without `Retry-After`, a fee left uncharged, or an innocent message parked.
+No fatal message killed more than two nodes of three, or three of five. Every send was served from 5 s after each flood.
+`workflows`, `libraries`, `backup-s3`, `watchers-2gib` and `contract`, which the changes touch most, held once each on the busy machine.
+
+What was found:
+
+- **Large states and replies take a node past `--memory`.** With 256 MiB the peaks were 271, 408 and 315 MiB in the three runs. The 408 came before any fault.
+- **They also crowd out another token.** Before any fault, 17%, 46% and 12% of the light caller's sends were not served, and on the quieter machine its 99th percentile was 1.0 s.
+  Beside the flood of small sends that was 12 ms.
+- **A flooded node answers late when a peer pauses.** On the quieter machine the worst answer came 1.9 s after its time-out, while the recorder woke on time.
+- **On two cores a flood stops actors for more than 15 s.** Under `flood-large`, probes waited 19 s, charges 19 s and timers 17 s. Under `flood` a probe waited 45 s,
+  and a sound handler of 5 ms got 500 seven times, as "still running from an earlier try". The recorder shared those cores, so some of the lateness there is its own.
+- **On two cores, nodes that all start at once answer late,** by up to 1.7 s, as they open their data folders. Some of that was spent in connecting.
+
+One failure was the audit's. It gave the retry of a parked message one second and wanted 500, but on two cores a sandbox took 1.6 and 2.5 s to start
+and overflow its stack, and 503 is then the right answer. A fatal message's retry now has the default 5 s, and 15 s in all where it had 75.
