@@ -119,6 +119,8 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10
+	// A large row begins a block, however empty the last. Or to read its small neighbours would be to read it too.
+	o.Levels[0].BlockSizeThreshold = 1
 	o.TargetFileSizes[0] = memTable / 8
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()

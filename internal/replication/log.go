@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -69,7 +70,7 @@ func (l *raftLog) read(lo, hi uint64, visit func(*raftpb.Entry) bool) error {
 	err := scan(l.db, []Span{{logKey(l.shard, lo), logKey(l.shard, hi)}}, nil, func(_, value []byte) bool {
 		var e pb.Entry
 		if e.UnmarshalVT(value) != nil || e.Index != lo {
-			bad = fmt.Errorf("%w: shard %d's log lacks entry %d", disk.ErrCorrupt, l.shard, lo)
+			bad = l.lacks(lo)
 			return false
 		}
 		lo++
@@ -95,17 +96,30 @@ func (l *raftLog) piece(lo uint64) (hi uint64, bytes int) {
 }
 
 // load reads a [raftLog.piece] from the disk. It needs no lock.
+//
+// It looks each entry up. An iterator would read and hold a block of every level, and a block
+// is as large as its largest row, so it would take many times the memory that was set aside.
 func (l *raftLog) load(lo, hi uint64, bytes int) (entries []*raftpb.Entry, err error) {
-	err = l.read(lo, hi, func(e *raftpb.Entry) bool {
+	for ; lo < hi && bytes > 0; lo++ {
+		var stored pb.Entry
+		if err := get(l.db, logKey(l.shard, lo), &stored); errors.Is(err, pebble.ErrNotFound) || err == nil && stored.Index != lo {
+			return nil, l.lacks(lo)
+		} else if err != nil {
+			return nil, err
+		}
+		e := raftEntry(&stored)
 		if bytes -= entrySize(e); bytes >= 0 {
 			entries = append(entries, e)
 		}
-		return bytes > 0
-	})
-	if err == nil && len(entries) == 0 {
-		err = fmt.Errorf("%w: shard %d's log lacks entry %d", disk.ErrCorrupt, l.shard, lo)
 	}
-	return entries, err
+	if len(entries) == 0 {
+		return nil, l.lacks(lo)
+	}
+	return entries, nil
+}
+
+func (l *raftLog) lacks(index uint64) error {
+	return fmt.Errorf("%w: shard %d's log lacks entry %d", disk.ErrCorrupt, l.shard, index)
 }
 
 func (l *raftLog) note(e *raftpb.Entry) {
