@@ -145,6 +145,20 @@ func (q *Queue) Charge(cost int) {
 	}
 }
 
+// Pay has work that is larger than its task said wait for its cost, for as long as compaction is
+// behind, and returns what is left of it.
+//
+// Credit then comes slowly, and to overdraw it would shut everybody out for seconds. So the
+// work pays by instalments, between which other flows have their turns.
+func (q *Queue) Pay(ctx context.Context, class Class, cost int) (left int) {
+	for q != nil && cost > 0 && q.debt() > 0 && ctx.Err() == nil {
+		instalment := min(cost, minQuantum)
+		_, _ = q.Wait(ctx, Task{Flow: Flow{Class: class}, Cost: instalment}) // a refusal has waited long enough
+		cost -= instalment
+	}
+	return cost
+}
+
 // Delay is for how long the processors have now been busy with one round. If that is far
 // over a round's target, control traffic is being kept waiting too.
 func (q *Queue) Delay() time.Duration {

@@ -4,14 +4,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 const (
-	// flushesGathered is how many lie on top of each other before they are compacted.
-	flushesGathered = 12
-	// flushesTolerated leaves room for those that come while that is under way.
-	flushesTolerated = flushesGathered + 4
+	minGathered, maxGathered = 4, 12
+	// flushesMeanwhile is room for those that come while the gathered ones are compacted.
+	flushesMeanwhile = 4
 )
+
+// flushesGathered is how many lie on top of each other before they are compacted. A compaction
+// or an iterator holds a block of each, and a block is as large as its largest row.
+func flushesGathered(memory int64) int {
+	return int(min(max(memory/limits.Output, minGathered), maxGathered))
+}
 
 // Debt is how far compaction has fallen behind the writes, in flushes.
 //
@@ -23,6 +29,7 @@ func (d *Disk) Debt() int { return int(d.debt.Load()) }
 // watchDebt measures it after each flush and each compaction. Pebble tells of those
 // under the lock that measuring takes.
 func (d *Disk) watchDebt() {
+	tolerated := int32(flushesGathered(d.cache.MaxSize()) + flushesMeanwhile)
 	for {
 		select {
 		case <-d.reshaped:
@@ -30,7 +37,7 @@ func (d *Disk) watchDebt() {
 			return
 		}
 		if d.Err() == nil {
-			d.debt.Store(max(0, d.DB.Metrics().Levels[0].Sublevels-flushesTolerated))
+			d.debt.Store(max(0, d.DB.Metrics().Levels[0].Sublevels-tolerated))
 		}
 	}
 }

@@ -20,6 +20,7 @@ func TestDebtRisesWhileCompactionIsStuckAndIsThenPaid(t *testing.T) {
 			return nil
 		})))
 		defer d.Close()
+		flushesTolerated := flushesGathered(defaultMemory) + flushesMeanwhile
 		flush := func(times int) (debt int) {
 			for range times {
 				must(t, put(d, "\x20row", noise(100)))

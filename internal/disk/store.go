@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
@@ -81,8 +80,6 @@ func (d *Disk) failStore(err error) {
 func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(memory/compactionMemory), 4))
 	memTable := max(1<<20, min(memory/(2*memTables), 256<<20))
-	// A compaction holds a block of each flush that it merges, and a block is as large as its largest row.
-	gathered := int(min(max(memory/limits.Output, 4), flushesGathered))
 	o := &pebble.Options{
 		FS:                 d.guard,
 		FormatMajorVersion: storeFormat,
@@ -97,7 +94,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		// New rows fall evenly among the old, so to add to a level is to rewrite all of
 		// it. Each level, the first too, is therefore only a few times what arrives
 		// at once. Reads can afford the deeper tree: the journal seldom has to ask it.
-		L0CompactionThreshold: 2 * gathered, // Pebble halves it
+		L0CompactionThreshold: 2 * flushesGathered(memory), // Pebble halves it
 		LBaseMaxBytes:         4 * memTable,
 		// Slower reads are better than a stop of the writes, which would stop Raft.
 		L0StopWritesThreshold:      1000,

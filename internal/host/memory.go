@@ -111,6 +111,13 @@ func (w workspace) settle(c *admission.Claim, holder *admission.Holder, size int
 	old.Release()
 }
 
+func (j *job) class() admission.Class {
+	if j.id != "" {
+		return admission.Client
+	}
+	return admission.Promised
+}
+
 // shortage means that a job has done nothing, and needs room for data of this size.
 type shortage int
 
@@ -134,9 +141,8 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 		return journal.ErrEnded
 	}
 	session := a.shard.session.Context()
-	ctx, class := session, admission.Promised
+	ctx := session
 	if j.id != "" {
-		class = admission.Client
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, j.deadline)
 		defer cancel()
@@ -146,7 +152,7 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 	}
 	a.journal = nil
 	switch {
-	case a.shard.workspace.wait(ctx, class, &j.work, &a.working, int(short)):
+	case a.shard.workspace.wait(ctx, j.class(), &j.work, &a.working, int(short)):
 		return nil
 	case session.Err() != nil:
 		return journal.ErrEnded
@@ -162,8 +168,9 @@ func keep(ctx context.Context, c admission.Claim) {
 }
 
 // charge tells the queue of work on data of that size, since it knows only the size of a request.
-func (h *Host) charge(size int) {
+// It may wait, so the data must be claimed. That claim is what holds back more such work.
+func (h *Host) charge(ctx context.Context, class admission.Class, size int) {
 	if size > covered {
-		h.Queue.Charge(admission.CostOf(size))
+		h.Queue.Charge(h.Queue.Pay(ctx, class, admission.CostOf(size)))
 	}
 }

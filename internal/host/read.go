@@ -120,8 +120,8 @@ func readFrom[T any](ctx context.Context, h *Host, slice ident.Slice, read func(
 			work.Release()
 			return nothing, readError(err)
 		}
-		h.charge(size)
 		if h.workspace.reserve(&work, nil, size) {
+			h.charge(ctx, admission.Client, size)
 			keep(ctx, work)
 			return found, nil
 		}

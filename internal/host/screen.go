@@ -48,7 +48,7 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		if err := a.reserve(j, len(receipt.Reply)); err != nil {
 			return false, err
 		}
-		a.shard.charge(len(receipt.Reply))
+		a.shard.charge(a.shard.session.Context(), j.class(), len(receipt.Reply))
 		a.shard.metrics.duplicates.Inc()
 		ack, err := journal.Answer(receipt)
 		ack.Duplicate = receipt.Request != j.request
