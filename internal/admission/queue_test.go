@@ -113,3 +113,24 @@ func TestEveryTaskStartsOnceAndInOrder(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestLargeWorkWaitsForItsOwnCostAndNobodyElseDoes(t *testing.T) {
+	inDebt(t, nil, func(t *testing.T, q *Queue, _ *atomic.Int64) {
+		began, paid := time.Now(), make(chan struct{})
+		go func() {
+			defer close(paid)
+			q.Charge(q.Pay(t.Context(), Client, 2*minDebtRate))
+		}()
+		for range 100 {
+			time.Sleep(10 * time.Millisecond)
+			light := Task{Flow: Flow{Caller: api.Caller{Token: "light"}}, Cost: spareCost + 1}
+			if waited, refusal := q.Wait(t.Context(), light); refusal != nil || waited > 20*time.Millisecond {
+				t.Errorf("a light caller waited %v, and got %v", waited, refusal)
+				break
+			}
+		}
+		if <-paid; time.Since(began) < 2*time.Second {
+			t.Errorf("two seconds' work was let out in %v", time.Since(began))
+		}
+	})
+}

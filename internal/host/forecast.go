@@ -1,6 +1,7 @@
 package host
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,16 +29,24 @@ const (
 //
 // That costs a quick handler nothing. But no actor may wait for a slow one, so once a run has
 // been slow or had to wait long, the handler counts as slow: its forecast is trusted, and any number may run.
+// Until a first run has ended there is nothing to trust, so that one is waited for.
 type forecast struct {
 	bytes  atomic.Int64
 	places chan struct{}
+
+	tried     chan struct{} // closed when a run has ended
+	markTried func()
 
 	born      time.Time
 	slowUntil atomic.Int64 // since born
 }
 
 func newForecast(places int) *forecast {
-	return &forecast{places: make(chan struct{}, places), born: time.Now()}
+	tried := make(chan struct{})
+	return &forecast{
+		places: make(chan struct{}, places), born: time.Now(),
+		tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
+	}
 }
 
 // run is one run of a handler.
@@ -69,6 +78,7 @@ func (f *forecast) begin(timeout time.Duration) run {
 			placed = true
 		}
 	case <-patience.C:
+		<-f.tried
 		now = time.Since(f.born)
 		f.slowUntil.Store(int64(now + timeout))
 	}
@@ -97,6 +107,7 @@ func (r run) end(bytes int) {
 // cancel ends a run that has shown nothing.
 func (r run) cancel() {
 	if r.placed {
+		r.forecast.markTried()
 		<-r.forecast.places
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync/atomic"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -110,10 +109,6 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 		}
 	}) {
 		return false
-	}
-	// Each large entry is a flush, and a compaction holds a block of every flush that has piled up.
-	for cost := admission.CostOf(int(ask.Bytes)); cost > 0 && g.atLeisure.Load(); cost -= admission.CostOf(pieceBytes) {
-		s.Queue.Pay(ctx, admission.Client, min(cost, admission.CostOf(pieceBytes)))
 	}
 	if release, err := s.memory.in.reserve(ctx, int(ask.Bytes)); err == nil {
 		defer release()

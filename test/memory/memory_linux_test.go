@@ -10,6 +10,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/test/cluster"
+	"github.com/keelhaul/keelhaul/test/must"
 )
 
 // bystand has a small send and a small read served.
@@ -132,6 +133,22 @@ func TestLargestStateRewritten(t *testing.T) {
 		for i := range 40 {
 			w.insist(message("x", "fill", fmt.Sprint(i), fill{limits.Output + nearly, i}))
 		}
+	})
+}
+
+// Each entry is a flush of its own. A node that returns gets them as fast as it asks.
+func TestCatchingUpOnLargeEntries(t *testing.T) {
+	const limit, crates = 256, 60
+	run(t, limit, false, func(w *world) {
+		returning, other := w.Nodes[2], w.Nodes[1]
+		returning.Kill()
+		w.insist(many(crates, func(i int) api.Send { return message(i, "fill", "f", fill{7 * mib, i}) })...)
+		must.Do(t, returning.Start())
+		w.checkPeak(other, limit)
+		other.Kill() // so that no shard answers until it has caught up
+		w.awaitTouches(crates, 0)
+		must.Do(t, other.Start())
+		must.Do(t, w.AwaitWhole(t.Context()))
 	})
 }
 

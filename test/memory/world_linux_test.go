@@ -54,15 +54,16 @@ func run(t *testing.T, limitMiB int, secure bool, test func(*world)) {
 	t.Cleanup(func() { must.Do(t, c.Close()) })
 	w := &world{c, t}
 	test(w)
-	var peaks []int
 	for _, n := range c.Nodes {
-		peaks = append(peaks, w.peakMiB(n))
+		w.checkPeak(n, limitMiB)
 	}
-	t.Logf("the nodes' peaks were %v MiB", peaks)
-	for _, peak := range peaks {
-		if peak > limitMiB {
-			t.Errorf("a node had %d MiB resident, with --memory %dMiB", peak, limitMiB)
-		}
+}
+
+func (w *world) checkPeak(n *cluster.Node, limitMiB int) {
+	peak := w.peakMiB(n)
+	w.t.Logf("%s's peak was %d MiB", n.Name, peak)
+	if peak > limitMiB {
+		w.t.Errorf("a node had %d MiB resident, with --memory %dMiB", peak, limitMiB)
 	}
 }
 

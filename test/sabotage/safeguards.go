@@ -858,6 +858,20 @@ var safeguards = []safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
+		name: "memory: a handler's first run is waited for",
+		file: "internal/host/forecast.go",
+		find: "<-f.tried", put: "if !BROKEN { <-f.tried }",
+		test:   "TestNoRunGoesUnforecastHoweverLongTheFirstTakes",
+		unseen: "it does not measure memory",
+	},
+	{
+		name: "large work pays by instalments",
+		file: "internal/admission/queue.go",
+		find: "q != nil && cost > 0", put: "!BROKEN && q != nil && cost > 0",
+		test:   "TestLargeWorkWaitsForItsOwnCostAndNobodyElseDoes",
+		unseen: clientManners,
+	},
+	{
 		name: "memory: a mailbox's share",
 		file: "internal/host/shard.go",
 		find: "held = max(held, mailboxWeight*int(a.admitted.Load()))", put: "held = max(held, mailboxWeight*int(a.admitted.Load())); if BROKEN { held = 0 }",
