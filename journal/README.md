@@ -134,6 +134,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 ## Overload
 
 - [103](103-an-outage-of-questions.md) An outage at full size, whose cause was not its backlog, and its smallest form.
+- [104](104-one-admission-queue.md) One admission queue, paced by the network poller, and a light caller that it cannot get under 50 ms.
 - [106](106-the-follower-decides.md) A window from follower to leader, catching up as background work, and lateness that is not a link's.
 - [105](105-keeping-within-memory.md) Keeping within `--memory`: sizes that are known too late, and what the store takes besides.
 - [108](108-mail-that-is-pulled.md) Mail that is pulled from the disk by credit, and searches for a host that wait for news.

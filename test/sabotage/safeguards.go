@@ -291,6 +291,27 @@ var safeguards = []safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "fairness in the admission queue",
+		file: "internal/admission/fair.go",
+		find: "		f.time += t.Cost\n", put: "if !BROKEN { f.time += t.Cost }\n",
+		test:   "TestAFloodIsRefusedInTimeReportedAndForgotten",
+		unseen: clientManners,
+	},
+	{
+		name: "the admission queue refuses what has waited long",
+		file: "internal/admission/scheduler.go",
+		find: "class == Client && r.now", put: "!BROKEN && class == Client && r.now",
+		test:   "TestAFloodIsRefusedInTimeReportedAndForgotten",
+		unseen: clientManners,
+	},
+	{
+		name: "the admission queue's bound on memory",
+		file: "internal/admission/queue.go",
+		find: "case t.Bytes > 0 &&", put: "case !BROKEN && t.Bytes > 0 &&",
+		test:   "TestOneFlowCannotFillTheQueuesMemory",
+		unseen: "it does not count a node's memory",
+	},
+	{
 		name: "a client's window follows the queue",
 		file: "client/dispatch.go",
 		find: "	s.done(b, f, now)", put: "	if BROKEN {\n f.waited = 0\n}\n s.done(b, f, now)",
