@@ -294,7 +294,7 @@ var safeguards = []safeguard{
 		name: "fairness in the admission queue",
 		file: "internal/admission/fair.go",
 		find: "		f.time += t.Cost\n", put: "if !BROKEN { f.time += t.Cost }\n",
-		test:   "TestAFloodIsRefusedInTimeReportedAndForgotten",
+		test:   "TestScheduler",
 		unseen: clientManners,
 	},
 	{
