@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -74,10 +75,17 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result)
 		return
 	}
 	for i, s := range sends {
-		if s != nil {
-			s.Caller = x.caller
-			g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
+		if s == nil {
+			continue
 		}
+		// A successor shares its predecessor's refusal, or the host would hold it, and with it the
+		// response, until the time is up. Once it has been handed on, only the host can say "not applied".
+		if refusal := f.refusalOfPredecessor(sends, i); refusal != nil {
+			f.record(i, api.Result{Err: refusal})
+			continue
+		}
+		s.Caller = x.caller
+		g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
 	}
 
 	timer := time.NewTimer(time.Until(x.answer))
@@ -89,9 +97,9 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result)
 	}
 	var atHosts time.Duration
 	for _, r := range results {
-		atHosts, x.shed = max(atHosts, r.Waited), x.shed || r.Err != nil && r.Err.Code == api.CodeOverloaded
+		atHosts = max(atHosts, r.Waited)
 	}
-	x.waited += atHosts
+	x.waited, x.shed = x.waited+atHosts, len(f.shed) > 0
 }
 
 // flight gathers the results of one request's sends, and wakes its goroutine
@@ -103,7 +111,24 @@ type flight struct {
 	mu      sync.Mutex
 	results []api.Result // nil once abandoned
 	missing int
-	replies int // the bytes of those in results
+	replies int   // the bytes of those in results
+	shed    []int // which of them were refused for overload
+}
+
+// refusalOfPredecessor is the 429, if any, that the send before the ith has had by now.
+func (f *flight) refusalOfPredecessor(sends []*api.Send, i int) *api.Error {
+	s := sends[i]
+	if s.After == "" {
+		return nil
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, k := range slices.Backward(f.shed) {
+		if p := sends[k]; p.ID == s.After && p.Key == s.Key && p.Type == s.Type {
+			return f.results[k].Err
+		}
+	}
+	return nil
 }
 
 func (f *flight) record(i int, r api.Result) {
@@ -116,6 +141,9 @@ func (f *flight) record(i int, r api.Result) {
 		r = api.Result{Err: errReplyLeftOut}
 	}
 	f.results[i], f.replies = r, f.replies+len(r.Ack.Reply)
+	if r.Err != nil && r.Err.Code == api.CodeOverloaded {
+		f.shed = append(f.shed, i)
+	}
 	if f.missing--; f.missing == 0 {
 		close(f.landed)
 	}
