@@ -53,6 +53,12 @@ const costlyBytes = 2 << 10
 // queue measures what its rounds take.
 func CostOf(bytes int) int { return 1 + bytes/costlyBytes }
 
+// CostOfRun is what a handler that runs for so long adds to a request's cost. The most is a
+// core's whole round: that is enough to end one, and the handler may only have been waiting.
+func CostOfRun(took time.Duration) int {
+	return int(min(took*maxQuantumPerCore/(2*roundTarget), maxQuantumPerCore))
+}
+
 // Refusals. Each says which resource is short.
 var (
 	ErrProcessors = api.Errorf(api.CodeOverloaded, "a node has more work than processor time, and did not get to this in time; retry after a pause")

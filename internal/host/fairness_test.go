@@ -2,10 +2,16 @@ package host_test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/host"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -116,5 +122,65 @@ func TestMailboxesOfSlowReceiversLeaveRoomOnTheNode(t *testing.T) {
 		}
 		w.tell("a", "b", note{Line: "mail"})
 		w.awaitPosition("b", 1, time.Second)
+	})
+}
+
+// takes is a note whose handler needs that long.
+func takes(d time.Duration) note { return note{Hang: d, Refuse: true} }
+
+func TestHandlerCostsWhatItAlwaysTakes(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		sent := 0
+		after := func(runs int, took time.Duration, want int) {
+			t.Helper()
+			for range runs {
+				sent++
+				<-w.begin("a", fmt.Sprint(sent), "", takes(took))
+			}
+			if got := w.host.Load().CostOfHandler("diary", "note"); got != want {
+				t.Errorf("after %d runs of %v it costs %d, want %d", runs, took, got, want)
+			}
+		}
+		after(1, 500*time.Millisecond, 1) // which may have been the machine's doing
+		after(8, 3*time.Millisecond, 64)
+		after(8, 500*time.Millisecond, 128)
+		after(1, 0, 0)
+	})
+}
+
+// wave has that many actors each run a handler of 5 ms, and returns how long that took.
+func (w *world) wave(id string, actors int) time.Duration {
+	began := time.Now()
+	var sent []<-chan answer
+	for i := range actors {
+		sent = append(sent, w.begin(fmt.Sprint(i), id, "", takes(5*time.Millisecond)))
+	}
+	for _, answered := range sent {
+		<-answered
+	}
+	return time.Since(began)
+}
+
+func TestRunsOfACostlyHandlerWaitOnlyInTheQueue(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the queue's rate goes by the cores
+	inWorld(t, func(t *testing.T, w *world) {
+		for i := range 8 {
+			w.wave(fmt.Sprint(i), 1)
+		}
+		one := w.wave("one", 1)
+		if many := w.wave("many", 500); many > 2*one {
+			t.Errorf("one run took %v, and many at once took %v", one, many)
+		}
+
+		queue := admission.NewQueue(admission.Config{
+			Env: env.Env{Metrics: prometheus.NewRegistry()}, Memory: admission.NewBudget(1 << 20),
+			Debt: func() int { return 100 }, // which starves it, even in virtual time
+		})
+		defer queue.Close()
+		synctest.Wait()
+		w.host.Load().Queue = queue
+		if paced := w.wave("paced", 10); paced < 10*one {
+			t.Errorf("one run took %v, and ten behind a starved queue took %v", one, paced)
+		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
@@ -32,6 +34,7 @@ const (
 // Until a first run has ended there is nothing to trust, so that one is waited for.
 type forecast struct {
 	bytes  atomic.Int64
+	cost   atomic.Int64 // see [Host.CostOfHandler]
 	places chan struct{}
 
 	tried     chan struct{} // closed when a run has ended
@@ -47,6 +50,19 @@ func newForecast(places int) *forecast {
 		places: make(chan struct{}, places), born: time.Now(),
 		tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
 	}
+}
+
+// CostOfHandler is the processor time that a message's handler is expected to take, as an
+// [admission.Task]'s cost. The queue must know beforehand, or a round that is sized for cheap
+// sends would let out seconds of work.
+//
+// A run is timed by the clock, which on a starved machine only ever says too much. So the
+// forecast follows a fall at once, and no more than doubles with each run.
+func (h *Host) CostOfHandler(actorType, message string) int {
+	if typ := h.Types[actorType]; typ != nil && typ.Handlers[message] != nil {
+		return int(h.forecasts[typ.Handlers[message]].cost.Load())
+	}
+	return 0
 }
 
 // run is one run of a handler.
@@ -85,9 +101,26 @@ func (f *forecast) begin(timeout time.Duration) run {
 	return run{f, placed, now}
 }
 
-func (f *forecast) slow(now time.Duration) bool { return int64(now) < f.slowUntil.Load() }
+// slow is also true of a handler that is never quick, though it writes little. The queue lets out
+// few of those in a round. If they waited here instead, it would see idle processors and let out more.
+func (f *forecast) slow(now time.Duration) bool {
+	return int64(now) < f.slowUntil.Load() || f.costly() && f.bytes.Load() <= covered
+}
 
-// end notes what the run wrote. A handler stays slow for twice as long as a slow run took.
+func (f *forecast) costly() bool { return int(f.cost.Load()) > admission.CostOfRun(quickRun) }
+
+// pace has a costly handler's run wait for a round of its own. Jobs that were admitted one by
+// one gather behind a lock or a read of the disk, and would otherwise all run at once.
+func (sh *shard) pace(f *forecast) {
+	if f.costly() {
+		_, _ = sh.Queue.Wait(sh.session.Context(), admission.Task{Flow: runs, Cost: int(f.cost.Load())}) // it ends early only with the session
+	}
+}
+
+// runs is their flow, apart from those of mail and timers.
+var runs = admission.Flow{Class: admission.Promised, Caller: api.Caller{Token: "runs"}}
+
+// end notes what the run wrote and took. A handler stays slow for twice as long as a slow run took.
 func (r run) end(bytes int) {
 	f := r.forecast
 	for {
@@ -98,7 +131,11 @@ func (r run) end(bytes int) {
 		}
 	}
 	now := time.Since(f.born)
-	if took := now - r.began; took > slowRun && bytes <= covered || took > quickRun && f.slow(now) {
+	took := now - r.began
+	if old, cost := f.cost.Load(), int64(admission.CostOfRun(took)); cost != old {
+		f.cost.Store(min(cost, 2*old+1))
+	}
+	if took > slowRun && bytes <= covered || took > quickRun && f.slow(now) {
 		f.slowUntil.Store(max(f.slowUntil.Load(), int64(now+2*took)))
 	}
 	r.cancel()

@@ -57,6 +57,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	}
 	forecast, given := a.shard.forecasts[handler], len(j.body)+len(j.result.GetData())
+	a.shard.pace(forecast)
 	j.run = forecast.begin(a.shard.TurnTimeout)
 	if err := a.reserve(j, given+int(forecast.bytes.Load())); err != nil {
 		j.run.cancel()

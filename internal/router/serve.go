@@ -67,8 +67,13 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 		Flow: admission.Flow{Class: admission.Client, Node: from, Caller: callerOf(request)},
 		Cost: admission.CostOf(size), Bytes: callOverhead + size, Deadline: deadline,
 	}
-	if d := request.GetDelivery(); d != nil {
+	if s := request.GetSend(); s != nil {
+		task.Cost += r.Host.CostOfHandler(request.Type, s.Message)
+	} else if d := request.GetDelivery(); d != nil {
 		task.Class, task.Cost = admission.Promised, task.Cost+len(d.Mail)-1
+		if len(d.Mail) > 0 { // one actor takes them in turn, so a round sees only the first
+			task.Cost += r.Host.CostOfHandler(request.Type, d.Mail[0].Message)
+		}
 	}
 	task.Start = func(waited time.Duration, refusal *api.Error) {
 		if request.GetSend() != nil {

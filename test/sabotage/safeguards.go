@@ -204,6 +204,27 @@ var safeguards = []safeguard{
 		unseen: "it takes a thousand large refusals by one actor",
 	},
 	{
+		name: "a costly handler's runs wait in the queue",
+		file: "internal/host/turn.go",
+		find: "a.shard.pace(forecast)", put: "if !BROKEN { a.shard.pace(forecast) }",
+		test:   "TestRunsOfACostlyHandlerWaitOnlyInTheQueue",
+		unseen: "its handlers take no processor time",
+	},
+	{
+		name: "a costly handler's runs wait for no place",
+		file: "internal/host/forecast.go",
+		find: "|| f.costly() &&", put: "|| !BROKEN && f.costly() &&",
+		test:   "TestRunsOfACostlyHandlerWaitOnlyInTheQueue",
+		unseen: "its handlers take no processor time",
+	},
+	{
+		name: "a batch's successors share a refusal",
+		file: "internal/gateway/send.go",
+		find: "(sends, i); refusal != nil", put: "(sends, i); !BROKEN && refusal != nil",
+		test:   "TestSuccessorsInABatchShareARefusalAtOnce",
+		unseen: "a late refusal breaks no promise",
+	},
+	{
 		name: "size of a batch's replies",
 		file: "internal/gateway/send.go",
 		find: "f.replies+len(r.Ack.Reply) > limits.Answer", put: "!BROKEN && f.replies+len(r.Ack.Reply) > limits.Answer",
