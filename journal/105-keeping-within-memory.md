@@ -28,8 +28,9 @@ Peaks are `VmHWM` in `go test ./test/memory`, on three nodes of 256 MiB, on six 
   So only a few runs of a handler may be under way. A slow handler must be exempt, or slow actors would delay others. We first called it
   slow after one run of a millisecond, and saw 487 MiB. Calling it slow only once a run had waited 250 ms for a place gave 229 MiB,
   but slow actors could then keep each wait just under that. So a run of 25 ms that writes little counts too.
-  On starved cores a handler's first runs took longer than that, and a node had 635 MiB. To wait until one run has ended would delay
-  a slow actor's neighbours by up to 2 s, so that is still open.
+  On starved cores a handler's first runs took longer than that, and a node had 635 MiB. So a handler's very first run is now waited for.
+  That can delay a slow actor's neighbours by up to 2 s, once for each handler in a process's life. We could not bring the 635 MiB
+  back, with three nodes on one core, so only a test in virtual time shows that this mends it.
 - **The collector** overshot its limit by 60 MiB with states of 6 MB on 32 cores, and a node of 768 MiB had 776. Up to 128 MiB is now kept out of its sight.
 - **Heads.** `net/http` bounds a head in bytes, and makes a map of it. Connections with 30 KiB of tiny fields took 476 MiB.
   With at most 100 lines and 16 KiB, and heads of 15 KiB, it is 161 MiB.
@@ -47,9 +48,34 @@ Peaks are `VmHWM` in `go test ./test/memory`, on three nodes of 256 MiB, on six 
 Blob files are the better cure. But Pebble 2.1 calls them experimental, and they would change the disk's format without having been
 through our faults. We took the last row, which costs a small node more rewriting.
 
+## Large rows are dear to their neighbours
+
+Memory then held in those tests, but not everything else did. 300 timers of actors with 6 MB of state fired too late, and beside the
+audit's `flood-large` a light caller was refused. We blamed JSON, but the handler had 4% of the profile. The store had most of it.
+
+- **An iterator holds a block of every level**, and a block is as large as its largest row. A large entry leaves the log's tail at once, and
+  was read back through an iterator, to be applied and for each follower. That was a fifth of the processor time, and 66 to 85 MiB of the
+  heap of a node of 256 MiB. Entries are now looked up, which the tables' filters confine to one block. A large row also begins a block of its own.
+- **One caller's debt was everybody's.** While compaction is behind, the queue's credit comes slowly. A turn of 2 MB overdrew it by 200 ms,
+  after the event: the flood went on, and the others waited. Cheaper reads alone made that worse. Now the work pays before its append, holding its
+  workspace, by instalments that take their turn with other flows (`Queue.Pay`).
+- **Debt began at 16 flushes** even on a node that gathers four. It now begins four above what is gathered.
+
+| One run each, on six cores of a busy machine | Before | Lookups | And the other two |
+| --- | --- | --- | --- |
+| `flood-large`, seed 7: the light caller's sends unserved in the flood's first 15 s | 125 of 700 | 294 of 709 | 1 of 723 |
+| Their p99 | 620 ms | 551 ms | 136 ms |
+| The worst peak, of 256 MiB | 241 MiB | 227 MiB | 206 MiB |
+| 300 timers on states of 6 MB: other sends answered within 1 s | 61% | | 100% |
+| Of ten of those timers, fired after 40 s | 3 | | 10 |
+
+Another run of `flood-large` failed when the machine's one disk, which other tests were writing to, stalled all three nodes at once.
+A node that catches up on 60 entries of 7 MiB had 203 to 211 MiB (`TestCatchingUpOnLargeEntries`). Having its fetches pay for the debt too made no difference, so they do not.
+
 ## What is still open
 
 - The store's working memory is estimated, not claimed. If compaction falls far behind on rows of 8 MiB, 256 MiB may not be enough.
-- A handler that counts as slow, as any may on starved cores, and then writes far more than ever for many actors at once, overdraws the workspace.
+- A handler that counts as slow, as any may on starved cores once it has run, and then writes far more than ever for many actors at once, overdraws the workspace.
 - A state whose JSON is many times its binary form is counted by the binary form until it has been shown.
-- Large turns take turns. At 768 MiB a node works on two states of 6 MB at a time, and such a turn cost three nodes about 0.9 s of processor time.
+- Large turns take turns. At 768 MiB a node works on two states of 6 MB at a time. Compaction is then 40% of its processor time, since the log passes through the store too.
+- Beside a flood of large turns, a light caller's p99 was 136 ms, and the aim is 50.
