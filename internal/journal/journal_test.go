@@ -135,6 +135,32 @@ func (w world) wantOnly(ids ...string) {
 	}
 }
 
+// Each firing sets another timer that is due already, and that sorts after all the others.
+func TestAScanOfTimersLeavesWhatWasSetMeanwhile(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		const timers = 300 // more than a page
+		s, _ := w.host(w.Nodes[0], week)
+		actor, set := w.activate(s, box), 0
+		another := func() {
+			set++
+			time.Sleep(2 * time.Millisecond)
+			w.Must(<-w.begin(actor, fee(fmt.Sprintf("%04d", set))))
+		}
+		for range timers {
+			another()
+		}
+		fired := 0
+		nextMs, err := s.Due(journal.Timers, box.Slice(), 0, 1, func(journal.Firing) {
+			if fired++; fired < 3*timers {
+				another()
+			}
+		})
+		if w.Must(err); fired != timers || nextMs != 1 {
+			t.Errorf("the scan fired %d of %d timers, and says that the next is due at %d", fired, timers, nextMs)
+		}
+	})
+}
+
 func TestAppendOfAFencedActivationIsRejected(t *testing.T) {
 	inWorld(t, 3, func(t *testing.T, w world) {
 		old, log := w.host(w.Nodes[0], week)

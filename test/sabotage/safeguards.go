@@ -667,7 +667,7 @@ var safeguards = []safeguard{
 		name: "a scan of timers ends",
 		file: "internal/journal/agenda.go",
 		find: "case ageMs > began:", put: "case !BROKEN && ageMs > began:",
-		pkg: "test/misuse", test: "TestTimersThatNeverCatchUpHoldUpNoOthers",
+		test:   "TestAScanOfTimersLeavesWhatWasSetMeanwhile",
 		unseen: "it takes hundreds of actors in one slice",
 	},
 	{
