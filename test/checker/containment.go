@@ -154,10 +154,13 @@ func checkBlame(x *index, v *Verdict) {
 		}
 		switch {
 		case t.Fate == Fails && t.ID == "":
+			// A host that is too old for a message parks it without running its handler. If
+			// no other was seen to try it, there is only that sighting to go by.
+			tried := max(0, slices.IndexFunc(t.Sightings, func(s Sighting) bool { return s.Crash || !s.Outdated || !x.upgrading(s.At) }))
 			if len(t.Sightings) == 0 {
 				v.violate(label(t.Actor), "%v always fails, and was never parked", t)
-			} else if t.Sightings[0].Crash != t.Fatal {
-				v.violate(label(t.Actor), "%v should be shown with a crash if and only if it is fatal: %s", t, show(t.Sightings[0]))
+			} else if t.Sightings[tried].Crash != t.Fatal {
+				v.violate(label(t.Actor), "%v should be shown with a crash if and only if it is fatal: %s", t, show(t.Sightings[tried]))
 			}
 		case t.Fate != Recovers:
 			for _, s := range t.Sightings {

@@ -68,6 +68,7 @@ func goodSiege() *siege {
 	s.add(Trial{Name: "fan", Fate: Applied, Copies: 2}, 0, api.Applied, api.Applied)
 	s.add(Trial{Name: "sequel", Fate: Applied, Result: refused}, 0, api.Applied)
 	s.add(Trial{Name: "migrated", Fate: Applied, Sightings: []Sighting{{At: 55 * sec, Outdated: true}}}, 0, api.Applied)
+	s.add(Trial{Name: "migrated, fatal", Fate: Fails, Fatal: true, Sightings: []Sighting{{At: 55 * sec, Outdated: true}, {At: 56 * sec, Crash: true}}, Skips: 1}, 0, api.Skipped)
 	s.Faults = []Fault{
 		death(10*sec, "fatal"), death(11*sec, "fatal"), death(12*sec, "fatal"),
 		{Nodes: []string{"n2"}, Start: 30 * sec, End: 31 * sec, Whole: 35 * sec, LostDisk: true},
@@ -142,6 +143,10 @@ func TestBadSieges(t *testing.T) {
 
 		{"a guilty message is never parked", Blame, "never parked", func(s *siege) { s.trial("fatal").Sightings = nil }},
 		{"a crash is not shown", Blame, "with a crash", func(s *siege) { s.trial("fatal").Sightings = parked }},
+		{"a new host does not show the crash", Blame, "with a crash", func(s *siege) { s.trial("migrated, fatal").Sightings[1].Crash = false }},
+		{"only an old host tries a fatal message", Blame, "with a crash", func(s *siege) { s.trial("migrated, fatal").Sightings[1] = Sighting{At: 56 * sec, Outdated: true} }},
+		{"a host is too old outside an upgrade", Blame, "with a crash", func(s *siege) { s.trial("migrated, fatal").Sightings[0].At = 97 * sec }},
+		{"a new host shows a crash that never was", Blame, "with a crash", func(s *siege) { s.trial("migrated, fatal").Fatal = false }},
 		{"an innocent message is parked", Blame, "innocent", func(s *siege) { s.trial("follower").Sightings = parked }},
 		{"an upgrade does not excuse every reason", Blame, "innocent", func(s *siege) { s.trial("migrated").Sightings[0].Outdated = false }},
 		{"a message stays parked after the upgrade", Blame, "innocent", func(s *siege) { s.trial("migrated").Sightings[0].At = 97 * sec }},

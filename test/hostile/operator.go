@@ -31,8 +31,9 @@ type operator struct {
 
 // file is what the list leaves out about a parked message.
 type file struct {
-	deed  rogue.Deed
-	crash bool
+	deed     rogue.Deed
+	crash    bool
+	outdated bool // its host was too old to run the handler, so a crash may be yet to come
 }
 
 func newOperator(c *client, s *script, r *rand.Rand) *operator {
@@ -67,13 +68,13 @@ func (o *operator) attend(ctx context.Context, node workload.Node, m api.Stuck) 
 	seen := checker.Sighting{At: o.client.now(), Reason: brief(m.Reason), Outdated: outdated(m.Reason)}
 	which := api.Unpark{Actor: m.Actor, ID: m.ID}
 	f, known := o.files[which]
-	if !known {
+	if !known || f.outdated && !seen.Outdated {
 		var whole api.Stuck
 		query := url.Values{"actor": {m.Actor}, "id": {m.ID}}
 		if o.client.get(ctx, node, "/v1/parked/message?"+query.Encode(), patience, &whole) != nil || json.Unmarshal(whole.Body, &f.deed) != nil {
 			return
 		}
-		f.crash = whole.Crash != ""
+		f.crash, f.outdated = whole.Crash != "", seen.Outdated
 		o.files[which] = f
 	}
 	seen.Crash = f.crash
