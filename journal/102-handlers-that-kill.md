@@ -46,6 +46,23 @@ Each of these was switched off in turn (`make sabotage`), and a test in `test/po
 | Repeating a crash in a child of its own | Innocents that shared the child are parked. |
 | The crash in the parked record | After a power loss the nodes have forgotten, and the retry kills them. |
 
+## A vote that overtook its warning
+
+In 10,000 simulated runs, seeds 2597 and 4081 each had one message kill four of five replicas. The warning was one try, of at most a second,
+after which the node voted whatever had come of it. Under resets and cuts a peer missed the warning, got the vote, became the host and ran the message.
+Our tests of deaths had a sound network.
+
+| Option | Verdict |
+| --- | --- |
+| Start only once every peer has answered. | A peer that is down would hold up the restart for ever. |
+| Put the history in each vote. | It can be 192 KiB, there is a vote for each shard, and replication would have to carry it. |
+| Send a peer no Raft message until it has answered a warning. | Chosen, and the only one built. Each message that is dropped starts another try, unless one is under way. Only that peer waits. |
+
+`TestNoVoteOvertakesAWarning` lets restarted nodes be dialled before they can dial. What remains is a peer that is warned and then forgets, by a loss of power.
+
+Seeds 4231 and 9106 were the tests' fault. In an upgrade an old host parked a fatal message without running it, and a new host then crashed a sandbox with it.
+The `blame` check wanted the crash at the first sighting, and the simulated operator never looked into a message twice. Both now go by the first host that could run it.
+
 ## Endless loops
 
 A handler that overruns is abandoned, since Go cannot stop a goroutine. One that loops keeps a processor, and a batch of such messages

@@ -11,8 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
-// warnTimeout bounds the wait for a peer that neither answers nor refuses. If that one
-// goes on to host the culprit, the price is one more death.
+// warnTimeout bounds the wait for a peer that neither answers nor refuses. That one is
+// left to [Quarantine.Warned].
 const warnTimeout = time.Second
 
 // Listen has peers' warnings taken in, and answered with what this node knows.
@@ -26,8 +26,8 @@ func (q *Quarantine) Listen(t *transport.Transport) {
 // Warn exchanges histories with peers, if this node knows of a recent death. A node
 // calls it before it takes part in any election.
 func (q *Quarantine) Warn(t *transport.Transport, peers []ident.Node) {
-	history := q.history()
-	if count, _ := recent(history.Deaths, q.env.Now()); count == 0 {
+	warning := q.warning()
+	if warning == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), warnTimeout)
@@ -35,12 +35,43 @@ func (q *Quarantine) Warn(t *transport.Transport, peers []ident.Node) {
 	var calls sync.WaitGroup
 	for _, peer := range peers {
 		calls.Go(func() {
-			if theirs, err := t.Call(ctx, peer, transport.KindQuarantine, codec.Encode(history)); err == nil {
+			if theirs, err := t.Call(ctx, peer, transport.KindQuarantine, warning); err == nil {
 				q.merge(theirs)
+				q.warned.Store(peer, true)
 			}
 		})
 	}
 	calls.Wait()
+}
+
+// Warned reports whether a peer has been told of the deaths that this node knew of when it
+// started. If not, it sets about telling it, and does not wait. Until then the peer must
+// get no vote and no acknowledgement, or it could become a host that trusts the culprit.
+func (q *Quarantine) Warned(t *transport.Transport, peer ident.Node) bool {
+	if q.firstWarning == nil {
+		return true
+	}
+	if answered, asked := q.warned.LoadOrStore(peer, false); asked {
+		return answered.(bool)
+	}
+	t.Go(peer, transport.KindQuarantine, q.firstWarning, time.Time{}, func(theirs []byte, err error) {
+		if err != nil {
+			q.warned.CompareAndDelete(peer, false) // to be tried again when there is next something for it
+			return
+		}
+		q.merge(theirs)
+		q.warned.Store(peer, true)
+	})
+	return false
+}
+
+// warning is the encoded history, or nil if that has no recent death.
+func (q *Quarantine) warning() []byte {
+	history := q.history()
+	if count, _ := recent(history.Deaths, q.env.Now()); count == 0 {
+		return nil
+	}
+	return codec.Encode(history)
 }
 
 // Proved signals when code has been proven deadly. Peers should then be warned, since

@@ -6,8 +6,8 @@
 //
 //  1. Every call into the application is noted in a mapped file while it runs
 //     (recorder.go). What a node finds there when it starts was running when it died.
-//  2. The node tells its replica peers before it votes (peers.go). Once a majority of a
-//     shard's replicas have died, no host can be elected until one is back, so every
+//  2. No peer gets the node's vote before it has been told (peers.go). Once a majority of a
+//     shard's replicas have died, no host can be elected without one of them, so every
 //     later host knows. That is two deaths with three replicas, and three with five.
 //  3. A suspect runs in a child process (package sandbox). If it ends that, it has failed
 //     like a handler that panics. If it does not, its turn counts as any other.
@@ -107,6 +107,9 @@ type Quarantine struct {
 	overran  chan struct{} // a call has been abandoned
 	proved   chan struct{} // there is proof that peers may lack
 
+	firstWarning []byte   // what there was to warn of at the start, or nil
+	warned       sync.Map // ident.Node to whether it has answered a warning; false while one is under way
+
 	isolated, crashed prometheus.Counter
 	complaint         rate.Sometimes
 
@@ -148,6 +151,7 @@ func Open(c Config) *Quarantine {
 		c.Env.Log.Warn("this node died while it ran the application's code; those calls are now suspects", "calls", len(d.Calls), "sandbox", q.pool != nil)
 	}
 	q.learn(deaths...)
+	q.firstWarning = q.warning()
 	q.recorder.clear()
 	return q
 }

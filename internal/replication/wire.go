@@ -81,6 +81,9 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 // post sends a message with this disk's sync number. An acknowledgement or vote
 // leaves only after its sync, so the number that it carries covers it.
 func (s *Store) post(to ident.Node, w *pb.Message) bool {
+	if s.MayPost != nil && !s.MayPost(to) {
+		return false
+	}
 	w.Syncs = s.Disk.Syncs()
 	if raftpb.MessageType(w.Type) == raftpb.MsgApp {
 		return s.writer.gate.post(to, codec.Encode(w))

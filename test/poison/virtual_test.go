@@ -1,9 +1,12 @@
 package poison_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/test/fatal"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -134,6 +138,37 @@ func TestAFatalMessageIsParkedOnceAMajorityHasDied(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// shy is a network on which a process can be dialled at once, and cannot dial until later.
+type shy struct {
+	env.Network
+	until time.Time
+}
+
+func (s shy) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if time.Now().Before(s.until) {
+		return nil, errors.New("no route to host")
+	}
+	return s.Network.Dial(ctx, addr)
+}
+
+// A restarted node can vote on a connection that its peer dialled, while its warning finds none.
+// Whether it does depends on the order of their random identities, so there are several clusters.
+func TestNoVoteOvertakesAWarning(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			play(t, 5, func(t *testing.T, w world) {
+				for _, n := range w.Nodes {
+					n.Tune = func(e *env.Env) { e.Net = shy{e.Net, time.Now().Add(5 * time.Second)} }
+				}
+				deaths := w.supervising(30*time.Second, func() { w.want(200, "")(w.send("a", "1", Later{"timer", "die for now", time.Second})) })
+				if parked := w.parked(); deaths > 3 || len(parked) != 1 {
+					t.Errorf("%d deaths, and parked: %+v", deaths, parked)
+				}
+			})
+		})
 	}
 }
 

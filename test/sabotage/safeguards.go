@@ -564,6 +564,13 @@ var safeguards = []safeguard{
 		unseen: "each replica then dies once, which is too many only with five",
 	},
 	{
+		name: "no vote for a peer that is not warned",
+		file: "internal/quarantine/peers.go",
+		find: "q.firstWarning == nil", put: "BROKEN || q.firstWarning == nil",
+		pkg: "test/poison", test: "TestNoVoteOvertakesAWarning",
+		unseen: "it takes five replicas and a lost warning, which 2 runs in 10,000 had",
+	},
+	{
 		name: "probation of a handler",
 		file: "internal/quarantine/suspects.go",
 		find: "count >= 2 {", put: "!BROKEN && count >= 2 {",
