@@ -72,6 +72,17 @@ audit's `flood-large` a light caller was refused. We blamed JSON, but the handle
 Another run of `flood-large` failed when the machine's one disk, which other tests were writing to, stalled all three nodes at once.
 A node that catches up on 60 entries of 7 MiB had 203 to 211 MiB (`TestCatchingUpOnLargeEntries`). Having its fetches pay for the debt too made no difference, so they do not.
 
+## Garbage that outruns the collector
+
+`TestLargeMail` still failed about one run in eight, at 261 to 268 MiB. A heap profile had three turns of 7 MiB where the workspace allows one: two had ended, and were garbage of the collection under way.
+Go slows an allocating goroutine by making it scan pointers, and these buffers have none.
+
+| Eight runs of three nodes each, on a busy machine | Worst peak |
+| --- | --- |
+| As it was, twice | 265, 255 MiB |
+| Go's limit 22 MiB lower, twice | 310, 268 MiB |
+| Work on over 1 MiB waits for a collection, when the heap is some 60 MiB from the limit | 217 MiB |
+
 ## What is still open
 
 - The store's working memory is estimated, not claimed. If compaction falls far behind on rows of 8 MiB, 256 MiB may not be enough.

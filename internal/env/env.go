@@ -35,6 +35,8 @@ type Env struct {
 	// while other programs had the processors. It is an estimate, which can fall, and may be nil.
 	Waited func() time.Duration
 	Pulse  *Pulse // may be nil
+	// AwaitCollector waits for the garbage collector, if the heap is nearly full. May be nil.
+	AwaitCollector func()
 	// Map maps the first size bytes of a file into memory, after creating it or padding
 	// it with zeros. What is stored there outlives the process, however that ends, at the
 	// cost of a store to memory. It need not outlive the machine's power. May be nil.
@@ -62,6 +64,8 @@ func System(log *slog.Logger) Env {
 		Metrics: prometheus.NewRegistry(),
 		Waited:  func() time.Duration { return threadsWaited(threads) },
 		Map:     mapFile,
+
+		AwaitCollector: awaitCollector,
 	}
 }
 
