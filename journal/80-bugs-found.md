@@ -13,6 +13,7 @@ The bugs that were found in code that we had thought finished. Where a number li
 | Learners took snapshots for ever. | 2277 | The log was truncated just after each. | Keep it for 10 s. |
 | A power cut during a start made a sound store unreadable. | 4347 | Pebble's marker outlived the manifest that it named. | Sync the folder before a marker. |
 | A paid debit never got its sequel. | 12 | Calls were due by a wall clock that had stepped. | They go by the shard's age ([60](60-calls-to-the-outside.md)). |
+| Pebble panicked on a range deletion outside its table's bounds. | 2821 | The simulator's own fault. A killed process, still winding down, opened its successor's table of the same number. A real one is gone, or still holds the folder's lock. | A killed process can open no file. |
 
 ## On real processes
 

@@ -20,7 +20,7 @@ type disk struct {
 	mu          sync.Mutex
 	files       *vfs.MemFS
 	backups     []*vfs.MemFS
-	mount       *mount // the only one that may write
+	mount       *mount // the only one that may open files or write
 	failSyncs   bool
 	full        bool
 	stalledTill time.Time
@@ -48,7 +48,9 @@ func (d *disk) newMount() vfs.FS {
 	return m
 }
 
-// unmount keeps a killed process, which takes a while to notice, from writing.
+// unmount keeps a killed process, which takes a while to notice, from writing and
+// from opening files. Its successor reuses the names of the tables that it failed
+// to write, and Pebble panics if it finds another table under such a name.
 func (d *disk) unmount() { d.edit(func() { d.mount = nil }) }
 
 // losePower forgets what was not synced, but for that percentage of its blocks.
@@ -74,7 +76,7 @@ func (d *disk) restoreLatest() {
 
 // before runs ahead of each operation, and may delay or fail it.
 func (m *mount) before(op errorfs.Op) error {
-	if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+	if op.Kind.ReadOrWrite() == errorfs.OpIsRead && op.Kind != errorfs.OpOpen {
 		return nil
 	}
 	d := m.disk
