@@ -81,7 +81,8 @@ Go slows an allocating goroutine by making it scan pointers, and these buffers h
 | --- | --- |
 | As it was, twice | 265, 255 MiB |
 | Go's limit 22 MiB lower, twice | 310, 268 MiB |
-| Work on over 1 MiB waits for a collection, when the heap is some 60 MiB from the limit | 217 MiB |
+| Turns on over 1 MiB wait for a collection when the heap is near the limit, twice | 217, 276 MiB |
+| And so does replication, before it reads or fetches such an entry | 216 MiB |
 
 ## What is still open
 

@@ -35,14 +35,14 @@ type Env struct {
 	// while other programs had the processors. It is an estimate, which can fall, and may be nil.
 	Waited func() time.Duration
 	Pulse  *Pulse // may be nil
-	// AwaitCollector waits for the garbage collector, if the heap is nearly full. May be nil.
-	AwaitCollector func()
 	// Map maps the first size bytes of a file into memory, after creating it or padding
 	// it with zeros. What is stored there outlives the process, however that ends, at the
 	// cost of a store to memory. It need not outlive the machine's power. May be nil.
 	Map func(path string, size int) (memory []byte, unmap func(), err error)
 	// KeepCrash is [KeepCrash] in a process that is the node's own, and otherwise nil.
 	KeepCrash func(path string) (last string, err error)
+
+	ownsHeap bool // false in the simulator, whose nodes share one
 }
 
 // Network opens TCP and UDP sockets. Addresses are "host:port".
@@ -65,7 +65,7 @@ func System(log *slog.Logger) Env {
 		Waited:  func() time.Duration { return threadsWaited(threads) },
 		Map:     mapFile,
 
-		AwaitCollector: awaitCollector,
+		ownsHeap: true,
 	}
 }
 

@@ -25,8 +25,6 @@ const (
 	covered = 4 << 10
 	// largeWork waits apart, so that the rest never queues behind it.
 	largeWork = 256 << 10
-	// hugeWork is the size of data whose garbage can outrun the collector.
-	hugeWork = 1 << 20
 	// goroutineCost is the stack of a worker or of a read.
 	goroutineCost = 8 << 10
 	// actorShare is how much of the workspace that is free one actor's unsaved turns may hold.
@@ -174,9 +172,6 @@ func keep(ctx context.Context, c admission.Claim) {
 func (h *Host) charge(ctx context.Context, class admission.Class, size int) {
 	if size > covered {
 		h.Queue.Charge(h.Queue.Pay(ctx, class, admission.CostOf(size)))
-	}
-	// What earlier work has released is not free until it has been collected.
-	if size > hugeWork && h.Env.AwaitCollector != nil {
-		h.Env.AwaitCollector()
+		h.Env.AwaitCollector(size)
 	}
 }
