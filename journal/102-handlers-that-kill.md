@@ -73,6 +73,7 @@ after calls were abandoned, and if as many as it has processors are busy in the 
 
 On a busy machine, with `go test -bench . -cpu 1 ./internal/quarantine ./internal/sandbox`: a call in the node costs 181 ns more, and 302 ns on a node that remembers a
 death, beside about 100 µs of CPU for an event. A call in the shared child costs 15 µs, so suspicion of a busy handler does not overload a node.
+In four pairs of `make bench` around d9a56e9 the median saturation was 88,600 a second before and 90,200 after, but single runs ranged from 80,000 to 106,000. At 20,000 a second an event took 396 µs before and 387 after.
 
 ## Wrong guesses
 

@@ -4,7 +4,7 @@
 
 Only HTTP handlers passed admission control. A request from another node, a timer, mail or a compaction became a goroutine at once, and from then on
 nothing could order or refuse it. Each symptom had been given a limit of its own, until there were 46 mechanisms. Under `keelhaul drill flood`, on a busy machine, that code kept
-54 to 87% of its rate, a light caller's p99 was 1.1 to 10 s, most refusals were 503s, and shards changed hosts up to 18 times in a run.
+54 to 93% of its rate by HTTP, a light caller's p99 was 0.7 to 10 s, batches mostly got 503 and not 429, and there were up to 18 changes of host in a run.
 
 [docs/overload.md](../docs/overload.md) describes what replaced them. This entry is about how a node can know that it has time for more.
 
@@ -23,7 +23,7 @@ Three nodes with a core each, TLS on, and floods of batches unless it says other
 
 | Variant | Saturation, a second | Light caller's p99 | |
 | --- | --- | --- | --- |
-| Rounds of 8 ms | | 4,271 ms | Go polls by itself every 10 ms, so a round could end early and the quantum only grew. |
+| Rounds of 8 ms | | 4,271 ms | Probably because Go also polls by itself every 10 ms, which ends a round early. |
 | Rounds of 3 ms | 18,000 | 358 ms | |
 | And an idle flow's first task starts at once | 18,000 | 127 ms | Kept. |
 | And an fsync gives up its processor at once | 16,000 to 24,000 | 95 to 175 ms | Kept. On one core, every round had included a sync. |
@@ -38,7 +38,7 @@ marked through Raft, the log and the applier, which batch it with the flood's tu
 
 Floods of single requests first kept only 60 to 77% of the rate, with a p99 of 5 s. A caller whose requests are slow opens more connections, and each handshake was work that passed no queue.
 We first made a handshake wait after its first message (f4129da). That was worse, 32 to 58%: waiting connections lost their place in the lobby, and their callers dialled again.
-Now the loop that accepts waits, and the rest stay in the kernel. Such floods keep 91 to 120%.
+Now the loop that accepts waits, and the rest stay in the kernel. Four such floods kept 91 to 120%, and three on the final code 81 to 96%.
 
 ## Retry-After
 
