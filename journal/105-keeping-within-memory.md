@@ -84,6 +84,9 @@ Go slows an allocating goroutine by making it scan pointers, and these buffers h
 | Turns on over 1 MiB wait for a collection when the heap is near the limit, twice | 217, 276 MiB |
 | And so does replication, before it reads or fetches such an entry | 216 MiB |
 
+That was not all. `TestLargestTurns` then failed once, at 289 MiB, and a profile taken after a collection still had three turns. A run gave up its place before its output was counted,
+so the next found the workspace empty. With the two in the right order, the worst of 24 runs had 236 MiB, where the worst of 12 had had 258. The margin at 256 MiB is thin.
+
 ## What is still open
 
 - The store's working memory is estimated, not claimed. If compaction falls far behind on rows of 8 MiB, 256 MiB may not be enough.

@@ -76,7 +76,11 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if err == errOverran {
 		return err // the job and the activation are another goroutine's by now
 	}
-	j.run.end(out.Size() - given)
+	written := out.Size()
+	if written > largeWork { // counted before the run gives up its place, or the next would find the workspace empty
+		a.shard.workspace.settle(&j.work, &a.working, written)
+	}
+	j.run.end(written - given)
 	if out.Ends {
 		err = a.cancelTimers(&out)
 	}
