@@ -18,6 +18,20 @@ Someone who wrote none of the code ran the simulator, the chaos runs and the aud
   and on a starved machine the handshake before that took up to 1.7 s. **This is not mended.**
 - `secure` got a 429 for a good read just after such a restart. That is a documented answer, which its check does not allow. `retention`, when run alone, tries forgeries against checks that it has switched off. Neither test has been changed.
 
+## Again, at `4e4a3fa`
+
+One change to a node came later: a large output is [counted sooner](105-keeping-within-memory.md#garbage-that-outruns-the-collector). After that only the tests were run.
+
+| Run | Result |
+| --- | --- |
+| Simulator, seeds 1 to 10,000 and those that have ever failed | No violation. |
+| `keelhaul chaos` on 74 clusters | 1,968 faults, no violation. The slowest resumption took 7.1 s. |
+| The audit, one plan on each eight-core machine, with the seeds that had failed | 34 of 37 plans held. `contract` had one answer 1,016 ms late, where 1,000 is allowed. `secure` and `retention` failed as before. |
+| Four of those plans at `d9d029f`, for comparison | Two had late answers, 21 and 1. So those are not new. |
+
+The 429 in `secure` looks needless. Its record has a few every second, on idle nodes, most of them answered within a millisecond. We think that a request whose own time is up
+when it meets the queue is refused as if for overload, which would also make `status` call the node overloaded. It is not mended.
+
 ## At full size
 
 300 nodes on 60 machines, with keys. The load and the old code's runs are those of [103](103-an-outage-of-questions.md). Each cell is one run, in seconds from the heal: every shard served, the backlog answered, the last fee charged. The aim for all three is 15.
