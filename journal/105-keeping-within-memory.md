@@ -86,6 +86,7 @@ Go slows an allocating goroutine by making it scan pointers, and these buffers h
 
 That was not all. `TestLargestTurns` then failed once, at 289 MiB, and a profile taken after a collection still had three turns. A run gave up its place before its output was counted,
 so the next found the workspace empty. With the two in the right order, the worst of 24 runs had 236 MiB, where the worst of 12 had had 258. The margin at 256 MiB is thin.
+The three turns in the first profile may have had this cause too. The wait for the collector has not been switched off since, so it may no longer be needed.
 
 ## What is still open
 
