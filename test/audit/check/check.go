@@ -99,11 +99,14 @@ func (c check) apply(f *facts) Result {
 			j.that(e.Got == e.Want, e.Message, e)
 		}
 	}
-	if c.run != nil && (!c.replays || f.setup.Retention == 0) {
+	if c.run != nil && c.suits(f) {
 		c.run(j)
 	}
 	return j.Result
 }
+
+// suits reports whether a record holds what the check needs.
+func (c check) suits(f *facts) bool { return !c.replays || f.setup.Retention == 0 }
 
 // judge is one check at work.
 type judge struct {

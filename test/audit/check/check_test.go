@@ -166,6 +166,23 @@ func TestForgeriesAreCaught(t *testing.T) {
 	}
 }
 
+// A short retention switches off the checks that replay journals, and only those.
+func TestForgeriesAreTriedOnEveryCheckThatJudgedTheRecord(t *testing.T) {
+	events := sound()
+	events[0].Setup.Retention = hourMs * record.Millisecond
+	whole, short := All(sound()), All(events)
+	for _, g := range Forgeries() {
+		judged := slices.ContainsFunc(short.Results, func(r Result) bool { return r.Check == g.Check && r.Judged > 0 })
+		triable, _ := whole.Try(g)
+		switch tried, caught := short.Try(g); {
+		case tried && !caught:
+			t.Errorf("%s did not notice %s", g.Check, g.What)
+		case judged && triable && !tried:
+			t.Errorf("%s judged the record, and was spared %s", g.Check, g.What)
+		}
+	}
+}
+
 func TestOnlyAFaultThatBlocksAnActorStopsItsClock(t *testing.T) {
 	const s = record.Second
 	for _, c := range []struct {

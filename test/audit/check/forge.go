@@ -16,7 +16,14 @@ type Forgery struct {
 
 // Try forges the record that was judged. It reports whether the record had
 // something to change, and whether the check then found more violations.
+//
+// A record that the check did not judge cannot show whether it notices a lie. The
+// forgery then waits for another, and a run of every plan fails if none comes.
 func (v Verdict) Try(g Forgery) (tried, caught bool) {
+	c := slices.IndexFunc(checks, func(c check) bool { return c.name == g.Check })
+	if !checks[c].suits(v.facts) {
+		return false, false
+	}
 	events := v.facts.recorded
 	for i, original := range slices.Backward(events) {
 		if original.Kind == record.Rebirth {
@@ -25,7 +32,6 @@ func (v Verdict) Try(g Forgery) (tried, caught bool) {
 		if e := *original; g.edit(v.facts, &e) {
 			forged := slices.Clone(events)
 			forged[i] = &e
-			c := slices.IndexFunc(checks, func(c check) bool { return c.name == g.Check })
 			return true, len(checks[c].apply(study(forged)).Violations) > len(v.Results[c].Violations)
 		}
 	}
