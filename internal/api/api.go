@@ -34,6 +34,10 @@ const (
 // milliseconds. It is left out if that was less than one.
 const HeaderQueue = "Keelhaul-Queue-Ms"
 
+// HeaderHost, on the response to a send or a read, names the node that hosted the actor,
+// if that was not the node that was asked.
+const HeaderHost = "Keelhaul-Host"
+
 // Caller is whom a node is fair to. A token's batches count apart from its other requests,
 // so that a backlog does not delay the single sends beside it.
 type Caller struct {
@@ -97,6 +101,7 @@ type Ack struct {
 type State struct {
 	Position ident.Position  `json:"position"`
 	State    json.RawMessage `json:"state"`
+	Host     string          `json:"-"` // for [HeaderHost]
 }
 
 // Outcome is what a turn did with its message.

@@ -21,6 +21,8 @@ type Result struct {
 	Err *Error
 	// Waited is the time in the host's admission queue. It is no part of the JSON.
 	Waited time.Duration
+	// Host is for [HeaderHost], and no part of the JSON either.
+	Host string
 }
 
 // MarshalJSON writes whichever half of the result is set, with its status.

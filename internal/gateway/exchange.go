@@ -130,6 +130,13 @@ func (x *exchange) readContext() context.Context {
 	return api.WithRoom(api.WithCaller(x.r.Context(), x.caller), x.memory.hasRoom)
 }
 
+// nameHost tells the caller which node it could have asked to save a hop, if there is one.
+func (x *exchange) nameHost(name string) {
+	if name != "" {
+		x.w.Header()[api.HeaderHost] = []string{name}
+	}
+}
+
 // Shared header values save an allocation a response. The server only reads them.
 var (
 	typeJSON    = []string{"application/json"}

@@ -32,6 +32,7 @@ func (g *Gateway) read(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	x.nameHost(state.Host)
 	body := parts{last: append(make([]byte, 0, ackBytes+min(len(state.State), firstRead)), `{"position":`...)}
 	body.last = append(strconv.AppendUint(body.last, uint64(state.Position), 10), `,"state":`...)
 	body.addJSON(state.State)

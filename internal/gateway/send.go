@@ -20,6 +20,7 @@ var errReplyLeftOut = api.Errorf(api.CodeUnavailable, "other replies left no roo
 func (g *Gateway) send(x *exchange) error {
 	result := g.sendOne(x)
 	g.metrics.countSends(result)
+	x.nameHost(result.Host)
 	if result.Err != nil {
 		return result.Err
 	}

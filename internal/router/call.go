@@ -83,6 +83,9 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 			a = answerDropped(c.request)
 		}
 		if leave(waitOf(a), a.Outcome == pb.Outcome_DONE); a.Outcome == pb.Outcome_DONE {
+			if to != r.Self {
+				a.Host = r.nameOf(to)
+			}
 			c.finish(a)
 			return
 		}

@@ -28,6 +28,14 @@ func (r *Router) routeOf(slice ident.Slice) *route {
 
 func (rt *route) host() ident.Node { return ident.Node(rt.to.Load()) }
 
+// nameOf is empty for a node that has left the roster.
+func (r *Router) nameOf(node ident.Node) string {
+	if m := r.Table().Member(node); m != nil {
+		return m.Name
+	}
+	return ""
+}
+
 // errNoHost says as much as this node knows of why.
 func (r *Router) errNoHost(shard ident.Shard) *api.Error {
 	table := r.Table()

@@ -96,7 +96,7 @@ func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	}
 	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
 	r.start(request, deadline, func(a *pb.Answer) {
-		result := api.Result{Err: errorOf(a), Waited: waitOf(a)}
+		result := api.Result{Err: errorOf(a), Waited: waitOf(a), Host: a.Host}
 		if result.Err == nil {
 			result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, Reply: a.Json}
 		}
@@ -134,7 +134,7 @@ func (r *Router) HostOf(slice ident.Slice) ident.Node {
 // Read returns an actor's state. Its errors are [*api.Error].
 func (r *Router) Read(ctx context.Context, a ident.Actor) (api.State, error) {
 	answer, err := r.await(ctx, &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_Read{Read: &pb.Read{}}})
-	return api.State{Position: ident.Position(answer.GetPosition()), State: answer.GetJson()}, err
+	return api.State{Position: ident.Position(answer.GetPosition()), State: answer.GetJson(), Host: answer.GetHost()}, err
 }
 
 // History returns a page of an actor's turns. Its errors are [*api.Error].

@@ -28,6 +28,7 @@ func TestActors(t *testing.T) {
 		"charges":   testCharges,
 		"deadlines": testDeadlines,
 		"untouched": testUntouched,
+		"host":      testHostHint,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -258,6 +259,32 @@ func testUntouched(a, b, c caller) {
 		placement := n.get(pathOf("shipment/untouched")+"/placement").expect(200, `{}`).body
 		if replicas := placement["replicas"].([]any); len(replicas) != 3 || !slices.Contains(replicas, placement["host"]) {
 			n.Errorf("placed at %v", placement)
+		}
+	}
+}
+
+func testHostHint(a, b, c caller) {
+	path := pathOf("shipment/hinted")
+	for _, n := range []caller{a, b, c} {
+		self := n.get("/v1/cluster?brief=true").body["node"]
+		// The host may change meanwhile, so the hint is held to the node that the history names.
+		sent, _ := n.raw("POST", path+"/payment", `{"cents":1}`, "Idempotency-Key", n.url)
+		turns := n.get(path+"/history").expect(200, `{}`).body["turns"].([]any)
+		want := turns[len(turns)-1].(map[string]any)["node"]
+		if want == self {
+			want = ""
+		}
+		if got := sent.Header.Get("Keelhaul-Host"); got != want {
+			n.Errorf("a send by way of %v names the host %q, want %q", self, got, want)
+		}
+		for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+			read, _ := n.raw("GET", path, "")
+			got, host := read.Header.Get("Keelhaul-Host"), n.get(path + "/placement").body["host"]
+			if got == host && host != self || got == "" && host == self {
+				break
+			} else if time.Since(start) > patience {
+				n.Fatalf("a read by way of %v names the host %q, which is %v", self, got, host)
+			}
 		}
 	}
 }

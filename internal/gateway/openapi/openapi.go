@@ -52,7 +52,7 @@ func Describe(types app.Registry) ([]byte, error) {
 func (d *document) addActor(t *app.Type) {
 	path := "/v1/actors/" + t.Name + "/{key}"
 	state := carrying[api.State]("state", d.define(t.Name+".State", schemaOf(t.State)))
-	d.add("get", path, operation(t, "Read", "Read the state, with every committed turn in it", state, "Timeout"))
+	d.add("get", path, namingHost(operation(t, "Read", "Read the state, with every committed turn in it", state, "Timeout")))
 	d.add("get", path+"/history", operation(t, "History", "Read the turns, oldest first", ref("History"), "From", "Limit", "Timeout"))
 	d.add("get", path+"/placement", operation(t, "Placement", "Find the host and the replicas", ref("Placement")))
 	d.add("get", path+"/pending", operation(t, "Pending", "Read the first timers, and the first of the outbox", ref("Pending"), "Timeout"))
@@ -79,7 +79,7 @@ func (d *document) addActor(t *app.Type) {
 		}
 		send := operation(t, "Send."+name, "Apply "+name+" exactly once", carrying[api.Ack]("reply", reply), "ID", "After", "Timeout")
 		send["requestBody"] = object{"required": true, "content": content(message)}
-		d.add("post", path+"/"+name, send)
+		d.add("post", path+"/"+name, namingHost(send))
 	}
 }
 
@@ -113,6 +113,12 @@ func operation(t *app.Type, name, summary string, response *jsonschema.Schema, p
 			"default": object{"$ref": "#/components/responses/Problem"},
 		},
 	}
+}
+
+// namingHost adds [api.HeaderHost] to an operation's answer.
+func namingHost(operation object) object {
+	operation["responses"].(object)["200"].(object)["headers"] = object{api.HeaderHost: object{"$ref": "#/components/headers/Host"}}
+	return operation
 }
 
 // carrying is the schema of an envelope, with the type of its contents filled in.

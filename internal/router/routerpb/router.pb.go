@@ -1106,6 +1106,7 @@ type Answer struct {
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
+	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"` // the name of the node that answered, which the node that asked fills in
 	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"` // where the next page of a list begins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1218,6 +1219,13 @@ func (x *Answer) GetHosted() *Hosted {
 	return nil
 }
 
+func (x *Answer) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -1301,7 +1309,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xe7\x02\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xfb\x02\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1315,6 +1323,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\twaited_ms\x18\n" +
 	" \x01(\rR\bwaitedMs\x12/\n" +
 	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x12\x12\n" +
+	"\x04host\x18\f \x01(\tR\x04host\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +
