@@ -137,7 +137,7 @@ func (g *group) reach(mark *pb.Mark, adopt func()) (done func(any, error)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.applied = mark
-	if g.lead != nil {
+	if g.checkLease(); g.lead != nil {
 		done = g.lead.claim(mark.Index)
 	}
 	if adopt != nil {

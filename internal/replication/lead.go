@@ -67,6 +67,15 @@ func (g *group) reviewLead() {
 	}
 }
 
+// checkLease ends the Lead if the node has lost the majority lease. The next tick would too, but
+// on a starved or paused node that may come seconds late, and after any amount of other work.
+// So the lease is read whenever something is begun or acknowledged.
+func (g *group) checkLease() {
+	if leased := g.store.Leased; g.lead != nil && leased != nil && !leased() {
+		g.endLead()
+	}
+}
+
 func (g *group) endLead() {
 	l := g.lead
 	if l == nil {
@@ -105,6 +114,7 @@ func (l *Lead) Over() bool { return l.ctx.Err() != nil }
 // do runs f under the group's lock, unless the Lead is over.
 func (l *Lead) do(f func()) (ran bool) {
 	l.g.do(func() {
+		l.g.checkLease()
 		if ran = l.g.lead == l; ran {
 			f()
 		}
@@ -224,6 +234,9 @@ func (l *Lead) readIndex() {
 func (l *Lead) confirm(states []raft.ReadState) {
 	for _, rs := range states {
 		if b := l.asked; b != nil && binary.BigEndian.Uint64(rs.RequestCtx) == b.id {
+			if l.g.checkLease(); l.Over() {
+				return
+			}
 			b.index = rs.Index
 			l.confirmed, l.asked = append(l.confirmed, b), nil
 			l.pass(l.g.applied.Index)

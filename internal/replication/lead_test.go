@@ -3,6 +3,7 @@ package replication_test
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -53,4 +54,44 @@ func TestBarrierPassesThoughTheOnlyOtherVoterLeavesUnderIt(t *testing.T) {
 			t.Errorf("the voters are still %v", voters)
 		}
 	})
+}
+
+// The Advisor goes on calling the node fit, as it seems to do while the ticker is late.
+func TestNothingIsBegunOrAcknowledgedOnceTheLeaseHasEnded(t *testing.T) {
+	const oneWay = 10 * time.Millisecond
+	requests := map[string]func(context.Context, *replication.Lead) error{
+		"a command": func(ctx context.Context, l *replication.Lead) error {
+			_, err := l.Commit(ctx, cellKey(1))
+			return err
+		},
+		"a barrier": func(ctx context.Context, l *replication.Lead) error { return l.Barrier(ctx) },
+	}
+	for name, request := range requests {
+		for when, left := range map[string]time.Duration{"afterwards": 0, "under way": oneWay} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				var lapsed atomic.Bool
+				config := three
+				config.Tune = func(c *replication.Config) { c.Leased = func() bool { return !lapsed.Load() } }
+				inWorld(t, config, func(t *testing.T, w *world) {
+					n := w.Nodes[0]
+					l := w.Prefer(n, rig.Shard)
+					w.Net.SetConditions(memnet.Conditions{Delay: oneWay})
+					time.Sleep(time.Second)
+					logged := n.Store.Replicas()[0].LastIndex
+
+					if lapsed.Store(left == 0); left > 0 {
+						time.AfterFunc(left, func() { lapsed.Store(true) })
+					}
+					if err := request(t.Context(), l); !errors.Is(err, replication.ErrLeadOver) {
+						t.Errorf("got %v", err)
+					}
+					if left == 0 && n.Store.Replicas()[0].LastIndex != logged {
+						t.Error("it is in the log")
+					}
+					lapsed.Store(false)
+					w.set(w.Prefer(n, rig.Shard), 2, []byte("after"))
+				})
+			})
+		}
+	}
 }

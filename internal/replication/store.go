@@ -25,6 +25,9 @@ type Config struct {
 	Disk      *disk.Disk
 	Transport *transport.Transport
 	Advisor   Advisor
+	// Leased, unless nil, reports whether the node holds the majority lease at this instant.
+	// See [group.checkLease].
+	Leased func() bool
 	// MayPost, unless nil, is asked before each Raft message to a peer, and must not block.
 	// A message that it refuses is lost, as if that peer were down.
 	MayPost func(ident.Node) bool

@@ -83,6 +83,10 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 			a = answerDropped(c.request)
 		}
 		if leave(waitOf(a), a.Outcome == pb.Outcome_DONE); a.Outcome == pb.Outcome_DONE {
+			if err := r.Ready(); err != nil { // a starved node may come to an answer long after its lease has ended
+				c.fail(err)
+				return
+			}
 			if to != r.Self {
 				a.Host = r.nameOf(to)
 			}

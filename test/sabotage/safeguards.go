@@ -427,6 +427,20 @@ var safeguards = []safeguard{
 		test: "TestOnlyTheMajorityKeepsTheLease", seed: 167,
 	},
 	{
+		name: "lease between ticks",
+		file: "internal/replication/lead.go",
+		find: "leased != nil && !leased()", put: "!BROKEN && leased != nil && !leased()",
+		test:   "TestNothingIsBegunOrAcknowledgedOnceTheLeaseHasEnded",
+		unseen: "no tick is late in virtual time",
+	},
+	{
+		name: "lease at the answer",
+		file: "internal/router/call.go",
+		find: "err != nil { // a starved node", put: "!BROKEN && err != nil { // a starved node",
+		pkg: "internal/node", test: "TestStarvedGatewayInAMinorityPassesOnNoLateAnswer",
+		unseen: "the checker judges only requests that began 5 s after a cut",
+	},
+	{
 		name: "disk identity",
 		file: "internal/disk/disk.go",
 		find: "d.node = ident.Node(d.env.Rand.Uint64())",
