@@ -3,20 +3,27 @@ package admission
 import (
 	"container/heap"
 	"maps"
+
+	"github.com/keelhaul/keelhaul/internal/api"
 )
 
-// fairQueue shares service equally among flows, by start-time fair queueing (Goyal, Vin
-// and Cheng, 1996). Each flow has a virtual time, which advances by the cost of its tasks,
-// and the flow with the earliest goes next. One that has been idle starts at the present,
-// so a light flow passes all the heavy ones, however much they have waiting.
+// fairQueue shares service equally among callers, and each caller's part among its flows, by
+// start-time fair queueing (Goyal, Vin and Cheng, 1996). Each flow has a virtual time, which
+// advances by the cost of its tasks, and the flow with the earliest goes next. One that has been
+// idle starts at the present, so a light flow passes all the heavy ones, however much they have waiting.
+//
+// A task's cost counts once for each flow in which its caller has tasks waiting. Otherwise a
+// caller that came through 300 nodes would get 300 times the share of one that came directly.
 type fairQueue struct {
 	flows   map[Flow]*flow
-	waiting flowHeap // those that have tasks
-	now     int      // the virtual time of the task that was last served
-	arrived int      // breaks ties, so that the order does not depend on the heap's
+	waiting flowHeap           // those that have tasks
+	spread  map[api.Caller]int // how many of those are each caller's
+	now     int                // the virtual time of the task that was last served
+	arrived int                // breaks ties, so that the order does not depend on the heap's
 }
 
 type flow struct {
+	caller           api.Caller
 	parsed, unparsed fifo
 	tasks, bytes     int
 	time, arrived    int
@@ -41,8 +48,8 @@ func (q *fairQueue) bytes(key Flow) int {
 func (q *fairQueue) flow(key Flow) *flow {
 	f := q.flows[key]
 	if f == nil {
-		if f = new(flow); q.flows == nil {
-			q.flows = map[Flow]*flow{}
+		if f = (&flow{caller: key.Caller}); q.flows == nil {
+			q.flows, q.spread = map[Flow]*flow{}, map[api.Caller]int{}
 		}
 		q.flows[key] = f
 	}
@@ -56,7 +63,7 @@ func (q *fairQueue) charge(t *Task) bool {
 	if !f.empty() || f.time > q.now+1 {
 		return false
 	}
-	f.time = max(f.time, q.now) + t.Cost
+	f.time = max(f.time, q.now) + t.Cost*(q.spread[f.caller]+1)
 	return true
 }
 
@@ -64,6 +71,7 @@ func (q *fairQueue) push(t *Task) {
 	f := q.flow(t.Flow)
 	if f.empty() {
 		q.arrived++
+		q.spread[f.caller]++
 		f.time, f.arrived = max(f.time, q.now), q.arrived
 		heap.Push(&q.waiting, f)
 	}
@@ -84,9 +92,10 @@ func (q *fairQueue) pop(free func(*Task) bool) *Task {
 	t := f.pop(list)
 	if !free(t) {
 		q.now = f.time
-		f.time += t.Cost
+		f.time += t.Cost * q.spread[f.caller]
 	}
 	if f.empty() {
+		q.spread[f.caller]--
 		heap.Pop(&q.waiting)
 	} else {
 		heap.Fix(&q.waiting, 0)
@@ -104,7 +113,9 @@ func (q *fairQueue) expire(match func(*Task) bool, removed func(*Task)) {
 				removed(f.pop(list))
 			}
 		}
-		if !f.empty() {
+		if f.empty() {
+			q.spread[f.caller]--
+		} else {
 			kept = append(kept, f)
 		}
 	}

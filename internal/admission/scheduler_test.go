@@ -9,12 +9,13 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/api"
 )
 
 // TestScheduler plays the transcripts in testdata. Run it with -rewrite to renew their output.
 //
-//	submit CALLER [n=1] [cost=1] [promised] [background] [unparsed] [within=DURATION]
+//	submit CALLER [n=1] [nodes=1] [cost=1] [promised] [background] [unparsed] [within=DURATION]
 //	round [busy=3ms] [debt=0] [times=1]
 //
 // A round prints the tasks that it starts and refuses, in order, or with times their sums.
@@ -44,8 +45,9 @@ func argument[T any](d *datadriven.TestData, name string, otherwise T, parse fun
 
 func (p *player) submit(d *datadriven.TestData) string {
 	passed, n := 0, argument(d, "n", 1, strconv.Atoi)
-	for range n {
-		t := &Task{Flow: Flow{Caller: api.Caller{Token: d.CmdArgs[0].Key}}, Cost: argument(d, "cost", 1, strconv.Atoi), Unparsed: d.HasArg("unparsed")}
+	for i := range n {
+		through := ident.Node(i % argument(d, "nodes", 1, strconv.Atoi))
+		t := &Task{Flow: Flow{Node: through, Caller: api.Caller{Token: d.CmdArgs[0].Key}}, Cost: argument(d, "cost", 1, strconv.Atoi), Unparsed: d.HasArg("unparsed")}
 		if d.HasArg("promised") {
 			t.Class = Promised
 		} else if d.HasArg("background") {
