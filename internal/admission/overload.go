@@ -24,11 +24,12 @@ func (c cause) String() string {
 	return [causes]string{"processors", "memory", "disks", "compaction"}[c]
 }
 
-var causeOf = map[*api.Error]cause{ErrProcessors: processors, ErrMemory: memory, ErrDisks: disks}
+// causeOf has the refusals that show a shortage. That of processors shows in how long tasks wait.
+var causeOf = map[*api.Error]cause{ErrMemory: memory, ErrDisks: disks}
 
 const (
 	// A node counts as overloaded for overloadLasts after it has refused work, or has kept
-	// some waiting for longWait, at which senders hold back. These are for reports alone.
+	// some waiting for longWait, at which senders hold back.
 	overloadLasts = 3 * time.Second
 	longWait      = 50 * time.Millisecond
 
@@ -41,6 +42,22 @@ func (q *Queue) noteShortage(c cause, now time.Time) {
 		c = compaction
 	}
 	q.shortAt[c].Store(now.UnixNano())
+}
+
+// noteWait records how long a task has been in the queue.
+func (q *Queue) noteWait(class Class, waited time.Duration, now time.Time) {
+	if class != Background && waited >= longWait {
+		q.noteShortage(processors, now)
+	}
+}
+
+// outOfTime is the refusal for a task that can wait no longer. One that came with next to no
+// time left says nothing about the node, which must not be taken for overloaded because of it.
+func (q *Queue) outOfTime() *api.Error {
+	if q.isShort(processors) || q.isShort(compaction) {
+		return ErrProcessors
+	}
+	return ErrExpired
 }
 
 func (q *Queue) isShort(c cause) bool {

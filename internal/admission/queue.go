@@ -126,7 +126,8 @@ func (q *Queue) Wait(ctx context.Context, t Task) (waited time.Duration, refusal
 	select {
 	case refusal = <-started:
 	case <-ctx.Done():
-		refusal = ErrProcessors
+		q.noteWait(t.Class, time.Since(began), time.Now())
+		refusal = q.outOfTime()
 	}
 	return time.Since(began), refusal
 }
@@ -242,12 +243,14 @@ func (q *Queue) release(r round) (started int, again, closed bool) {
 func (q *Queue) start(tasks, refused []*Task, closed bool) (started int) {
 	now := time.Now()
 	end := func(t *Task, refusal *api.Error) {
+		waited := now.Sub(t.queued)
 		q.memory.Release(t.Bytes)
-		q.metrics.waits[t.Class].Observe(now.Sub(t.queued).Seconds())
-		if q.Refused(refusal); t.Class != Background && now.Sub(t.queued) >= longWait {
-			q.noteShortage(processors, now)
+		q.metrics.waits[t.Class].Observe(waited.Seconds())
+		if q.noteWait(t.Class, waited, now); refusal == ErrProcessors {
+			refusal = q.outOfTime()
 		}
-		t.Start(now.Sub(t.queued), refusal)
+		q.Refused(refusal)
+		t.Start(waited, refusal)
 	}
 	for _, t := range tasks {
 		switch {

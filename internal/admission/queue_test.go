@@ -68,6 +68,28 @@ func TestAFloodIsRefusedInTimeReportedAndForgotten(t *testing.T) {
 	})
 }
 
+func TestARequestWithNoTimeLeftIsNoSignOfOverload(t *testing.T) {
+	inDebt(t, nil, func(t *testing.T, q *Queue, _ *atomic.Int64) {
+		hasty := func() *api.Error {
+			_, refusal := q.Wait(t.Context(), Task{Cost: spareCost + 1, Deadline: time.Now()})
+			synctest.Wait()
+			return refusal
+		}
+		o := &outcomes{count: map[*api.Error]int{}}
+		o.submit(q, "burst", 4*minQuantum+20, 0)
+		if refusal := hasty(); refusal != ErrExpired {
+			t.Errorf("behind a short burst it got %v", refusal)
+		}
+		if time.Sleep(longWait); q.Overload() != nil {
+			t.Errorf("the report is %+v", q.Overload())
+		}
+		o.submit(q, "flood", 10_000, 0)
+		if time.Sleep(2 * longWait); hasty() != ErrProcessors {
+			t.Error("in a flood it was not told to back off")
+		}
+	})
+}
+
 func TestOneFlowCannotFillTheQueuesMemory(t *testing.T) {
 	inDebt(t, NewBudget(1<<20), func(t *testing.T, q *Queue, _ *atomic.Int64) {
 		o := &outcomes{count: map[*api.Error]int{}}

@@ -65,6 +65,7 @@ var (
 	ErrMemory     = api.Errorf(api.CodeOverloaded, "a node has as much work in memory as its --memory allows; retry after a pause")
 	ErrDisks      = api.Errorf(api.CodeOverloaded, "the actor's shard is taking turns faster than its replicas save them; retry after a pause")
 	ErrWindow     = api.Errorf(api.CodeOverloaded, "the actor's host is overloaded, and has enough of this caller's requests already; retry after a pause")
+	ErrExpired    = api.Errorf(api.CodeUnavailable, "the request's time was up before a node could begin it; retry, with a longer %s", api.HeaderTimeout)
 	ErrStopping   = api.Errorf(api.CodeUnavailable, "this node is stopping; try another")
 )
 

@@ -10,14 +10,15 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 )
 
-// admit waits until the node has time to parse and pass on a request of that size. One
-// that would be left with less than half of its time is refused.
+// admit waits until the node has time to parse and pass on a request of that size. It may
+// spend half of the time that it has left on that.
 func (g *Gateway) admit(x *exchange, bytes int) *api.Error {
 	x.admitted = true
+	now := time.Now()
 	var refusal *api.Error
 	x.waited, refusal = g.Queue.Wait(context.Background(), admission.Task{
 		Flow: admission.Flow{Class: admission.Client, Node: g.Self, Caller: x.caller},
-		Cost: admission.CostOf(bytes), Unparsed: true, Deadline: x.start.Add(x.work.Sub(x.start) / 2),
+		Cost: admission.CostOf(bytes), Unparsed: true, Deadline: now.Add(x.work.Sub(now) / 2),
 	})
 	return refusal
 }
