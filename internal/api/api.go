@@ -58,6 +58,19 @@ func CallerOf(ctx context.Context) Caller {
 	return c
 }
 
+type heldKey struct{}
+
+// WithHeld returns a context for a request whose connection the node kept waiting for that long.
+func WithHeld(ctx context.Context, held time.Duration) context.Context {
+	return context.WithValue(ctx, heldKey{}, held)
+}
+
+// HeldOf is the inverse of [WithHeld].
+func HeldOf(ctx context.Context) time.Duration {
+	held, _ := ctx.Value(heldKey{}).(time.Duration)
+	return held
+}
+
 type roomKey struct{}
 
 // WithRoom returns a context for reads whose answers are kept only if room, given their

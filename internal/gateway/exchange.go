@@ -54,7 +54,7 @@ type exchange struct {
 // are ignored: it fails only if the connection is gone, or is not a real one.
 func (x *exchange) begin() error {
 	timeout, err := timeoutOf(x.r.Header)
-	x.timing = newTiming(x.start, timeout)
+	x.timing = newTiming(x.start, timeout, api.HeldOf(x.r.Context()))
 	if x.unread = x.r.ContentLength != 0; x.unread {
 		_ = http.NewResponseController(x.w).SetReadDeadline(x.answer)
 	}

@@ -70,7 +70,7 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case r.URL.Path == "/readyz":
 		x.fail(errOpening)
 	default:
-		if g = f.await(r, set); g != nil {
+		if g = f.await(x, set); g != nil {
 			g.serve(w, r, start)
 			return
 		}
@@ -91,13 +91,12 @@ func (f *Front) judge(x *exchange) error {
 }
 
 // await returns the next gateway, or nil if none comes in time.
-func (f *Front) await(r *http.Request, set <-chan struct{}) (g *Gateway) {
-	timeout, _ := timeoutOf(r.Header) // it has been judged
+func (f *Front) await(x *exchange, set <-chan struct{}) (g *Gateway) {
 	select {
 	case <-set:
 		g, _ = f.current()
-	case <-time.After(min(timeout/2, maxOpeningWait)):
-	case <-r.Context().Done():
+	case <-time.After(min(time.Until(x.answer)/2, maxOpeningWait)):
+	case <-x.r.Context().Done():
 	}
 	return g
 }

@@ -1,10 +1,12 @@
 package gateway_test
 
 import (
+	"net/http"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 )
@@ -35,6 +37,22 @@ func TestFrontHoldsRequestsWhileTheNodeOpens(t *testing.T) {
 		expectProblem(t, call(front, "POST /v1/actors/shipment/silent/payment", `{}`, withID...).Result(), 503, "unavailable")
 		if took := time.Since(start); took > api.DefaultTimeout {
 			t.Errorf("the send took %v", took)
+		}
+	})
+}
+
+func TestTheWaitForAHandshakeCountsTowardsTheTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gateway.New(config(t, new(fake)))
+		for held, left := range map[time.Duration]time.Duration{2 * time.Second: 3 * time.Second, time.Minute: admission.MaxWait} {
+			start := time.Now()
+			late := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				g.ServeHTTP(w, r.WithContext(api.WithHeld(r.Context(), held)))
+			})
+			expectProblem(t, call(late, "POST /v1/actors/shipment/silent/payment", `{}`, withID...).Result(), 503, "unavailable")
+			if took := time.Since(start); took > left || took < left/2 {
+				t.Errorf("after a wait of %v, the send took %v", held, took)
+			}
 		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 )
 
@@ -22,7 +23,10 @@ type timing struct {
 	work, answer time.Time
 }
 
-func newTiming(start time.Time, timeout time.Duration) timing {
+// newTiming counts the time for which the node held up the connection's handshake, as the caller
+// does. But the request keeps enough to get through the queue, or the handshake would be wasted.
+func newTiming(start time.Time, timeout, held time.Duration) timing {
+	timeout = max(timeout-held, min(timeout, admission.MaxWait))
 	end := start.Add(timeout)
 	return timing{
 		work:   end.Add(-min(timeout/4, 250*time.Millisecond)),

@@ -51,6 +51,9 @@ func (c *countedConn) Close() error {
 	return c.Conn.Close()
 }
 
+// NetConn returns the connection underneath.
+func (c *countedConn) NetConn() net.Conn { return c.Conn }
+
 // CloseWrite is how net/http sees to it that a last answer arrives before the reset.
 func (c *countedConn) CloseWrite() error {
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok {

@@ -8,10 +8,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/keys"
 )
 
@@ -27,7 +29,11 @@ func HTTPS(server *http.Server, inner net.Listener, ring *keys.Ring, lobbySize i
 	}
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if v := r.Context().Value(visitKey{}).(*visit); !v.proven && ring.Grant(api.Bearer(r)) != nil {
+		v := r.Context().Value(visitKey{}).(*visit)
+		if v.held > 0 {
+			r, v.held = r.WithContext(api.WithHeld(r.Context(), v.held)), 0
+		}
+		if !v.proven && ring.Grant(api.Bearer(r)) != nil {
 			v.proven = true
 			d.lobby.Leave(v.Conn)
 		}
@@ -41,6 +47,7 @@ type visit struct {
 	net.Conn
 	door   *door
 	proven bool
+	held   time.Duration // before its handshake; the first request is told
 }
 
 func (v *visit) Close() error {
@@ -74,9 +81,10 @@ func (d *door) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	arrived := time.Now().Add(-env.InBacklog(raw))
 	d.admit()
 	d.lobby.Enter(raw)
-	return &visit{Conn: raw, door: d}, nil
+	return &visit{Conn: raw, door: d, held: time.Since(arrived)}, nil
 }
 
 // Write takes the server's log, which has a line for every failed handshake.

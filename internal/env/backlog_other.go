@@ -1,0 +1,11 @@
+//go:build !linux
+
+package env
+
+import (
+	"net"
+	"time"
+)
+
+// InBacklog is zero, since only Linux says how long a connection waited to be accepted.
+func InBacklog(net.Conn) time.Duration { return 0 }
