@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/keys", "internal/admission"},
 	{"internal/schema"},
 	{"internal/api", "internal/app", "internal/env"},
-	{"internal/ident", "internal/window", "internal/codec", "internal/wake"},
+	{"internal/disk/files", "internal/ident", "internal/window", "internal/codec", "internal/wake"},
 	{"internal/limits"},
 }
 
@@ -48,6 +48,12 @@ func layerOf(dir string) (entry string, row int) {
 			return entry, row
 		}
 	}
+}
+
+// mayKnowPebble keeps the store behind package disk. Its subpackage, and the rigs that
+// give a node a faulty disk, may use Pebble's file systems and nothing else of it.
+func mayKnowPebble(entry, imported string) bool {
+	return entry == "internal/disk" || (entry == "internal/disk/files" || entry == "test") && strings.Contains(imported, "/vfs")
 }
 
 func TestImportsPointDown(t *testing.T) {
@@ -65,7 +71,11 @@ func TestImportsPointDown(t *testing.T) {
 			return err
 		}
 		for _, spec := range source.Imports {
-			rest, ours := strings.CutPrefix(strings.Trim(spec.Path.Value, `"`), module)
+			imported := strings.Trim(spec.Path.Value, `"`)
+			if strings.HasPrefix(imported, "github.com/cockroachdb/pebble") && !mayKnowPebble(from, imported) {
+				t.Errorf("%s imports %s; use the types of internal/disk", file, imported)
+			}
+			rest, ours := strings.CutPrefix(imported, module)
 			if !ours {
 				continue
 			}

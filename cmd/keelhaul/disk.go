@@ -9,10 +9,10 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/disk/files"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -76,10 +76,10 @@ func (c *cli) inspectCommand(dir *string) *cobra.Command {
 		Example: "  keelhaul disk inspect --data /var/lib/parcelwise",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := vfs.Default.Stat(*dir); err != nil {
+			if _, err := files.System().Stat(*dir); err != nil {
 				return err
 			}
-			stores, err := disk.ListCondemned(vfs.Default, *dir)
+			stores, err := disk.ListCondemned(files.System(), *dir)
 			if err != nil {
 				return err
 			}

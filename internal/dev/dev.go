@@ -17,7 +17,7 @@ import (
 	"syscall"
 	"text/tabwriter"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/keelhaul/keelhaul/internal/disk/files"
 )
 
 const maxNodes = 100
@@ -96,7 +96,7 @@ func lockFolder(dir string) (io.Closer, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("--data: %w", err)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, "lock"))
+	lock, err := files.System().Lock(filepath.Join(dir, "lock"))
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("data folder %s is in use by another process; stop that one, or choose another --data", dir)
 	}

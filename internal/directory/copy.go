@@ -127,9 +127,7 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		}
 		b := d.Disk.DB.NewBatch()
 		defer b.Close()
-		if err := copied.write(b, diff(versionOf(old), t)); err != nil {
-			return err
-		}
+		copied.write(b, diff(versionOf(old), t))
 		var err error
 		if old == nil {
 			err = d.enrol(b, t)

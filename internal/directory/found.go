@@ -7,10 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/api"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -178,7 +177,7 @@ func (d *Directory) awaitFounders(ctx context.Context, t *placement.Table) error
 // An identity enrols once, so none of these replicas can have voted before. A
 // founder that comes late skips any group that has changed since: it cannot know
 // the descriptor, and will be sent a snapshot if it still belongs.
-func (d *Directory) enrol(b *pebble.Batch, t *placement.Table) error {
+func (d *Directory) enrol(b *disk.Batch, t *placement.Table) error {
 	self := t.Member(d.Self.ID)
 	switch {
 	case self == nil:

@@ -41,7 +41,8 @@ func (marks) Spans(d replication.Descriptor) []replication.Span {
 }
 
 func (marks) Apply(tx *replication.Tx, key []byte) (any, error) {
-	return nil, tx.Write.Set(key, nil, nil)
+	tx.Write.Set(key, nil)
+	return nil, nil
 }
 
 type testCluster struct {

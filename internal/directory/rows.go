@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -72,11 +70,11 @@ func (s shelf) key(kind byte, id uint64) []byte {
 
 func (s shelf) versionKey() []byte { return s.key('v', 0) }
 
-func (s shelf) write(b *pebble.Batch, u *pb.Update) (err error) {
+func (s shelf) write(b *disk.Batch, u *pb.Update) {
 	if u.Whole {
-		err = b.DeleteRange(s.span().Start, s.span().End, nil)
+		b.DeleteSpan(s.span())
 	}
-	put := func(key []byte, row *pb.Update) { err = errors.Join(err, b.Set(key, codec.Encode(row), nil)) }
+	put := func(key []byte, row *pb.Update) { b.Set(key, codec.Encode(row)) }
 	put(s.versionKey(), &pb.Update{Version: u.Version})
 	if u.Settings != nil {
 		put(s.key('c', 0), &pb.Update{Settings: u.Settings})
@@ -87,18 +85,21 @@ func (s shelf) write(b *pebble.Batch, u *pb.Update) (err error) {
 	for _, shard := range u.Shards {
 		put(s.key('s', uint64(shard.Id)), &pb.Update{Shards: []*pb.Shard{shard}})
 	}
-	return err
 }
 
 // merge decodes the rows from start up to end into one update.
-func merge(r pebble.Reader, start, end []byte) (*pb.Update, error) {
-	it, err := r.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+func merge(r disk.Reader, start, end []byte) (*pb.Update, error) {
+	it, err := r.NewIter(disk.Span{Start: start, End: end})
 	if err != nil {
 		return nil, err
 	}
 	u := &pb.Update{Whole: true}
 	for ok := it.First(); ok && err == nil; ok = it.Next() {
-		if err = u.UnmarshalVT(it.Value()); err != nil {
+		var row []byte
+		if row, err = it.Value(); err != nil {
+			break
+		}
+		if err = u.UnmarshalVT(row); err != nil {
 			err = fmt.Errorf("%w: table row %x: %w", disk.ErrCorrupt, it.Key(), err)
 		}
 	}
@@ -106,7 +107,7 @@ func merge(r pebble.Reader, start, end []byte) (*pb.Update, error) {
 }
 
 // read returns the table on the shelf, or nil if there is none.
-func (s shelf) read(r pebble.Reader) (*placement.Table, error) {
+func (s shelf) read(r disk.Reader) (*placement.Table, error) {
 	u, err := merge(r, s.span().Start, s.span().End)
 	if err != nil || u.Version == 0 {
 		return nil, err
@@ -138,5 +139,6 @@ func (Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	if err != nil || have.Version != u.Base {
 		return false, err
 	}
-	return true, replicated.write(tx.Write, &u)
+	replicated.write(tx.Write, &u)
+	return true, nil
 }

@@ -6,11 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -33,11 +31,11 @@ func threeVersions(t testing.TB) (first, second, forced *placement.Table) {
 }
 
 func TestMachineComparesAndSets(t *testing.T) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, closer, err := disk.NewMemoryStore()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer db.Close()
+	defer closer.Close()
 	first, second, forced := threeVersions(t)
 	for i, step := range []struct {
 		update *pb.Update
@@ -53,7 +51,7 @@ func TestMachineComparesAndSets(t *testing.T) {
 	} {
 		b := db.NewBatch()
 		fits, err := Machine{}.Apply(&replication.Tx{Read: db, Write: b}, codec.Encode(step.update))
-		if err != nil || fits != step.fits || b.Commit(nil) != nil {
+		if err != nil || fits != step.fits || b.Commit() != nil {
 			t.Fatalf("step %d: %v, %v", i, fits, err)
 		}
 		if got, err := replicated.read(db); err != nil || !reflect.DeepEqual(got, step.want) {

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/placement"
@@ -158,7 +156,7 @@ func (im *importer) bringIn(row *placement.Shard) error {
 	return d.store.Import(rows, best.Salvageable, row.Range)
 }
 
-func (im *importer) rows(store disk.Condemned) (pebble.Reader, error) {
+func (im *importer) rows(store disk.Condemned) (disk.Reader, error) {
 	if im.open[store.Path] == nil {
 		remains, err := store.Open()
 		if err != nil {

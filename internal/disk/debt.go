@@ -37,7 +37,7 @@ func (d *Disk) watchDebt() {
 			return
 		}
 		if d.Err() == nil {
-			d.debt.Store(max(0, d.DB.Metrics().Levels[0].Sublevels-tolerated))
+			d.debt.Store(max(0, d.db.Metrics().Levels[0].Sublevels-tolerated))
 		}
 	}
 }

@@ -24,7 +24,7 @@ func TestDebtRisesWhileCompactionIsStuckAndIsThenPaid(t *testing.T) {
 		flush := func(times int) (debt int) {
 			for range times {
 				must(t, put(d, "\x20row", noise(100)))
-				must(t, d.DB.Flush())
+				must(t, d.db.Flush())
 				synctest.Wait()
 			}
 			return d.Debt()

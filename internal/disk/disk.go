@@ -39,9 +39,10 @@ var (
 // Disk is an open data folder.
 type Disk struct {
 	// DB is the store. Only [Disk.Sync], [Pending.Wait] and [Disk.Enrol] say that a
-	// write is durable: Pebble's own methods go on reporting success on a failed disk.
-	DB *pebble.DB
+	// write is durable: the store's own methods go on reporting success on a failed disk.
+	DB *Store
 
+	db      *pebble.DB
 	env     env.Env
 	folder  *folder
 	guard   *guard
@@ -167,7 +168,7 @@ func loadIdentity(r pebble.Reader) (Identity, error) {
 
 // load reads the disk's own rows.
 func (d *Disk) load() error {
-	id, err := loadIdentity(d.DB)
+	id, err := loadIdentity(d.db)
 	switch {
 	case err != nil:
 		return err
@@ -187,11 +188,11 @@ func (d *Disk) load() error {
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
 	}
-	return errors.Join(d.marks.load(d.DB), d.claims.load(d.DB))
+	return errors.Join(d.marks.load(d.db), d.claims.load(d.db))
 }
 
 // get decodes the row at key, if there is one.
-func (d *Disk) get(key []byte, decode func([]byte) error) error { return get(d.DB, key, decode) }
+func (d *Disk) get(key []byte, decode func([]byte) error) error { return get(d.db, key, decode) }
 
 func get(r pebble.Reader, key []byte, decode func([]byte) error) error {
 	value, closer, err := r.Get(key)
@@ -218,7 +219,7 @@ func (d *Disk) Cluster() ident.Cluster { return ident.Cluster(d.cluster.Load()) 
 func (d *Disk) Remembered() ident.Cluster { return ident.Cluster(d.folder.cluster.Load()) }
 
 // Enrol commits b, synced, together with the disk's identity as a member of c.
-func (d *Disk) Enrol(b *pebble.Batch, c ident.Cluster) error {
+func (d *Disk) Enrol(b *Batch, c ident.Cluster) error {
 	if have := d.Remembered(); have != 0 && have != c {
 		return fmt.Errorf("this disk belongs to cluster %v and cannot enrol in %v", have, c)
 	}
@@ -226,7 +227,7 @@ func (d *Disk) Enrol(b *pebble.Batch, c ident.Cluster) error {
 	if err != nil {
 		return err
 	}
-	if err := b.Set(identityKey, id, nil); err != nil {
+	if err := b.raw().Set(identityKey, id, nil); err != nil {
 		return err
 	}
 	if err := d.Sync(b); err != nil {
@@ -255,14 +256,14 @@ func (d *Disk) SetAlone(alone bool) { d.Fail(d.folder.setAlone(alone)) }
 // Stalled reports whether a write has been stuck for two seconds or so.
 func (d *Disk) Stalled() bool { return d.guard.stalled() }
 
-// NewTable starts a scratch table for DB.Ingest. Open clears any that are left.
-func (d *Disk) NewTable() (path string, w *sstable.Writer, err error) {
+// NewTable starts a scratch table for [Store.Ingest]. Open clears any that are left.
+func (d *Disk) NewTable() (path string, t *Table, err error) {
 	path = d.env.FS.PathJoin(d.folder.scratch, fmt.Sprintf("%06d.sst", d.scratch.Add(1)))
 	f, err := d.guard.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return "", nil, err
 	}
-	return path, sstable.NewWriter(objstorageprovider.NewFileWritable(f), d.tables), nil
+	return path, &Table{sstable.NewWriter(objstorageprovider.NewFileWritable(f), d.tables)}, nil
 }
 
 // Close saves the marks and releases the folder. Everything else must have
@@ -279,8 +280,8 @@ func (d *Disk) Close() error {
 	case <-d.wedged: // Pebble is parked, perhaps with its locks held
 	default:
 		d.watching.Wait()
-		if d.DB != nil {
-			err = d.DB.Close()
+		if d.db != nil {
+			err = d.db.Close()
 		}
 	}
 	return errors.Join(err, d.folder.close())

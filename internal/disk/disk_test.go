@@ -55,7 +55,7 @@ func enrol(t *testing.T, d *Disk) {
 func put(d *Disk, key string, value []byte) error {
 	b := d.DB.NewBatch()
 	defer b.Close()
-	return errors.Join(b.Set([]byte(key), value, nil), d.Sync(b))
+	return errors.Join(b.raw().Set([]byte(key), value, nil), d.Sync(b))
 }
 
 func has(d *Disk, key string) bool {
@@ -221,7 +221,7 @@ func TestScratchTableIsIngested(t *testing.T) {
 		defer d.Close()
 		path, w, err := d.NewTable()
 		must(t, err)
-		must(t, errors.Join(w.Set([]byte("a"), nil), w.Close(), d.DB.Ingest(t.Context(), []string{path})))
+		must(t, errors.Join(w.Set([]byte("a"), nil), w.Close(), d.db.Ingest(t.Context(), []string{path})))
 		if !has(d, "a") {
 			t.Fatal("the ingested row is missing")
 		}

@@ -25,7 +25,7 @@ func TestLargeBuffersAreThereBeforeTheFirstWrite(t *testing.T) {
 			must(t, err)
 			defer d.Close()
 			synctest.Wait()
-			m := d.DB.Metrics()
+			m := d.db.Metrics()
 			if inUse, spare := m.MemTable.Size, m.MemTable.ZombieSize; (inUse == buffer && spare == buffer) != grown {
 				t.Errorf("with buffers of %d bytes, the store began with %d and a spare of %d", buffer, inUse, spare)
 			}
@@ -88,7 +88,7 @@ func TestGrowthMayBeCutShortAnywhere(t *testing.T) {
 			d, err := Open(e, testDir, "n1", WithMemory(memory))
 			must(t, err)
 			growing.Store(true)
-			d.growBuffers(d.DB, memory/(2*memTables), func() {})
+			d.growBuffers(d.db, memory/(2*memTables), func() {})
 			if err := d.Err(); err != nil && (!errors.Is(err, syscall.ENOSPC) || errors.Is(err, ErrCorrupt)) {
 				t.Fatalf("write %d: a full disk was reported as %v", nth, err)
 			}

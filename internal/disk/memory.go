@@ -14,7 +14,7 @@ const (
 
 // ShrinkCache empties the cache of blocks, and keeps it small until restore is called.
 func (d *Disk) ShrinkCache() (restore func()) {
-	buffers := d.DB.Metrics().MemTable // these are charged to the cache already
+	buffers := d.db.Metrics().MemTable // these are charged to the cache already
 	return d.cache.Reserve(max(0, int(d.cache.MaxSize())-int(buffers.Size+buffers.ZombieSize)-restingCache))
 }
 

@@ -25,7 +25,7 @@ func TestMemoryDoesNotFollowWhatIsStored(t *testing.T) {
 	key := func(i int) []byte { return binary.BigEndian.AppendUint32([]byte{0xf0}, uint32(i)) }
 	d := open()
 	for i := range rows {
-		if err := d.DB.Set(key(i), make([]byte, rowBytes), pebble.NoSync); err != nil {
+		if err := d.db.Set(key(i), make([]byte, rowBytes), pebble.NoSync); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -35,7 +35,7 @@ func TestMemoryDoesNotFollowWhatIsStored(t *testing.T) {
 
 	d = open()
 	defer d.Close()
-	if m := d.DB.Metrics().MemTable; m.Size+m.ZombieSize > 1<<20 {
+	if m := d.db.Metrics().MemTable; m.Size+m.ZombieSize > 1<<20 {
 		t.Errorf("the replay left %d bytes of write buffers", m.Size+m.ZombieSize)
 	}
 	cachedByReadingAll := func() int64 {
@@ -45,7 +45,7 @@ func TestMemoryDoesNotFollowWhatIsStored(t *testing.T) {
 				t.Fatalf("row %d is lost: %v", i, err)
 			}
 		}
-		return d.DB.Metrics().BlockCache.Size
+		return d.db.Metrics().BlockCache.Size
 	}
 	cachedByReadingAll()
 	restore := d.ShrinkCache()

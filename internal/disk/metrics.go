@@ -34,7 +34,7 @@ func newSyncHistogram() prometheus.Histogram {
 }
 
 func newMetrics(d *Disk, syncs prometheus.Histogram) *metrics {
-	m := &metrics{disk: d, db: d.DB, syncs: syncs}
+	m := &metrics{disk: d, db: d.db, syncs: syncs}
 	d.env.Metrics.MustRegister(m)
 	return m
 }

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
@@ -108,7 +106,7 @@ func (l *lineage) mapPage(e env.Env, path string) {
 }
 
 // drain adds the row to a batch that is about to take a number.
-func (l *lineage) drain(b *pebble.Batch) error {
+func (l *lineage) drain(b *Batch) error {
 	row := l.unsaved
 	if row == nil {
 		return nil
@@ -117,7 +115,7 @@ func (l *lineage) drain(b *pebble.Batch) error {
 	if l.origin.Verdict == PageAhead { // trusted in spite of it, so the count goes on from here
 		l.page.syncs.Store(min(l.page.syncs.Load(), l.origin.Claim.Syncs))
 	}
-	return b.Set(lineageKey, row, nil)
+	return b.raw().Set(lineageKey, row, nil)
 }
 
 // close saves the designation, if there is one, as the last sync of this life.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"strings"
 	"syscall"
@@ -76,12 +77,11 @@ func (r *Remains) Verify() error {
 	case r.Node == 0:
 		return errors.New("it has no identity")
 	}
-	levels, err := r.db.SSTables()
+	tables, err := r.Tables()
 	if err != nil {
 		return err
 	}
-	for _, table := range slices.Concat(levels...) {
-		name := table.BackingSSTNum.String() + ".sst"
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		if err := verifyTable(r.files, r.files.PathJoin(r.store, name)); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
@@ -107,7 +107,18 @@ func verifyTable(files vfs.FS, path string) error {
 }
 
 // Rows reads the store. It does without the tables' filters, so damage to those costs nothing.
-func (r *Remains) Rows() pebble.Reader { return r.db }
+func (r *Remains) Rows() Reader { return reader{r.db} }
+
+// Tables gives the size of each file that holds rows, by its name. The folder may also have
+// some that a compaction had replaced, or was still writing.
+func (r *Remains) Tables() (map[string]uint64, error) {
+	levels, err := r.db.SSTables()
+	sizes := map[string]uint64{}
+	for _, table := range slices.Concat(levels...) {
+		sizes[table.BackingSSTNum.String()+".sst"] += table.Size
+	}
+	return sizes, err
+}
 
 // Close releases the store.
 func (r *Remains) Close() { _ = r.db.Close() } // it has written nothing

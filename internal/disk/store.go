@@ -28,7 +28,7 @@ const (
 	compactionMemory = 48 << 20
 )
 
-// openStore sets d.DB, or fails the disk.
+// openStore sets d.db, or fails the disk.
 func (d *Disk) openStore(s settings) {
 	d.cache = pebble.NewCache(s.memory)
 	defer d.cache.Unref() // an open store holds it too
@@ -62,7 +62,8 @@ func (d *Disk) openStore(s settings) {
 		opened <- db
 	}()
 	select {
-	case d.DB = <-opened:
+	case d.db = <-opened:
+		d.DB = newStore(d.db)
 	case <-d.wedged:
 	}
 }

@@ -9,9 +9,9 @@ import (
 
 // Sync commits b and returns once it is on the disk, along with everything
 // written before it. Concurrent calls share a sync. The caller still closes b.
-func (d *Disk) Sync(b *pebble.Batch) error { return d.sync(b, d.Trusted()) }
+func (d *Disk) Sync(b *Batch) error { return d.sync(b, d.Trusted()) }
 
-func (d *Disk) sync(b *pebble.Batch, numbered bool) error {
+func (d *Disk) sync(b *Batch, numbered bool) error {
 	p, err := d.begin(b, numbered)
 	if err != nil {
 		return err
@@ -21,19 +21,19 @@ func (d *Disk) sync(b *pebble.Batch, numbered bool) error {
 
 // Begin is the first half of [Disk.Sync]: it returns as soon as readers see b.
 // Unless it fails, the caller must wait for the rest before it closes b.
-func (d *Disk) Begin(b *pebble.Batch) (*Pending, error) { return d.begin(b, d.Trusted()) }
+func (d *Disk) Begin(b *Batch) (*Pending, error) { return d.begin(b, d.Trusted()) }
 
 // Pending is a write whose sync is under way. A crash may still take it back, but
 // then takes back every later write too, since all share one write-ahead log.
 type Pending struct {
 	disk   *Disk
-	batch  *pebble.Batch
+	batch  *Batch
 	number uint64
 	serial uint64 // of its sync marker
 }
 
 // begin commits b and any unsaved marks, under the next sync number if numbered.
-func (d *Disk) begin(b *pebble.Batch, numbered bool) (*Pending, error) {
+func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	select {
 	case d.order <- struct{}{}:
 		defer func() { <-d.order }()
@@ -43,14 +43,14 @@ func (d *Disk) begin(b *pebble.Batch, numbered bool) (*Pending, error) {
 	err := errors.Join(d.Err(), d.marks.drain(b))
 	if err == nil && numbered {
 		d.numbered++
-		err = errors.Join(d.lineage.drain(b), b.Merge(tallyKey, tally{count: 1, highest: d.numbered}.encode(), nil))
+		err = errors.Join(d.lineage.drain(b), b.raw().Merge(tallyKey, tally{count: 1, highest: d.numbered}.encode(), nil))
 	}
 	marker, serial := d.markers.next()
 	if err == nil {
-		err = b.LogData(marker, nil)
+		err = b.raw().LogData(marker, nil)
 	}
 	if err == nil {
-		err = d.DB.ApplyNoSyncWait(b, pebble.Sync)
+		err = d.db.ApplyNoSyncWait(b.raw(), pebble.Sync)
 	}
 	if err != nil {
 		d.Fail(err)
@@ -62,7 +62,7 @@ func (d *Disk) begin(b *pebble.Batch, numbered bool) (*Pending, error) {
 // Wait returns once the write is on the disk, along with everything before it.
 func (p *Pending) Wait() error {
 	d := p.disk
-	d.Fail(p.batch.SyncWait())
+	d.Fail(p.batch.raw().SyncWait())
 	// The guard hides a failed sync from Pebble, but only after it called Fail.
 	if err := d.Err(); err != nil {
 		return err

@@ -15,8 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/keelhaul/keelhaul/internal/disk/files"
 )
 
 // Env is one node's world.
@@ -26,7 +27,7 @@ type Env struct {
 	Now     func() time.Time
 	Rand    *rand.Rand // safe for concurrent use
 	Net     Network
-	FS      vfs.FS
+	FS      files.FS
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
 	// Files is left zero by [System]: it is for a node whose Net and FS are both real.
@@ -59,7 +60,7 @@ func System(log *slog.Logger) Env {
 		Now:     time.Now,
 		Rand:    rand.New(systemSource{}),
 		Net:     sockets{},
-		FS:      realFS,
+		FS:      files.System(),
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
 		Waited:  func() time.Duration { return threadsWaited(threads) },

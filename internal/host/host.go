@@ -24,12 +24,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -55,7 +55,7 @@ type Config struct {
 	Services app.Services
 	// Quarantine runs their code. By default it has no sandbox, and remembers no death.
 	Quarantine *quarantine.Quarantine
-	DB         pebble.Reader
+	DB         disk.Reader
 	Retention  func() time.Duration
 	// ClusterVersion is the newest that every member is known to speak.
 	ClusterVersion func() uint32

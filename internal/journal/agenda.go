@@ -5,8 +5,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -56,7 +55,7 @@ func (s *Session) AgeMs() int64 { return s.age().Milliseconds() }
 
 // FirstCalls visits the earliest call of each service in each slice.
 func (s *Session) FirstCalls(visit func(service Agenda, slice ident.Slice, dueMs int64)) error {
-	return s.checked(walk(s.DB, span(kindCallDue, s.desc.Range), func(it *pebble.Iterator) error {
+	return s.checked(walk(s.DB, span(kindCallDue, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; {
 			name, rest, whole := cutText(it.Key()[sliceKeyLen:])
 			if !whole || name == "" || len(rest) < 8 || binary.BigEndian.Uint64(rest) >= Never {
@@ -88,9 +87,9 @@ func agendaValue(setAt uint64, ageMs int64) []byte {
 }
 
 // firingAt reads an agenda's row, whose due time ends at that byte of its key.
-func firingAt(it *pebble.Iterator, dueEnd int) (f Firing, ageMs int64, err error) {
+func firingAt(it *disk.Iterator, dueEnd int) (f Firing, ageMs int64, err error) {
 	key := it.Key()
-	value, err := it.ValueAndErr()
+	value, err := it.Value()
 	if err != nil {
 		return Firing{}, 0, err
 	}
@@ -105,7 +104,7 @@ func firingAt(it *pebble.Iterator, dueEnd int) (f Firing, ageMs int64, err error
 
 // FirstDue visits the earliest timer of each slice that has one.
 func (s *Session) FirstDue(visit func(slice ident.Slice, dueMs int64)) error {
-	return s.checked(walk(s.DB, span(kindDue, s.desc.Range), func(it *pebble.Iterator) error {
+	return s.checked(walk(s.DB, span(kindDue, s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; ok = it.SeekGE(sliceSpan(kindDue, sliceOf(it.Key())).End) {
 			f, _, err := firingAt(it, sliceKeyLen+8)
 			if err != nil {
@@ -130,7 +129,7 @@ func (s *Session) Due(agenda Agenda, slice ident.Slice, fromMs, nowMs int64, fir
 	for more := true; more; {
 		var due []Firing
 		more = false
-		err := s.checked(walk(s.DB, rest, func(it *pebble.Iterator) error {
+		err := s.checked(walk(s.DB, rest, func(it *disk.Iterator) error {
 			for ok := it.First(); ok; ok = it.Next() {
 				f, ageMs, err := firingAt(it, len(rest.End))
 				switch {

@@ -5,10 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -34,7 +33,7 @@ func (s *Session) Reached(a ident.Actor) (ident.Position, error) {
 // type has one run of them for each length, and seeks skip the rest.
 func (s *Session) Actors(ctx context.Context, typ string, from Cursor, limit int) (page []api.ListedActor, next Cursor, err error) {
 	next, prefix := CursorAt(s.desc.Range.End), []byte(typ+"/")
-	list := func(it *pebble.Iterator) error {
+	list := func(it *disk.Iterator) error {
 		for ok, steps := it.SeekGE(append([]byte{byte(kindHead)}, from...)), 0; ok; steps++ {
 			key := it.Key()
 			_, n := binary.Uvarint(key[min(sliceKeyLen, len(key)):])
@@ -76,7 +75,7 @@ func (s *Session) Actors(ctx context.Context, typ string, from Cursor, limit int
 func (s *Session) Pending(ctx context.Context, a ident.Actor) (api.Pending, error) {
 	p := api.Pending{Timers: []api.PendingTimer{}, Outbox: []api.PendingMail{}}
 	timers := ownerOf(a).all(kindTimer)
-	listTimers := func(it *pebble.Iterator) error {
+	listTimers := func(it *disk.Iterator) error {
 		for p.MoreTimers = it.First(); p.MoreTimers && len(p.Timers) < maxPending; p.MoreTimers = it.Next() {
 			var t pb.Timer
 			if err := current(it, &t); err != nil {
@@ -93,7 +92,7 @@ func (s *Session) Pending(ctx context.Context, a ident.Actor) (api.Pending, erro
 		}
 		return nil
 	}
-	listMail := func(it *pebble.Iterator) error {
+	listMail := func(it *disk.Iterator) error {
 		return eachTopic(it, func(topic Topic, _ ident.Slice) error {
 			own := SenderOutbox(Route{From: a, Topic: topic}).span.Start
 			for ok := it.SeekGE(own); ok && bytes.HasPrefix(it.Key(), own); ok = it.Next() {

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -55,7 +54,7 @@ func (s *Session) Mark(ctx context.Context, epoch uint64) (uint64, error) {
 // replica takes the same ones, as does one that applies the entry again after a
 // crash, and any can finish what another began to give.
 type Cuts struct {
-	db   *pebble.DB
+	db   *disk.Store
 	fail func(error)
 
 	mu    sync.Mutex // appliers take it, so it is not held while a view is read
@@ -67,7 +66,7 @@ type cut struct {
 	api.Cut
 	// It serves the epochs after from, up to to: a shard may skip some.
 	from, to uint64
-	view     *pebble.Snapshot
+	view     *disk.Snapshot
 	expiry   *time.Timer
 	users    int // the list of cuts, and each read
 }
@@ -76,12 +75,12 @@ func (c *cut) serves(epoch uint64) bool { return c.from < epoch && epoch <= c.to
 
 func (c *cut) leave() {
 	if c.users--; c.users == 0 {
-		_ = c.view.Close() // always nil
+		c.view.Close()
 	}
 }
 
 // NewCuts makes an empty set. fail is told when the disk cannot be read.
-func NewCuts(db *pebble.DB, fail func(error)) *Cuts { return &Cuts{db: db, fail: fail} }
+func NewCuts(db *disk.Store, fail func(error)) *Cuts { return &Cuts{db: db, fail: fail} }
 
 // take runs on the shard's applier, before e has written anything.
 func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
@@ -132,7 +131,7 @@ func (cs *Cuts) drop(match func(*cut) bool) {
 	})
 }
 
-func (cs *Cuts) open(epoch uint64, want api.Cut) (view pebble.Reader, done func()) {
+func (cs *Cuts) open(epoch uint64, want api.Cut) (view disk.Reader, done func()) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	i := slices.IndexFunc(cs.cuts, func(c *cut) bool { return c.Cut == want && c.serves(epoch) })
@@ -159,9 +158,9 @@ func (cs *Cuts) Read(p api.CutPage) (rows api.Rows, err error) {
 	defer done()
 	from := append(slices.Clone(p.After), 0)
 	for k := kindHead; k < kindEnd && len(rows) < limits.PageFull && err == nil; k++ {
-		err = walk(view, span(k, ident.Range{Start: p.Cut.Start, End: p.Cut.End}), func(it *pebble.Iterator) error {
+		err = walk(view, span(k, ident.Range{Start: p.Cut.Start, End: p.Cut.End}), func(it *disk.Iterator) error {
 			for ok := it.SeekGE(from); ok && len(rows) < limits.PageFull; ok = it.Next() {
-				value, err := it.ValueAndErr()
+				value, err := it.Value()
 				if err != nil {
 					return err
 				}

@@ -7,10 +7,8 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -24,18 +22,17 @@ func FuzzEntry(f *testing.F) {
 		Trims:       []*pb.Trim{{From: "a/b", To: "c/d", First: 1, Count: 2}},
 		Turns:       []*pb.Turn{{Actor: "a/b", Position: 1, Writes: []*pb.Write{{Kind: uint32(kindTimer), Name: []byte("t")}}}},
 	}))
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, closer, err := disk.NewMemoryStore()
 	if err != nil {
 		f.Fatal(err)
 	}
-	f.Cleanup(func() { db.Close() })
+	f.Cleanup(func() { closer.Close() })
 	desc := &replication.Descriptor{Range: ident.Range{Start: 100, End: ident.Slices - 100}}
 	f.Fuzz(func(t *testing.T, command []byte) {
 		tx := &replication.Tx{Read: db, Write: db.NewBatch(), Descriptor: desc}
 		defer tx.Write.Close()
 		_, _ = Machine{}.Apply(tx, command)
-		for r := tx.Write.Reader(); len(r) > 0; {
-			_, key, _, _, _ := r.Next()
+		for key := range tx.Write.Keys() {
 			if !slices.ContainsFunc(Machine{}.Spans(*desc), func(s replication.Span) bool {
 				return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0
 			}) {

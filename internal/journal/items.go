@@ -7,10 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -65,7 +64,7 @@ func (r savedItems) Get(name string) ([]byte, error) {
 	value, closer, err := r.s.DB.Get(r.key(kindItem, nil, []byte(name)))
 	if err == nil {
 		defer closer.Close()
-	} else if errors.Is(err, pebble.ErrNotFound) {
+	} else if errors.Is(err, disk.ErrNotFound) {
 		err = nil
 	}
 	return bytes.Clone(value), r.s.checked(err)
@@ -77,10 +76,10 @@ func (r savedItems) Scan(from, to string, visit func(app.Row) bool) error {
 	}
 	rows := replication.Span{Start: r.key(kindItem, nil, []byte(from)), End: r.key(kindItem, nil, []byte(to))}
 	nameAt := len(rows.Start) - len(from)
-	return r.s.checked(walk(r.s.DB, rows, func(it *pebble.Iterator) error {
+	return r.s.checked(walk(r.s.DB, rows, func(it *disk.Iterator) error {
 		// Next would step through every old version of a row that is often written.
 		for ok := it.First(); ok; ok = it.NextPrefix() {
-			value, err := it.ValueAndErr()
+			value, err := it.Value()
 			if err != nil || !visit(app.Row{Name: string(it.Key()[nameAt:]), Value: bytes.Clone(value)}) {
 				return err
 			}
@@ -147,7 +146,7 @@ func (s *Session) Items(ctx context.Context, a ident.Actor, collection, after st
 	o, page := ownerOf(a), api.Items{Items: []api.Item{}}
 	headKey, lengthKey := o.key(kindHead, nil, nil), o.key(kindItem, nil, []byte(app.LengthRow(collection)))
 	prefix := o.key(kindItem, nil, []byte(app.ItemRow(collection, "")))
-	read := func(it *pebble.Iterator) error {
+	read := func(it *disk.Iterator) error {
 		var head pb.Head
 		if !it.First() || !bytes.Equal(it.Key(), headKey) {
 			return nil
@@ -158,7 +157,7 @@ func (s *Session) Items(ctx context.Context, a ident.Actor, collection, after st
 		if !it.SeekGE(lengthKey) || !bytes.Equal(it.Key(), lengthKey) {
 			return nil
 		}
-		value, err := it.ValueAndErr()
+		value, err := it.Value()
 		if err != nil {
 			return err
 		} else if page.Length, err = app.Length(value); err != nil {
@@ -170,7 +169,7 @@ func (s *Session) Items(ctx context.Context, a ident.Actor, collection, after st
 				page.Next = page.Items[n-1].Key
 				break
 			}
-			if value, err = it.ValueAndErr(); err != nil {
+			if value, err = it.Value(); err != nil {
 				return err
 			}
 			page.Items = append(page.Items, api.Item{Key: string(it.Key()[len(prefix):]), Value: bytes.Clone(value)})

@@ -4,9 +4,8 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -41,7 +40,7 @@ func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Curs
 	if l == RefusedList {
 		actorAt += 4 // the era
 	}
-	err = walk(s.DB, span(kind(l), s.desc.Range), func(it *pebble.Iterator) error {
+	err = walk(s.DB, span(kind(l), s.desc.Range), func(it *disk.Iterator) error {
 		for ok := it.SeekGE(append([]byte{byte(l)}, from...)); ok; ok = it.Next() {
 			if len(page) == limit {
 				next = bytes.Clone(it.Key()[1:])

@@ -60,7 +60,7 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 		rows, rest = append(rows, row), after
 	}
 	for _, row := range rows {
-		_ = tx.Write.Set(row.Key, row.Value, nil)
+		tx.Write.Set(row.Key, row.Value)
 	}
 	meta.AgeMs, meta.Restored = l.AgeMs, l.Restored
 	return nil

@@ -195,7 +195,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 func (a *appender) rows(o owner, t *pb.Turn) error {
 	if t.DropsItems {
 		items := o.all(kindItem)
-		_ = a.Write.DeleteRange(items.Start, items.End, nil)
+		a.Write.DeleteSpan(items)
 	}
 	if !t.Aside {
 		a.set(o, kindHistory, a.era, be64(t.Position), t.Record)
@@ -213,14 +213,12 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 	return nil
 }
 
-// A batch without an index returns no errors.
-
 func (a *appender) set(o owner, k kind, order, name, value []byte) {
 	a.key = o.appendKey(a.key[:0], k, order, name)
-	_ = a.Write.Set(a.key, value, nil)
+	a.Write.Set(a.key, value)
 }
 
 func (a *appender) delete(o owner, k kind, order, name []byte) {
 	a.key = o.appendKey(a.key[:0], k, order, name)
-	_ = a.Write.Delete(a.key, nil)
+	a.Write.Delete(a.key)
 }

@@ -6,8 +6,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -84,7 +83,7 @@ func outboxSpan(r Route, first uint64) replication.Span {
 
 // Topics visits each topic of each slice that has mail. It seeks past the mail itself.
 func (s *Session) Topics(visit func(Topic, ident.Slice)) error {
-	return s.checked(walk(s.DB, span(kindOutbox, s.desc.Range), func(it *pebble.Iterator) error {
+	return s.checked(walk(s.DB, span(kindOutbox, s.desc.Range), func(it *disk.Iterator) error {
 		return eachTopic(it, func(topic Topic, slice ident.Slice) error {
 			visit(topic, slice)
 			return nil
@@ -93,7 +92,7 @@ func (s *Session) Topics(visit func(Topic, ident.Slice)) error {
 }
 
 // eachTopic lets visit move the iterator.
-func eachTopic(it *pebble.Iterator, visit func(Topic, ident.Slice) error) error {
+func eachTopic(it *disk.Iterator, visit func(Topic, ident.Slice) error) error {
 	for ok := it.First(); ok; {
 		if len(it.Key()) < sliceKeyLen+topicLen {
 			return malformed(it.Key())
@@ -112,7 +111,7 @@ func (s *Session) Routes(in Stretch, limit int) (routes []Route, err error) {
 	if bytes.Compare(in.span.Start, in.span.End) >= 0 {
 		return nil, s.checked(nil)
 	}
-	err = s.walk(in.span, func(it *pebble.Iterator) error {
+	err = s.walk(in.span, func(it *disk.Iterator) error {
 		for ok := it.First(); ok && len(routes) < limit; {
 			from, name, okFrom := cutActor(it.Key()[min(sliceKeyLen+topicLen, len(it.Key())):])
 			to, number, okTo := cutActor(name)
@@ -132,7 +131,7 @@ func (s *Session) Routes(in Stretch, limit int) (routes []Route, err error) {
 // there is more. The run ends once it has that many pieces, or bytes in their bodies.
 func (s *Session) Outbox(r Route, first uint64, pieces, bytes int) (run []*pb.Mail, more bool, err error) {
 	pieces, bytes = min(pieces, MaxMails), min(bytes, limits.MailFull)
-	err = s.walk(outboxSpan(r, first), func(it *pebble.Iterator) error {
+	err = s.walk(outboxSpan(r, first), func(it *disk.Iterator) error {
 		for more = it.First(); more; more = it.Next() {
 			number := binary.BigEndian.Uint64(it.Key()[len(it.Key())-8:])
 			if len(run) > 0 && (len(run) >= pieces || bytes <= 0 || number != run[len(run)-1].Number+1) {

@@ -6,9 +6,8 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -69,7 +68,7 @@ func Full(page []Past) bool {
 func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (turns []Past, err error) {
 	o, size := ownerOf(a), 0
 	all := sliceSpan(kindHistory, o.slice)
-	page := func(it *pebble.Iterator) error {
+	page := func(it *disk.Iterator) error {
 		// The actor's turns lie in one run for each era.
 		for ok := it.First(); ok; {
 			era := binary.BigEndian.Uint32(it.Key()[sliceKeyLen:])

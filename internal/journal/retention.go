@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
 // Ids and history expire by a shard's age, not by the date. The age is the time
@@ -67,7 +67,7 @@ func (a *appender) sweep(meta *pb.Meta, before uint32) error {
 		meta.Sweeping, meta.SweepFrom = before, nil
 	}
 	var next []byte
-	err := walk(a.Read, span(kindReceipt, a.Descriptor.Range), func(it *pebble.Iterator) error {
+	err := walk(a.Read, span(kindReceipt, a.Descriptor.Range), func(it *disk.Iterator) error {
 		rows, size := 0, 0
 		for ok := it.SeekGE(meta.SweepFrom); ok; ok = it.Next() {
 			if rows++; rows > sweepRows || size >= sweepBytes {
@@ -80,7 +80,7 @@ func (a *appender) sweep(meta *pb.Meta, before uint32) error {
 			}
 			size += len(r.Reply)
 			if r.Era != 0 && r.Era < meta.Sweeping {
-				_ = a.Write.Delete(it.Key(), nil)
+				a.Write.Delete(it.Key())
 			}
 		}
 		return nil
@@ -94,11 +94,11 @@ func (a *appender) sweep(meta *pb.Meta, before uint32) error {
 
 // dropEras deletes the rows that are filed under the eras before one.
 func (a *appender) dropEras(k kind, before uint32) error {
-	return walk(a.Read, span(k, a.Descriptor.Range), func(it *pebble.Iterator) error {
+	return walk(a.Read, span(k, a.Descriptor.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; {
 			slice := sliceSpan(k, sliceOf(it.Key()))
 			if kept := append(bytes.Clone(slice.Start), be32(before)...); bytes.Compare(it.Key(), kept) < 0 {
-				_ = a.Write.DeleteRange(slice.Start, kept, nil)
+				a.Write.DeleteSpan(disk.Span{Start: slice.Start, End: kept})
 			}
 			ok = it.SeekGE(slice.End)
 		}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/replication"
@@ -23,9 +21,9 @@ func malformed(key []byte) error {
 }
 
 // get reads a row into m, and leaves m alone if there is none.
-func get(r pebble.Reader, key []byte, m codec.Message) (found bool, err error) {
+func get(r disk.Reader, key []byte, m codec.Message) (found bool, err error) {
 	value, closer, err := r.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
+	if errors.Is(err, disk.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
 		return false, err
@@ -35,8 +33,8 @@ func get(r pebble.Reader, key []byte, m codec.Message) (found bool, err error) {
 }
 
 // walk runs f with an iterator over a span, and reports the errors of both.
-func walk(r pebble.Reader, s replication.Span, f func(*pebble.Iterator) error) error {
-	it, err := r.NewIter(&pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End})
+func walk(r disk.Reader, s replication.Span, f func(*disk.Iterator) error) error {
+	it, err := r.NewIter(s)
 	if err != nil {
 		return err
 	}
@@ -44,8 +42,8 @@ func walk(r pebble.Reader, s replication.Span, f func(*pebble.Iterator) error) e
 }
 
 // current reads the iterator's row into m.
-func current(it *pebble.Iterator, m codec.Message) error {
-	value, err := it.ValueAndErr()
+func current(it *disk.Iterator, m codec.Message) error {
+	value, err := it.Value()
 	if err != nil {
 		return err
 	}

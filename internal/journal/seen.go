@@ -5,7 +5,8 @@ import (
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
 const (
@@ -61,7 +62,7 @@ func (a *Actor) learn() error {
 			s.filter.add(id)
 		}
 	}
-	return a.s.checked(walk(a.s.DB, ids, func(it *pebble.Iterator) error {
+	return a.s.checked(walk(a.s.DB, ids, func(it *disk.Iterator) error {
 		ok := it.SeekGE(append(bytes.Clone(ids.Start), s.upTo...))
 		for n := 0; ok && n < learnRows; ok, n = it.Next(), n+1 {
 			s.filter.add(string(it.Key()[len(ids.Start):]))

@@ -5,8 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -63,7 +62,7 @@ func TestABusyActorKnowsEveryIDWhileItLearnsThem(t *testing.T) {
 }
 
 type countingReader struct {
-	pebble.Reader
+	disk.Reader
 	gets int
 }
 

@@ -7,11 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -34,8 +33,8 @@ type Log interface {
 // Config is what a [Session] needs.
 type Config struct {
 	Log       Log
-	DB        pebble.Reader // where the log is applied
-	Node      string        // this node's name, for history
+	DB        disk.Reader // where the log is applied
+	Node      string      // this node's name, for history
 	Retention time.Duration
 	Queue     *admission.Queue // paces the sweep
 	// Fail is told when the disk cannot be read.
@@ -163,7 +162,7 @@ func (s *Session) get(key []byte, m codec.Message) (found bool, err error) {
 }
 
 // walk is a bounded read of a span.
-func (s *Session) walk(rows replication.Span, f func(*pebble.Iterator) error) error {
+func (s *Session) walk(rows replication.Span, f func(*disk.Iterator) error) error {
 	return s.bounded(func() error { return walk(s.DB, rows, f) })
 }
 

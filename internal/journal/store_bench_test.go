@@ -15,8 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
@@ -61,7 +59,7 @@ func BenchmarkFullStore(b *testing.B) {
 		if sent++; sent%64 == 0 {
 			log.drain()
 		}
-		for sent%1024 == 0 && d.DB.Metrics().Compact.NumInProgress > 0 {
+		for sent%1024 == 0 && d.DB.Stats().Compacting {
 			time.Sleep(5 * time.Millisecond) // leave no debt, which would hide the cost
 		}
 	}
@@ -70,7 +68,7 @@ func BenchmarkFullStore(b *testing.B) {
 	}
 	log.drain()
 
-	before, start := d.DB.Metrics().Total(), cpuTime()
+	before, start := d.DB.Stats(), cpuTime()
 	actors := make([]*journal.Actor, active)
 	for range events {
 		if random.IntN(100) == 0 {
@@ -86,18 +84,17 @@ func BenchmarkFullStore(b *testing.B) {
 		send(actors[i])
 	}
 	log.drain()
-	m := d.DB.Metrics()
+	m := d.DB.Stats()
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(float64((cpuTime()-start).Microseconds())/float64(events), "cpu-µs/event")
-	b.ReportMetric(float64(m.Total().TableBytesCompacted-before.TableBytesCompacted)/float64(events), "compacted-B/event")
-	b.ReportMetric(float64(m.Table.Local.LiveSize)/float64(stored+events), "kept-B/event")
-	b.ReportMetric(float64(m.ReadAmp()), "read-amp")
+	b.ReportMetric(float64(m.Compacted-before.Compacted)/float64(events), "compacted-B/event")
+	b.ReportMetric(float64(m.Size)/float64(stored+events), "kept-B/event")
 }
 
 // soloLog is a log of one replica, which applies its entries when it is told to.
 type soloLog struct {
 	b       *testing.B
-	db      *pebble.DB
+	db      *disk.Store
 	tx      replication.Tx
 	index   uint64
 	pending []heldAppend
@@ -119,13 +116,13 @@ func (l *soloLog) Commit(_ context.Context, command []byte) (any, error) {
 	l.tx.Read, l.tx.Write, l.tx.Descriptor, l.tx.CacheBytes = l.db, l.db.NewBatch(), &desc, 256<<20 / *shrink
 	defer l.tx.Write.Close()
 	l.index++
-	_ = l.tx.Write.Set(key(l.index), command, nil)
+	l.tx.Write.Set(key(l.index), command)
 	if l.index%64 == 0 {
-		_ = l.tx.Write.DeleteRange(key(0), key(l.index), nil)
+		l.tx.Write.DeleteSpan(disk.Span{Start: key(0), End: key(l.index)})
 	}
 	verdict, err := journal.Machine{}.Apply(&l.tx, command)
 	check(l.b, err)
-	return verdict, l.tx.Write.Commit(pebble.NoSync)
+	return verdict, l.tx.Write.Commit()
 }
 
 func (l *soloLog) drain() {

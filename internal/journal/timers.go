@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -38,7 +37,7 @@ func (a *Actor) TimerNames() (names []string, err error) {
 	timers := a.all(kindTimer)
 	timers.End = a.key(kindTimer, nil, []byte(app.SequelTimer("")))
 	names = slices.DeleteFunc(a.s.unsavedNames(timers.Start), func(name string) bool { return app.ExchangeOf(name) != "" })
-	err = walk(a.s.DB, timers, func(it *pebble.Iterator) error {
+	err = walk(a.s.DB, timers, func(it *disk.Iterator) error {
 		for ok, n := it.First(), 0; ok && n < app.MaxTurnRows; ok, n = it.Next(), n+1 {
 			names = append(names, string(it.Key()[len(timers.Start):]))
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -116,7 +115,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	g.cache = tx.Cache
 	mark := &pb.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Meta: tx.Meta}
 	put(tx.Write, rowKey(g.shard, rowApplied), mark)
-	if err := tx.Write.Commit(pebble.NoSync); err != nil {
+	if err := tx.Write.Commit(); err != nil {
 		return err
 	}
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/codec"
@@ -94,7 +93,7 @@ func (g *group) startCheck(index uint64, from []byte) {
 }
 
 // checksum hashes meta and the rows from a key on, and says where it stopped.
-func checksum(r pebble.Reader, spans []Span, from, meta []byte, slicer *admission.Slicer) (sum uint64, next []byte, err error) {
+func checksum(r disk.Reader, spans []Span, from, meta []byte, slicer *admission.Slicer) (sum uint64, next []byte, err error) {
 	hash, size := xxhash.New(), 0
 	add := func(b []byte) {
 		var length [4]byte

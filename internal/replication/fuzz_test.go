@@ -57,12 +57,12 @@ func FuzzSnapshot(f *testing.F) {
 		if open(&in).read(&chunk, nil) != nil && chunk.UnmarshalVT(data) != nil || len(data) > smallSnapshot {
 			return
 		}
-		span := Span{[]byte("a"), []byte("m")}
+		span := Span{Start: []byte("a"), End: []byte("m")}
 		if (&staging{spans: []Span{span}}).add(&chunk) != nil {
 			return
 		}
 		for _, key := range chunk.Keys {
-			if !span.contains(key) {
+			if !span.Contains(key) {
 				t.Fatalf("took row %q of another shard", key)
 			}
 		}

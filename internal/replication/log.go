@@ -7,7 +7,6 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -37,7 +36,7 @@ type sized struct {
 // That is safe because Raft keeps an entry itself until told that the store has it,
 // and only then asks for it here.
 type raftLog struct {
-	db    pebble.Reader
+	db    disk.Reader
 	shard ident.Shard
 
 	// terms holds the first entry of each term. terms[0] is the last entry
@@ -54,7 +53,7 @@ type raftLog struct {
 	unstored  int           // entries that the writer has yet to put in the store, which the tail keeps
 }
 
-func openLog(db pebble.Reader, shard ident.Shard, truncated *pb.Mark, tails *atomic.Int64) (*raftLog, error) {
+func openLog(db disk.Reader, shard ident.Shard, truncated *pb.Mark, tails *atomic.Int64) (*raftLog, error) {
 	l := &raftLog{db: db, shard: shard, tails: tails, terms: []entryID{{truncated.Index, truncated.Term}}, last: truncated.Index}
 	err := l.read(l.last+1, 1<<64-1, func(e *raftpb.Entry) bool {
 		l.note(e)
@@ -67,7 +66,7 @@ func openLog(db pebble.Reader, shard ident.Shard, truncated *pb.Mark, tails *ato
 // It needs no lock.
 func (l *raftLog) read(lo, hi uint64, visit func(*raftpb.Entry) bool) error {
 	var bad error
-	err := scan(l.db, []Span{{logKey(l.shard, lo), logKey(l.shard, hi)}}, nil, func(_, value []byte) bool {
+	err := scan(l.db, []Span{{Start: logKey(l.shard, lo), End: logKey(l.shard, hi)}}, nil, func(_, value []byte) bool {
 		var e pb.Entry
 		if e.UnmarshalVT(value) != nil || e.Index != lo {
 			bad = l.lacks(lo)
@@ -102,7 +101,7 @@ func (l *raftLog) piece(lo uint64) (hi uint64, bytes int) {
 func (l *raftLog) load(lo, hi uint64, bytes int) (entries []*raftpb.Entry, err error) {
 	for ; lo < hi && bytes > 0; lo++ {
 		var stored pb.Entry
-		if err := get(l.db, logKey(l.shard, lo), &stored); errors.Is(err, pebble.ErrNotFound) || err == nil && stored.Index != lo {
+		if err := get(l.db, logKey(l.shard, lo), &stored); errors.Is(err, disk.ErrNotFound) || err == nil && stored.Index != lo {
 			return nil, l.lacks(lo)
 		} else if err != nil {
 			return nil, err

@@ -4,22 +4,22 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"pgregory.net/rapid"
 
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
 // The log must agree with a plain slice, whatever is in memory and what on disk.
 func TestLogAgainstAModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), MemTableSize: 256 << 10})
+		db, closer, err := disk.NewMemoryStore()
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer db.Close()
+		defer closer.Close()
 		var (
 			g         = &group{shard: 7}
 			truncated = &pb.Mark{Index: 1, Term: 1}
@@ -35,7 +35,7 @@ func TestLogAgainstAModel(t *testing.T) {
 		commit := func(w write) {
 			b := db.NewBatch()
 			w.stage(b)
-			if err := b.Commit(pebble.NoSync); err != nil {
+			if err := b.Commit(); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -1,9 +1,7 @@
 package replication
 
 import (
-	"bytes"
-
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/keelhaul/keelhaul/internal/disk"
 )
 
 // Machine is what a group replicates. It must be deterministic, and keep all
@@ -20,8 +18,8 @@ type Machine interface {
 
 // Tx is one command's access to its shard. Its writes land together or not at all.
 type Tx struct {
-	Read       pebble.Reader // does not see Write
-	Write      *pebble.Batch
+	Read       disk.Reader // does not see Write
+	Write      *disk.Batch
 	Descriptor *Descriptor
 	// Meta is a small value that belongs to the shard as a whole. Apply may
 	// replace it, but not change its bytes. Both halves of a split inherit it.
@@ -33,23 +31,19 @@ type Tx struct {
 }
 
 // Span is the keys from Start up to, but not including, End.
-type Span struct{ Start, End []byte }
-
-func (s Span) contains(key []byte) bool {
-	return bytes.Compare(s.Start, key) <= 0 && bytes.Compare(key, s.End) < 0
-}
+type Span = disk.Span
 
 // scan calls visit for the rows of the spans, starting at from, until it
 // returns false. The bytes are valid only during the call.
-func scan(r pebble.Reader, spans []Span, from []byte, visit func(key, value []byte) bool) error {
+func scan(r disk.Reader, spans []Span, from []byte, visit func(key, value []byte) bool) error {
 	for _, span := range spans {
-		it, err := r.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+		it, err := r.NewIter(span)
 		if err != nil {
 			return err
 		}
 		more := true
 		for ok := it.SeekGE(from); ok && more; ok = more && it.Next() {
-			value, err := it.ValueAndErr()
+			value, err := it.Value()
 			if err != nil {
 				it.Close()
 				return err

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -28,7 +27,7 @@ func remnantKey(start ident.Slice) []byte {
 }
 
 // leaveRemnant keeps a stopped replica's slices from start onwards, if it has any.
-func (g *group) leaveRemnant(b *pebble.Batch, start ident.Slice) error {
+func (g *group) leaveRemnant(b *disk.Batch, start ident.Slice) error {
 	if start >= g.desc.Range.End {
 		return nil
 	}
@@ -44,7 +43,7 @@ func (g *group) leaveRemnant(b *pebble.Batch, start ident.Slice) error {
 func (r remnant) descriptor() Descriptor { return descriptorOf(r.Desc) }
 
 // save writes the remnant as covering part, unless that is empty.
-func (r remnant) save(b *pebble.Batch, part ident.Range) {
+func (r remnant) save(b *disk.Batch, part ident.Range) {
 	if part.Start < part.End {
 		d := r.descriptor()
 		d.Range = part
@@ -62,7 +61,7 @@ func (r remnant) lastEntry() entryID {
 
 // revive adds to b the log of a replica of d that goes on from the remnant, and returns its
 // other rows. The log has entries for the other half too, which the machine skips.
-func (r remnant) revive(b *pebble.Batch, d Descriptor) saved {
+func (r remnant) revive(b *disk.Batch, d Descriptor) saved {
 	for _, e := range r.Unapplied {
 		put(b, logKey(d.Shard, e.Index), e)
 	}
@@ -74,7 +73,7 @@ func (r remnant) revive(b *pebble.Batch, d Descriptor) saved {
 // remnants lists those that overlap a range.
 func (s *Store) remnants(within ident.Range) (found []remnant, err error) {
 	var bad error
-	err = scan(s.Disk.DB, []Span{{remnantKey(0), remnantKey(within.End)}}, nil, func(key, value []byte) bool {
+	err = scan(s.Disk.DB, []Span{{Start: remnantKey(0), End: remnantKey(within.End)}}, nil, func(key, value []byte) bool {
 		r := remnant{new(pb.Remnant)}
 		if r.UnmarshalVT(value) != nil || r.Applied == nil {
 			bad = fmt.Errorf("%w: row %x", disk.ErrCorrupt, key)
@@ -117,11 +116,11 @@ func (s *Store) dropRemnants(within ident.Range) error {
 }
 
 // cede takes a range out of the remnant, and describes the rows that it had there.
-func (r remnant) cede(b *pebble.Batch, part ident.Range) Descriptor {
+func (r remnant) cede(b *disk.Batch, part ident.Range) Descriptor {
 	d := r.descriptor()
 	whole := d.Range
 	d.Range = ident.Range{Start: max(whole.Start, part.Start), End: min(whole.End, part.End)}
-	_ = b.Delete(remnantKey(whole.Start), nil)
+	b.Delete(remnantKey(whole.Start))
 	r.save(b, ident.Range{Start: whole.Start, End: d.Range.Start})
 	r.save(b, ident.Range{Start: d.Range.End, End: whole.End})
 	return d

@@ -4,8 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
@@ -29,7 +28,7 @@ func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error 
 		s.shut(g)
 		b := s.Disk.DB.NewBatch()
 		defer b.Close()
-		clearSpans(b, Span{rowKey(shard, 0), rowKey(shard, rowTombstone)}, logSpan(shard))
+		clearSpans(b, Span{Start: rowKey(shard, 0), End: rowKey(shard, rowTombstone)}, logSpan(shard))
 		own := g.desc
 		own.Range.End = min(own.Range.End, r.End)
 		clearSpans(b, g.machine.Spans(own)...)
@@ -87,7 +86,7 @@ func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epo
 }
 
 // salvage makes a replica of d from a remnant that has all its slices, or else an empty one.
-func (s *Store) salvage(b *pebble.Batch, d Descriptor) (saved, error) {
+func (s *Store) salvage(b *disk.Batch, d Descriptor) (saved, error) {
 	remnants, err := s.remnants(d.Range)
 	for _, r := range remnants {
 		if had := r.cede(b, d.Range); had.Range == d.Range {

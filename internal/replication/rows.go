@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -31,19 +29,21 @@ func logKey(shard ident.Shard, index uint64) []byte {
 	return binary.BigEndian.AppendUint64(key, index)
 }
 
-func logSpan(shard ident.Shard) Span { return Span{logKey(shard, 0), logKey(shard, 1<<64-1)} }
+func logSpan(shard ident.Shard) Span {
+	return Span{Start: logKey(shard, 0), End: logKey(shard, 1<<64-1)}
+}
 
-// put adds a row to a batch. A batch without an index returns no errors.
-func put(b *pebble.Batch, key []byte, m codec.Message) { _ = b.Set(key, codec.Encode(m), nil) }
+// put adds a row to a batch.
+func put(b *disk.Batch, key []byte, m codec.Message) { b.Set(key, codec.Encode(m)) }
 
-func clearSpans(b *pebble.Batch, spans ...Span) {
+func clearSpans(b *disk.Batch, spans ...Span) {
 	for _, s := range spans {
-		_ = b.DeleteRange(s.Start, s.End, nil)
+		b.DeleteSpan(s)
 	}
 }
 
-// get reads a row into m. A missing row gives pebble.ErrNotFound.
-func get(r pebble.Reader, key []byte, m codec.Message) error {
+// get reads a row into m. A missing row gives disk.ErrNotFound.
+func get(r disk.Reader, key []byte, m codec.Message) error {
 	value, closer, err := r.Get(key)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func at(d Descriptor, applied *pb.Mark) saved {
 // newborn is a replica at the start of its shard's life.
 func newborn(d Descriptor, meta []byte) saved { return at(d, &pb.Mark{Index: 1, Term: 1, Meta: meta}) }
 
-func load(r pebble.Reader, shard ident.Shard) (saved, error) {
+func load(r disk.Reader, shard ident.Shard) (saved, error) {
 	s := saved{hard: new(pb.HardState), applied: new(pb.Mark), truncated: new(pb.Mark)}
 	var desc pb.Descriptor
 	err := errors.Join(
@@ -100,16 +100,16 @@ func (s saved) write(set func(key, value []byte) error) error {
 		set(rowKey(shard, rowTruncated), codec.Encode(s.truncated)))
 }
 
-func (s saved) put(b *pebble.Batch) error {
-	return s.write(func(key, value []byte) error { return b.Set(key, value, nil) })
+func (s saved) put(b *disk.Batch) error {
+	return s.write(func(key, value []byte) error { b.Set(key, value); return nil })
 }
 
 // Found adds to b a replica of a new, empty shard, for [Store.Start] to open.
-func Found(b *pebble.Batch, d Descriptor) error { return newborn(d, nil).put(b) }
+func Found(b *disk.Batch, d Descriptor) error { return newborn(d, nil).put(b) }
 
 // savedShards lists the shards that have a replica on the disk.
-func savedShards(r pebble.Reader) (shards []ident.Shard, err error) {
-	all := Span{[]byte{disk.KindReplica}, []byte{disk.KindReplica + 1}}
+func savedShards(r disk.Reader) (shards []ident.Shard, err error) {
+	all := Span{Start: []byte{disk.KindReplica}, End: []byte{disk.KindReplica + 1}}
 	err = scan(r, []Span{all}, nil, func(key, _ []byte) bool {
 		if shard, ok := describedShard(key); ok {
 			shards = append(shards, shard)

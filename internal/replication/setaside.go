@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -34,7 +33,7 @@ type Salvageable struct {
 
 // Survey reads all of a store that was set aside, and lists the replicas that it finds.
 // One whose own few rows are damaged is left out, as there is no telling what it held.
-func Survey(ctx context.Context, r pebble.Reader, actors Machine) (found []Salvageable, err error) {
+func Survey(ctx context.Context, r disk.Reader, actors Machine) (found []Salvageable, err error) {
 	shards, err := legibleShards(r)
 	if err != nil {
 		return nil, err
@@ -60,8 +59,8 @@ func Survey(ctx context.Context, r pebble.Reader, actors Machine) (found []Salva
 }
 
 // legibleShards lists the shards of actors that have a descriptor, from both ends up to any damage.
-func legibleShards(r pebble.Reader) (shards []ident.Shard, err error) {
-	it, err := r.NewIter(&pebble.IterOptions{LowerBound: rowKey(ident.Directory+1, 0), UpperBound: []byte{disk.KindReplica + 1}})
+func legibleShards(r disk.Reader) (shards []ident.Shard, err error) {
+	it, err := r.NewIter(disk.Span{Start: rowKey(ident.Directory+1, 0), End: []byte{disk.KindReplica + 1}})
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +80,7 @@ func legibleShards(r pebble.Reader) (shards []ident.Shard, err error) {
 }
 
 // readRemnant reads a replica's own rows, and its log up to any damage.
-func readRemnant(r pebble.Reader, shard ident.Shard) (remnant, error) {
+func readRemnant(r disk.Reader, shard ident.Shard) (remnant, error) {
 	var desc pb.Descriptor
 	remains := remnant{&pb.Remnant{Desc: &desc, Applied: new(pb.Mark)}}
 	if err := get(r, rowKey(shard, rowDescriptor), &desc); err != nil {
@@ -105,7 +104,7 @@ func readRemnant(r pebble.Reader, shard ident.Shard) (remnant, error) {
 
 // unreadable finds the slices of d whose rows cannot all be read. It searches for the edges
 // of each damaged stretch, because Pebble spends tens of milliseconds on every read that fails.
-func unreadable(r pebble.Reader, m Machine, d Descriptor) (damaged []ident.Range, err error) {
+func unreadable(r disk.Reader, m Machine, d Descriptor) (damaged []ident.Range, err error) {
 	reads := func(start, end ident.Slice) bool {
 		part := d
 		part.Range = ident.Range{Start: start, End: end}
@@ -151,7 +150,7 @@ func (s Salvageable) readable(within ident.Range) (parts []ident.Range) {
 
 // Import copies some slices of a replica that was set aside to this disk, as a remnant for
 // [Store.Recover]. The row that makes it one comes last, so a part is never taken for the whole.
-func (s *Store) Import(from pebble.Reader, source Salvageable, part ident.Range) error {
+func (s *Store) Import(from disk.Reader, source Salvageable, part ident.Range) error {
 	return s.rebuild(func() error {
 		d := source.Descriptor
 		d.Range = part
@@ -175,7 +174,7 @@ func (s *Store) Import(from pebble.Reader, source Salvageable, part ident.Range)
 		for _, d.Range = range source.readable(part) {
 			var stopped error
 			err := scan(from, s.Actors.Spans(d), nil, func(key, value []byte) bool {
-				if _ = b.Set(key, value, nil); b.Len() >= importBytes {
+				if b.Set(key, value); b.Len() >= importBytes {
 					stopped = errors.Join(s.ctx.Err(), s.Disk.Sync(b))
 					b.Reset()
 				}

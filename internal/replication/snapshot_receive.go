@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"net"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
@@ -80,7 +79,7 @@ func (s *Store) wants(rows saved, g *group) error {
 	if !s.started.Load() {
 		return errNotStarted
 	}
-	if err := get(s.Disk.DB, rowKey(d.Shard, rowTombstone), &grave); err != nil && !errors.Is(err, pebble.ErrNotFound) {
+	if err := get(s.Disk.DB, rowKey(d.Shard, rowTombstone), &grave); err != nil && !errors.Is(err, disk.ErrNotFound) {
 		return s.fatal(err)
 	}
 	if !member || self.ID == 0 || !newer(d.Epoch, self.ID, grave.Epoch, grave.Replica) {

@@ -2,14 +2,10 @@ package replication
 
 import (
 	"bytes"
-	"context"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/disk/files"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
@@ -25,14 +21,14 @@ const (
 // sstables, each of which also deletes whatever the disk had in its key range.
 type staging struct {
 	disk    *disk.Disk
-	fs      vfs.FS
+	fs      files.FS
 	spans   []Span // from the one being filled; its Start is where the open table starts
 	lastKey []byte
 
 	held      []*pb.Chunk // while the snapshot is small
 	heldBytes int
 
-	table *sstable.Writer
+	table *disk.Table
 	size  int // of the rows in table
 	paths []string
 }
@@ -56,7 +52,7 @@ func (st *staging) add(c *pb.Chunk) error {
 
 func (st *staging) owns(key []byte) bool {
 	for _, s := range st.spans {
-		if s.contains(key) {
+		if s.Contains(key) {
 			return true
 		}
 	}
@@ -67,13 +63,13 @@ func (st *staging) owns(key []byte) bool {
 func (st *staging) spill() error {
 	for _, c := range st.held {
 		for i, key := range c.Keys {
-			for !st.spans[0].contains(key) {
+			for !st.spans[0].Contains(key) {
 				if err := st.endSpan(); err != nil {
 					return err
 				}
 			}
 			if st.size >= tableBytes {
-				if err := st.endTable(Span{st.spans[0].Start, key}); err != nil {
+				if err := st.endTable(Span{Start: st.spans[0].Start, End: key}); err != nil {
 					return err
 				}
 				st.spans[0].Start = key
@@ -113,7 +109,7 @@ func (st *staging) endTable(covered Span) error {
 	}
 	table := st.table
 	st.table, st.size = nil, 0
-	return errors.Join(table.DeleteRange(covered.Start, covered.End), table.Close())
+	return errors.Join(table.DeleteSpan(covered), table.Close())
 }
 
 func (st *staging) endSpan() error {
@@ -124,14 +120,14 @@ func (st *staging) endSpan() error {
 
 // commit replaces the shard's rows, its log and its replica's rows in one step,
 // and then syncs b, which gives the change a sync number.
-func (st *staging) commit(rows saved, b *pebble.Batch) error {
+func (st *staging) commit(rows saved, b *disk.Batch) error {
 	shard := rows.desc.Shard
 	if st.heldBytes <= smallSnapshot {
 		clearSpans(b, logSpan(shard))
 		clearSpans(b, st.spans...)
 		for _, c := range st.held {
 			for i, key := range c.Keys {
-				_ = b.Set(key, c.Values[i], nil)
+				b.Set(key, c.Values[i])
 			}
 		}
 		return errors.Join(rows.put(b), st.disk.Sync(b))
@@ -143,12 +139,12 @@ func (st *staging) commit(rows saved, b *pebble.Batch) error {
 		}
 	}
 	if err := errors.Join(
-		rows.write(st.set), st.endTable(Span{rowKey(shard, 0), rowKey(shard, rowTombstone)}),
+		rows.write(st.set), st.endTable(Span{Start: rowKey(shard, 0), End: rowKey(shard, rowTombstone)}),
 		st.endTable(logSpan(shard)),
 	); err != nil {
 		return err
 	}
-	if err := st.disk.DB.Ingest(context.Background(), st.paths); err != nil {
+	if err := st.disk.DB.Ingest(st.paths); err != nil {
 		return err
 	}
 	st.paths = nil

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -65,7 +64,7 @@ type writer struct {
 type round struct {
 	writes []write
 	bytes  int // of entries
-	batch  *pebble.Batch
+	batch  *disk.Batch
 	sync   *disk.Pending // nil if none of them needs one
 }
 
@@ -148,7 +147,7 @@ func (w *writer) begin() (r round, err error) {
 		r.sync, err = w.disk.Begin(r.batch)
 		return r, err
 	}
-	return r, r.batch.Commit(pebble.NoSync)
+	return r, r.batch.Commit()
 }
 
 func (w *writer) acknowledgeLoop() {
@@ -177,7 +176,7 @@ func (w *writer) acknowledgeLoop() {
 	}
 }
 
-func (wr write) stage(b *pebble.Batch) {
+func (wr write) stage(b *disk.Batch) {
 	if wr.g == nil {
 		return
 	}
@@ -187,14 +186,14 @@ func (wr write) stage(b *pebble.Batch) {
 	}
 	if n := len(wr.entries); n > 0 {
 		if last := wr.entries[n-1].GetIndex(); last < wr.oldLast {
-			clearSpans(b, Span{logKey(shard, last+1), logKey(shard, wr.oldLast+1)})
+			clearSpans(b, Span{Start: logKey(shard, last+1), End: logKey(shard, wr.oldLast+1)})
 		}
 	}
 	if wr.hard != nil {
 		put(b, rowKey(shard, rowHardState), wr.hard)
 	}
 	if wr.truncate != nil {
-		clearSpans(b, Span{logKey(shard, 0), logKey(shard, wr.truncate.Index+1)})
+		clearSpans(b, Span{Start: logKey(shard, 0), End: logKey(shard, wr.truncate.Index+1)})
 		put(b, rowKey(shard, rowTruncated), wr.truncate)
 	}
 }

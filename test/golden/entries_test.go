@@ -11,10 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -93,15 +91,15 @@ func writeEntries(t *testing.T) string {
 // replica is a [journal.Log] of one, with no Raft.
 type replica struct {
 	t       *testing.T
-	db      *pebble.DB
+	db      *disk.Store
 	meta    []byte
 	entries strings.Builder
 }
 
 func newReplica(t *testing.T) *replica {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, closer, err := disk.NewMemoryStore()
 	must(t, err)
-	t.Cleanup(func() { must(t, db.Close()) })
+	t.Cleanup(func() { must(t, closer.Close()) })
 	return &replica{t: t, db: db}
 }
 
@@ -126,15 +124,17 @@ func (r *replica) Commit(_ context.Context, command []byte) (any, error) {
 		return nil, err
 	}
 	r.meta = tx.Meta
-	return result, tx.Write.Commit(pebble.NoSync)
+	return result, tx.Write.Commit()
 }
 
 func (r *replica) transcript() string {
 	text := fmt.Appendf(nil, "%smeta %x\n", &r.entries, r.meta)
-	it, err := r.db.NewIter(nil)
+	it, err := r.db.NewIter(disk.Span{})
 	must(r.t, err)
 	for ok := it.First(); ok; ok = it.Next() {
-		text = fmt.Appendf(text, "row %+q %x\n", it.Key(), it.Value())
+		value, err := it.Value()
+		must(r.t, err)
+		text = fmt.Appendf(text, "row %+q %x\n", it.Key(), value)
 	}
 	must(r.t, it.Close())
 	return string(text)

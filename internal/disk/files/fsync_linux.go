@@ -1,4 +1,4 @@
-package env
+package files
 
 import (
 	"os"

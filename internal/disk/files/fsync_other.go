@@ -1,6 +1,6 @@
 //go:build !linux
 
-package env
+package files
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
