@@ -28,7 +28,7 @@ func filled(t *testing.T) *vfs.MemFS {
 	for i := range storedRows {
 		must(t, put(d, fmt.Sprintf("row %02d", i), noise(3000)))
 		if i == 19 || i == 39 {
-			must(t, d.DB.Flush())
+			must(t, d.db.Flush())
 		}
 	}
 	synctest.Wait()
@@ -161,7 +161,7 @@ func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
 			failed := 0
 			for i := range storedRows {
 				found := false
-				if err := get(remains.Rows(), fmt.Appendf(nil, "row %02d", i), func([]byte) error { found = true; return nil }); err != nil {
+				if err := get(remains.db, fmt.Appendf(nil, "row %02d", i), func([]byte) error { found = true; return nil }); err != nil {
 					failed++
 				} else if synced := uint64(i+2) <= remains.Syncs; found != synced {
 					t.Errorf("%s: at sync %d, row %d is there: %v", what, remains.Syncs, i, found)
@@ -211,9 +211,9 @@ func TestDamagedLogHidesTheLogsAfterIt(t *testing.T) {
 		defer close(flushing)
 		enrol(t, d)
 		must(t, put(d, "first", nil))
-		must(t, d.DB.Set([]byte("damaged"), noise(5000), nil)) // takes no number, so the tally cannot miss it
+		must(t, d.db.Set([]byte("damaged"), noise(5000), nil)) // takes no number, so the tally cannot miss it
 		older := newestLog(t, files)
-		_, err := d.DB.AsyncFlush()
+		_, err := d.db.AsyncFlush()
 		must(t, err)
 		must(t, put(d, "later", nil))
 

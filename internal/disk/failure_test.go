@@ -77,7 +77,7 @@ func TestEachWriteMayFail(t *testing.T) {
 					}
 					saved, announced = append(saved, key), d.Syncs()
 					if i%3 == 0 {
-						must(t, d.DB.Flush())
+						must(t, d.db.Flush())
 					}
 				}
 				return nil
@@ -162,7 +162,7 @@ func TestDamageNeverGoesUnnoticed(t *testing.T) {
 		for i := range rows {
 			must(t, put(d, fmt.Sprint("row ", i), noise(5000)))
 			if i == 20 || i == 40 {
-				must(t, d.DB.Flush())
+				must(t, d.db.Flush())
 			}
 		}
 		synctest.Wait()

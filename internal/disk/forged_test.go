@@ -53,7 +53,7 @@ func forgedWrite(t *testing.T, key string) []byte {
 func recycleLogs(t *testing.T, d *Disk, value []byte) {
 	for range 4 {
 		must(t, put(d, "old", bytes.Repeat(value, 4*logBlock/len(value))))
-		must(t, d.DB.Flush())
+		must(t, d.db.Flush())
 		synctest.Wait()
 	}
 }

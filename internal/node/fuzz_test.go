@@ -14,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -122,17 +121,21 @@ func FuzzRow(f *testing.F) {
 			n.config.Env.Metrics = prometheus.NewRegistry()
 			d, err := disk.Open(n.config.Env, n.config.Data, n.config.Name)
 			n.must(err)
-			it, err := d.DB.NewIter(nil)
+			it, err := d.DB.NewIter(disk.Span{})
 			n.must(err)
 			for it.First(); row > 0; row-- {
 				_ = it.Next() || it.First()
 			}
-			old := it.Value()
+			old, err := it.Value()
+			n.must(err)
 			value := slices.Concat(old[:min(int(at), len(old))], patch)
 			if !cut {
 				value = append(value, old[min(len(value), len(old)):]...)
 			}
-			n.must(d.DB.Set(it.Key(), value, pebble.Sync))
+			b := d.DB.NewBatch()
+			b.Set(it.Key(), value)
+			n.must(d.Sync(b))
+			n.must(b.Close())
 			n.must(it.Close())
 			n.must(d.Close())
 

@@ -7,9 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
@@ -18,18 +16,18 @@ type bySlice struct{ Machine }
 
 func (bySlice) Spans(d Descriptor) []Span {
 	key := func(s ident.Slice) []byte { return []byte{byte(s >> 8), byte(s)} }
-	return []Span{{key(d.Range.Start), key(d.Range.End)}}
+	return []Span{{Start: key(d.Range.Start), End: key(d.Range.End)}}
 }
 
 // holed is a store that cannot read some slices.
 type holed struct {
-	pebble.Reader
+	disk.Reader
 	holes []ident.Range
 }
 
-func (h holed) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
+func (h holed) NewIter(o Span) (*disk.Iterator, error) {
 	for _, hole := range h.holes {
-		if span := (bySlice{}).Spans(Descriptor{Range: hole})[0]; bytes.Compare(span.Start, o.UpperBound) < 0 && bytes.Compare(o.LowerBound, span.End) < 0 {
+		if span := (bySlice{}).Spans(Descriptor{Range: hole})[0]; bytes.Compare(span.Start, o.End) < 0 && bytes.Compare(o.Start, span.End) < 0 {
 			return nil, errors.New("checksum mismatch")
 		}
 	}
@@ -37,11 +35,11 @@ func (h holed) NewIter(o *pebble.IterOptions) (*pebble.Iterator, error) {
 }
 
 func TestEverySliceIsSalvagedOrNamedAndNoDamagedOneIsSalvaged(t *testing.T) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, closer, err := disk.NewMemoryStore()
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer db.Close()
+	defer closer.Close()
 	random, all := rand.New(rand.NewPCG(1, 2)), ident.Range{Start: ident.Slices - 200, End: ident.Slices}
 	for range 2000 {
 		store := holed{Reader: db}

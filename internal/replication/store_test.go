@@ -12,7 +12,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -34,9 +33,11 @@ func (cells) Spans(d replication.Descriptor) []replication.Span {
 
 func (cells) Apply(tx *replication.Tx, command []byte) (any, error) {
 	if len(command) == 3 {
-		return nil, tx.Write.Delete(command, nil)
+		tx.Write.Delete(command)
+		return nil, nil
 	}
-	return nil, tx.Write.Set(command[:3], command[3:], nil)
+	tx.Write.Set(command[:3], command[3:])
+	return nil, nil
 }
 
 // world is a rig, and what its nodes should hold.
@@ -77,11 +78,13 @@ func (w *world) fill(l *replication.Lead, n, size int) {
 }
 
 func (w *world) rows(n *rig.Node) map[string]string {
-	it, err := n.Disk.DB.NewIter(&pebble.IterOptions{LowerBound: []byte{disk.KindJournal}})
+	it, err := n.Disk.DB.NewIter(disk.Span{Start: []byte{disk.KindJournal}})
 	w.Must(err)
 	rows := map[string]string{}
 	for it.First(); it.Valid(); it.Next() {
-		rows[string(it.Key())] = string(it.Value())
+		value, err := it.Value()
+		w.Must(err)
+		rows[string(it.Key())] = string(value)
 	}
 	w.Must(it.Close())
 	return rows
@@ -352,7 +355,9 @@ func TestDivergedReplicaTakesItselfOut(t *testing.T) {
 			t.Fatal("nothing was compared")
 		}
 		bad := w.Nodes[1]
-		w.Must(bad.Disk.DB.Set(cellKey(ident.Slices-1), []byte("stray"), pebble.Sync))
+		b := bad.Disk.DB.NewBatch()
+		b.Set(cellKey(ident.Slices-1), []byte("stray"))
+		w.Must(errors.Join(bad.Disk.Sync(b), b.Close()))
 		w.Await("the disk to be condemned", func() bool { return errors.Is(bad.Disk.Err(), disk.ErrCorrupt) })
 		if slices.ContainsFunc(w.Nodes, func(n *rig.Node) bool { return n != bad && n.Disk.Err() != nil }) {
 			t.Error("a sound replica was condemned")

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,7 +17,6 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -352,11 +352,11 @@ func damageLargestTable(t *testing.T, n *cluster.Node, at float64) {
 	must.Do(t, err)
 	remains, err := stores[0].Open()
 	must.Do(t, err)
-	levels, err := remains.Rows().(*pebble.DB).SSTables()
+	sizes, err := remains.Tables()
 	remains.Close()
 	must.Do(t, err)
-	largest := slices.MaxFunc(slices.Concat(levels...), func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.Size, b.Size) })
-	damage(t, n, largest.BackingSSTNum.String()+".sst", at)
+	largest := slices.MaxFunc(slices.Sorted(maps.Keys(sizes)), func(a, b string) int { return cmp.Compare(sizes[a], sizes[b]) })
+	damage(t, n, largest, at)
 }
 
 func TestClusterOfOneTakesItsDiskBack(t *testing.T) {
