@@ -108,17 +108,20 @@ func placement(j *judge) {
 // deadline: a node that runs answers within Keelhaul-Timeout-Ms, and a second for the way.
 func deadline(j *judge) {
 	for _, e := range j.requests() {
-		frozen := slices.ContainsFunc(j.of[record.Outage], func(fault *record.Event) bool {
-			f := fault.Fault
-			return e.End > f.Began && (slices.Contains(f.Down, e.Node) && e.Start < fault.End+300*record.Millisecond ||
-				strings.HasPrefix(f.Name, "trap") && e.Start < fault.Start)
-		})
-		if !frozen && e.Library == "" {
+		if !j.frozen(e) && e.Library == "" {
 			over := e.End - e.Start - record.Time(e.TimeoutMs)*record.Millisecond
 			j.Slowest = max(j.Slowest, over)
 			j.that(over < record.Second, "answered late", e)
 		}
 	}
+}
+
+// frozen reports whether a request's node may have stood still while it had the request.
+func (f *facts) frozen(e *record.Event) bool {
+	return slices.ContainsFunc(f.of[record.Outage], func(o *record.Event) bool {
+		return e.End > o.Fault.Began && (slices.Contains(o.Fault.Down, e.Node) && e.Start < o.End+300*record.Millisecond ||
+			strings.HasPrefix(o.Fault.Name, "trap") && e.Start < o.Start)
+	})
 }
 
 // contract: a sound request gets only the statuses and codes that it can earn.

@@ -133,6 +133,11 @@ func inMinority(f *facts, e *record.Event) bool {
 
 func succeed(e *record.Event) { e.Status = 200 }
 
+// delay makes an answer late, by as little as counts.
+func delay(e *record.Event) {
+	e.End = e.Start + record.Time(e.TimeoutMs)*record.Millisecond + record.Second
+}
+
 // Forgeries has at least one for each check.
 func Forgeries() []Forgery {
 	forgeries := slices.Concat(forgedJournals, forgedAnswers, forgedOperations, forgedHostility)
@@ -219,7 +224,11 @@ var forgedAnswers = []Forgery{
 		func(e *record.Event) { e.Turns = nil })},
 	{"minority", "a minority that answers", where(record.Read, inMinority, succeed)},
 	{"resume", "a long wait", where(record.Probe, always, func(e *record.Event) { e.End += 16 * record.Second })},
-	{"deadline", "a late answer", where(record.Read, func(_ *facts, e *record.Event) bool { return e.OK() && e.Library == "" }, func(e *record.Event) { e.End += 9 * record.Second })},
+	{"deadline", "a late answer", where(record.Read, func(f *facts, e *record.Event) bool {
+		late := *e
+		delay(&late)
+		return e.OK() && e.Library == "" && e.End < late.End && !f.frozen(&late)
+	}, delay)},
 	{"contract", "a 500 from a sound handler", where(record.Read, ok, func(e *record.Event) { e.Status, e.Code = 500, "handler_failed" })},
 	{"auth", "a forbidden request that is served", where(record.Trial, func(_ *facts, e *record.Event) bool { return e.Status == 403 }, succeed)},
 }
