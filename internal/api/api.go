@@ -97,6 +97,8 @@ type Send struct {
 	Trace string `json:"traceparent,omitempty"`
 	// Caller is the gateway's to set.
 	Caller Caller `json:"-"`
+	// AfterRefusal is too. It says that the caller has just had a 429, perhaps for the send named by After.
+	AfterRefusal bool `json:"-"`
 }
 
 // Actor is the send's target.

@@ -16,7 +16,10 @@ const (
 
 // account is what one token has of the budget. Its bulk counts apart, so that its own
 // batches and slow readers leave room for its small requests.
-type account struct{ small, bulk admission.Holder }
+type account struct {
+	small, bulk admission.Holder
+	refused     admission.LastRefusal
+}
 
 // footprint is the memory of one request. Nothing waits for it: a queue in front of an
 // overloaded node would only make every answer late. The zero value has no limit.

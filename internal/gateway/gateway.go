@@ -103,6 +103,9 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	if err != nil {
 		x.fail(err)
 	}
+	if x.shed || x.status == http.StatusTooManyRequests {
+		g.accounts.Of(x.caller.Token).refused.Note()
+	}
 	if !x.streaming { // how long a stream lasted is no latency
 		route.observe(x.status, time.Since(x.start))
 	}

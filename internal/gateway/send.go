@@ -85,7 +85,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result)
 			f.record(i, api.Result{Err: refusal})
 			continue
 		}
-		s.Caller = x.caller
+		s.Caller, s.AfterRefusal = x.caller, s.After != "" && g.accounts.Of(x.caller.Token).refused.Recent()
 		g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
 	}
 

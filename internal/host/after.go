@@ -9,6 +9,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 )
 
+// shortWait is how long a predecessor is waited for if it may have been refused. One that was
+// let in is seldom later than that, and one that was not stays away for a second or more.
+const shortWait = 250 * time.Millisecond
+
+// NoteRefusal says that this node has just answered a token's send with 429.
+func (h *Host) NoteRefusal(token string) { h.refusals.Of(token).Note() }
+
 // postpone sets a client's message aside until the one that it comes after has had
 // its turn, or its time is up. It holds up nothing else meanwhile.
 //
@@ -30,15 +37,36 @@ func (a *activation) postpone(j *job) error {
 	a.postponed[j.after] = append(a.postponed[j.after], j)
 	a.nPostponed++
 	a.setAside(j, +1)
-	j.expiry = time.AfterFunc(time.Until(j.deadline)/2, func() { a.giveUp(j) })
+	a.awaitPredecessor(j, time.Now(), shortWait)
 	return nil
+}
+
+// awaitPredecessor lets a postponed job wait so long, and then twice as long again and again
+// until its deadline, unless its caller is being refused. The caller holds the lock.
+//
+// A job whose predecessor got 429 would otherwise wait out its time, and so would the answer
+// to its batch. Nobody can say which jobs those are, since most batches are refused unparsed.
+func (a *activation) awaitPredecessor(j *job, since time.Time, wait time.Duration) {
+	sh, whole := a.shard, j.deadline.Sub(since)
+	wait = min(wait, whole)
+	j.expiry = time.AfterFunc(time.Until(since.Add(wait/2)), func() {
+		if wait == whole || j.afterRefusal || sh.refusals.Of(j.token).Recent() {
+			a.giveUp(j, since.Add(wait))
+			return
+		}
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		if slices.Contains(a.postponed[j.after], j) {
+			a.awaitPredecessor(j, since, 2*wait)
+		}
+	})
 }
 
 // giveUp uses the second half of a job's wait to prepare its answer. To say that the
 // predecessor is missing is to read the actor, and a host that was replaced would say
 // it of a message that its successor has applied. Most waits are over long before
 // this, and cost no round trip.
-func (a *activation) giveUp(j *job) {
+func (a *activation) giveUp(j *job, until time.Time) {
 	sh := a.shard
 	ctx, cancel := context.WithDeadline(context.Background(), j.deadline)
 	defer cancel()
@@ -49,7 +77,7 @@ func (a *activation) giveUp(j *job) {
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
 	if slices.Contains(a.postponed[j.after], j) {
-		j.expiry = time.AfterFunc(time.Until(j.deadline), func() {
+		j.expiry = time.AfterFunc(time.Until(until), func() {
 			if a.expire(j) {
 				sh.answer(j, api.Ack{}, err)
 			}

@@ -93,7 +93,8 @@ type Host struct {
 	workspace workspace
 	forecasts map[*app.Handler]*forecast
 	clients   admission.Accounts[api.Caller, client]
-	reads     chan struct{} // see [journal.Config]
+	refusals  admission.Accounts[string, admission.LastRefusal] // by token
+	reads     chan struct{}                                     // see [journal.Config]
 
 	shards   atomic.Pointer[[]*shard] // by range; replaced whole, under mu
 	nFiring  atomic.Int64             // timers that have been taken from the disk
@@ -281,6 +282,6 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 	}
 	sh.accept(s.Actor(), admission.Client, &job{
 		message: s.Message, body: s.Body, trace: s.Trace,
-		id: s.ID, after: s.After, request: request, deadline: deadline, client: h.clients.Of(s.Caller), done: done,
+		id: s.ID, after: s.After, afterRefusal: s.AfterRefusal, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
 	})
 }

@@ -24,11 +24,13 @@ type job struct {
 	span    *tracing.Span // of its turn, if that is traced
 
 	// A client.
-	client    *client
-	id, after string
-	request   uint64
-	deadline  time.Time
-	expiry    *time.Timer // while it is postponed
+	client       *client
+	token        string
+	id, after    string
+	afterRefusal bool // see [api.Send]
+	request      uint64
+	deadline     time.Time
+	expiry       *time.Timer // while it is postponed
 
 	// An actor.
 	from   string

@@ -91,7 +91,7 @@ func (r *Router) spawn(f func()) bool {
 // Send applies a client's message. It never blocks, and calls done once.
 func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	send := &pb.Send{
-		Message: s.Message, Id: s.ID, After: s.After, Body: s.Body, Trace: s.Trace,
+		Message: s.Message, Id: s.ID, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace,
 		Request: r.Env.Rand.Uint64(),
 	}
 	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}

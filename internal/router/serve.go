@@ -84,6 +84,9 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 			}
 		}
 		answer := func(a *pb.Answer) {
+			if api.Code(a.Code) == api.CodeOverloaded && request.GetSend() != nil {
+				r.Host.NoteRefusal(request.Caller)
+			}
 			a.WaitedMs = uint32(waited.Milliseconds())
 			done(a)
 		}
@@ -105,7 +108,7 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	switch work := request.Work.(type) {
 	case *pb.Request_Send:
 		s := work.Send
-		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, Body: s.Body, Trace: s.Trace, Caller: callerOf(request)}
+		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace, Caller: callerOf(request)}
 		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
 			done(answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err))
 		})

@@ -427,6 +427,13 @@ var safeguards = []safeguard{
 		test: "TestOnlyTheMajorityKeepsTheLease", seed: 167,
 	},
 	{
+		name: "short wait after a refusal",
+		file: "internal/host/after.go",
+		find: "j.afterRefusal || sh.refusals.Of(j.token).Recent()", put: "!BROKEN && (j.afterRefusal || sh.refusals.Of(j.token).Recent())",
+		test:   "TestAPredecessorThatMayHaveBeenRefusedIsHardlyWaitedFor",
+		unseen: clientManners,
+	},
+	{
 		name: "lease between ticks",
 		file: "internal/replication/lead.go",
 		find: "leased != nil && !leased()", put: "!BROKEN && leased != nil && !leased()",

@@ -407,6 +407,7 @@ type Send struct {
 	Body          []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	Request       uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
 	Trace         string                 `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	AfterRefusal  bool                   `protobuf:"varint,7,opt,name=after_refusal,json=afterRefusal,proto3" json:"after_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +482,13 @@ func (x *Send) GetTrace() string {
 		return x.Trace
 	}
 	return ""
+}
+
+func (x *Send) GetAfterRefusal() bool {
+	if x != nil {
+		return x.AfterRefusal
+	}
+	return false
 }
 
 type Delivery struct {
@@ -1261,14 +1269,15 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x05batch\x18\n" +
 	" \x01(\bR\x05batchB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\x8a\x01\n" +
+	"\x06_slice\"\xaf\x01\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x14\n" +
-	"\x05trace\x18\x06 \x01(\tR\x05trace\"m\n" +
+	"\x05trace\x18\x06 \x01(\tR\x05trace\x12#\n" +
+	"\rafter_refusal\x18\a \x01(\bR\fafterRefusal\"m\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
