@@ -34,6 +34,10 @@ const (
 // milliseconds. It is left out if that was less than one.
 const HeaderQueue = "Keelhaul-Queue-Ms"
 
+// HeaderHost, on the response to a send or a read, names the node that hosted the actor,
+// if that was not the node that was asked.
+const HeaderHost = "Keelhaul-Host"
+
 // Caller is whom a node is fair to. A token's batches count apart from its other requests,
 // so that a backlog does not delay the single sends beside it.
 type Caller struct {
@@ -52,6 +56,19 @@ func WithCaller(ctx context.Context, c Caller) context.Context {
 func CallerOf(ctx context.Context) Caller {
 	c, _ := ctx.Value(callerKey{}).(Caller)
 	return c
+}
+
+type heldKey struct{}
+
+// WithHeld returns a context for a request whose connection the node kept waiting for that long.
+func WithHeld(ctx context.Context, held time.Duration) context.Context {
+	return context.WithValue(ctx, heldKey{}, held)
+}
+
+// HeldOf is the inverse of [WithHeld].
+func HeldOf(ctx context.Context) time.Duration {
+	held, _ := ctx.Value(heldKey{}).(time.Duration)
+	return held
 }
 
 type roomKey struct{}
@@ -80,6 +97,8 @@ type Send struct {
 	Trace string `json:"traceparent,omitempty"`
 	// Caller is the gateway's to set.
 	Caller Caller `json:"-"`
+	// AfterRefusal is too. It says that the caller has just had a 429, perhaps for the send named by After.
+	AfterRefusal bool `json:"-"`
 }
 
 // Actor is the send's target.
@@ -97,6 +116,7 @@ type Ack struct {
 type State struct {
 	Position ident.Position  `json:"position"`
 	State    json.RawMessage `json:"state"`
+	Host     string          `json:"-"` // for [HeaderHost]
 }
 
 // Outcome is what a turn did with its message.

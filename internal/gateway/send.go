@@ -20,6 +20,7 @@ var errReplyLeftOut = api.Errorf(api.CodeUnavailable, "other replies left no roo
 func (g *Gateway) send(x *exchange) error {
 	result := g.sendOne(x)
 	g.metrics.countSends(result)
+	x.nameHost(result.Host)
 	if result.Err != nil {
 		return result.Err
 	}
@@ -84,7 +85,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result)
 			f.record(i, api.Result{Err: refusal})
 			continue
 		}
-		s.Caller = x.caller
+		s.Caller, s.AfterRefusal = x.caller, s.After != "" && g.accounts.Of(x.caller.Token).refused.Recent()
 		g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
 	}
 

@@ -407,6 +407,7 @@ type Send struct {
 	Body          []byte                 `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	Request       uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
 	Trace         string                 `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	AfterRefusal  bool                   `protobuf:"varint,7,opt,name=after_refusal,json=afterRefusal,proto3" json:"after_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +482,13 @@ func (x *Send) GetTrace() string {
 		return x.Trace
 	}
 	return ""
+}
+
+func (x *Send) GetAfterRefusal() bool {
+	if x != nil {
+		return x.AfterRefusal
+	}
+	return false
 }
 
 type Delivery struct {
@@ -1106,6 +1114,7 @@ type Answer struct {
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
+	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"` // the name of the node that answered, which the node that asked fills in
 	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"` // where the next page of a list begins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1218,6 +1227,13 @@ func (x *Answer) GetHosted() *Hosted {
 	return nil
 }
 
+func (x *Answer) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -1253,14 +1269,15 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x05batch\x18\n" +
 	" \x01(\bR\x05batchB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\x8a\x01\n" +
+	"\x06_slice\"\xaf\x01\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\tR\x05after\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x14\n" +
-	"\x05trace\x18\x06 \x01(\tR\x05trace\"m\n" +
+	"\x05trace\x18\x06 \x01(\tR\x05trace\x12#\n" +
+	"\rafter_refusal\x18\a \x01(\bR\fafterRefusal\"m\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
@@ -1301,7 +1318,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xe7\x02\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xfb\x02\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1315,6 +1332,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\twaited_ms\x18\n" +
 	" \x01(\rR\bwaitedMs\x12/\n" +
 	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x12\x12\n" +
+	"\x04host\x18\f \x01(\tR\x04host\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +

@@ -16,7 +16,14 @@ type Forgery struct {
 
 // Try forges the record that was judged. It reports whether the record had
 // something to change, and whether the check then found more violations.
+//
+// A record that the check did not judge cannot show whether it notices a lie. The
+// forgery then waits for another, and a run of every plan fails if none comes.
 func (v Verdict) Try(g Forgery) (tried, caught bool) {
+	c := slices.IndexFunc(checks, func(c check) bool { return c.name == g.Check })
+	if !checks[c].suits(v.facts) {
+		return false, false
+	}
 	events := v.facts.recorded
 	for i, original := range slices.Backward(events) {
 		if original.Kind == record.Rebirth {
@@ -25,7 +32,6 @@ func (v Verdict) Try(g Forgery) (tried, caught bool) {
 		if e := *original; g.edit(v.facts, &e) {
 			forged := slices.Clone(events)
 			forged[i] = &e
-			c := slices.IndexFunc(checks, func(c check) bool { return c.name == g.Check })
 			return true, len(checks[c].apply(study(forged)).Violations) > len(v.Results[c].Violations)
 		}
 	}
@@ -127,6 +133,11 @@ func inMinority(f *facts, e *record.Event) bool {
 
 func succeed(e *record.Event) { e.Status = 200 }
 
+// delay makes an answer late, by as little as counts.
+func delay(e *record.Event) {
+	e.End = e.Start + record.Time(e.TimeoutMs)*record.Millisecond + record.Second
+}
+
 // Forgeries has at least one for each check.
 func Forgeries() []Forgery {
 	forgeries := slices.Concat(forgedJournals, forgedAnswers, forgedOperations, forgedHostility)
@@ -213,7 +224,11 @@ var forgedAnswers = []Forgery{
 		func(e *record.Event) { e.Turns = nil })},
 	{"minority", "a minority that answers", where(record.Read, inMinority, succeed)},
 	{"resume", "a long wait", where(record.Probe, always, func(e *record.Event) { e.End += 16 * record.Second })},
-	{"deadline", "a late answer", where(record.Read, func(_ *facts, e *record.Event) bool { return e.OK() && e.Library == "" }, func(e *record.Event) { e.End += 9 * record.Second })},
+	{"deadline", "a late answer", where(record.Read, func(f *facts, e *record.Event) bool {
+		late := *e
+		delay(&late)
+		return e.OK() && e.Library == "" && e.End < late.End && !f.frozen(&late)
+	}, delay)},
 	{"contract", "a 500 from a sound handler", where(record.Read, ok, func(e *record.Event) { e.Status, e.Code = 500, "handler_failed" })},
 	{"auth", "a forbidden request that is served", where(record.Trial, func(_ *facts, e *record.Event) bool { return e.Status == 403 }, succeed)},
 }
