@@ -39,7 +39,7 @@ func Plan(t *Table, o Outlook) Rows {
 	if calm && !slices.ContainsFunc(p.shards, splitting) {
 		p.respread()
 		p.balanceReplicas()
-		if !slices.ContainsFunc(p.groups, busy) && !oneHost {
+		if !slices.ContainsFunc(p.groups, busy) {
 			p.separateHot()
 			p.balanceHosts()
 			p.balanceHeirs()

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"os"
 	"sync"
 	"time"
 
@@ -47,7 +46,7 @@ func (g *gauge) isCrowded() bool {
 	if passed := time.Since(g.readAt); s.Env.Waited != nil && passed >= gaugeEvery {
 		waited := s.Env.Waited()
 		share := float64(waited-g.waited) / float64(passed) // next to nothing, the first time
-		g.crowded = (share >= crowdedAt || g.crowded && share >= roomyAt) && (s.countPeers() > fewPeers || os.Getenv("TRIAL_ROUNDS") != "")
+		g.crowded = (share >= crowdedAt || g.crowded && share >= roomyAt) && s.countPeers() > fewPeers
 		g.readAt, g.waited = time.Now(), waited
 	}
 	return g.crowded || s.Crowded
