@@ -122,8 +122,8 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 		if n.Stalled > 0 {
 			n.State += ", stalled"
 		}
-		if n.Heat > 0 {
-			n.State += ", hot"
+		if n.Shed > 0 {
+			n.State += fmt.Sprintf(", shed %d", n.Shed)
 		}
 		row(w, n.Name, n.State, n.Hosts, n.Replicas, n.Machine, n.Zone, n.Address, n.URL)
 	}

@@ -64,8 +64,12 @@ type Node struct {
 	Zone     string `json:"zone,omitempty"`
 	Replicas int    `json:"replicas"`
 	Hosts    int    `json:"hosts"`
-	// Heat is how many more shards those that it hosts count for, because they are busy.
-	Heat int `json:"heat,omitempty"`
+	// Cell numbers the set of nodes that keep the same shards as this one. It is zero if the node is in none.
+	Cell int `json:"cell,omitempty"`
+	// Shed counts the shards that other replicas host in its place, because it is slower or busier than they.
+	Shed int `json:"shed,omitempty"`
+	// StandsIn counts those of Hosts that others have shed.
+	StandsIn int `json:"stands_in,omitempty"`
 	// Speaks is the newest cluster version that its program knows. It is zero if the node is dead.
 	Speaks uint32 `json:"speaks,omitempty"`
 	// Behind is set from when it drops out until its replicas have caught up. Its shards count as under-replicated.

@@ -69,8 +69,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		err = d.reserve(ctx, ident.Cluster(r.Reserve))
 	case *pb.Request_Release:
 		err = d.release(ctx, ident.Cluster(r.Release))
-	case *pb.Request_Tally:
-		a.Tallies = d.tallies()
+	case *pb.Request_Count:
+		a.Counters = d.counters()
 	case *pb.Request_Survey:
 		err = d.describeHoldings(ctx, &a)
 	default:

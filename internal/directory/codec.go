@@ -52,14 +52,14 @@ func decodeRows(u *pb.Update) placement.Rows {
 func encodeMember(m placement.Member) *pb.Member {
 	return &pb.Member{
 		Stamp: m.Stamp, Id: uint64(m.ID), Name: m.Name, Addr: m.Addr, Url: m.URL, Machine: m.Machine, Zone: m.Zone,
-		Seat: uint32(m.Seat), State: uint32(m.State), Admitted: m.Admitted,
+		Seat: uint32(m.Seat), State: uint32(m.State), Cell: uint32(m.Cell), Admitted: m.Admitted,
 	}
 }
 
 func decodeMember(m *pb.Member) placement.Member {
 	return placement.Member{
 		Stamp: m.Stamp, ID: ident.Node(m.Id), Name: m.Name, Addr: m.Addr, URL: m.Url, Machine: m.Machine, Zone: m.Zone,
-		Seat: int(m.Seat), State: placement.State(m.State), Admitted: m.Admitted,
+		Seat: int(m.Seat), State: placement.State(m.State), Cell: int(m.Cell), Admitted: m.Admitted,
 	}
 }
 
@@ -67,7 +67,7 @@ func encodeShard(s placement.Shard) *pb.Shard {
 	return &pb.Shard{
 		Stamp: s.Stamp, Id: uint32(s.ID), Start: uint32(s.Range.Start), End: uint32(s.Range.End),
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: encodeNodes(s.Replicas), Target: encodeNodes(s.Target),
-		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, Heat: uint32(s.Heat),
+		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: uint64(s.StandIn),
 	}
 }
 
@@ -75,7 +75,7 @@ func decodeShard(s *pb.Shard) placement.Shard {
 	return placement.Shard{
 		Stamp: s.Stamp, ID: ident.Shard(s.Id), Range: ident.Range{Start: ident.Slice(s.Start), End: ident.Slice(s.End)},
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: decodeNodes(s.Replicas), Target: decodeNodes(s.Target),
-		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, Heat: int(min(s.Heat, placement.MaxHeat)),
+		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: ident.Node(s.StandIn),
 	}
 }
 

@@ -16,6 +16,8 @@
 //
 // Either may die at any point, and its successor reads off what is left to do.
 //
+// The leader also moves hosting off slow and busy nodes (hosting.go).
+//
 // A cluster begins in found.go and takes in nodes in join.go. What to do when
 // consensus itself is lost is in recover.go, and setaside.go has what a condemned disk adds.
 package directory
@@ -50,8 +52,15 @@ type Config struct {
 	// rebuilt elsewhere; [DefaultRepairAfter] if zero. The value that counts is
 	// that of the node which leads the directory.
 	RepairAfter time.Duration
-	// Turns, unless nil, tells how many turns each shard that this node hosts has committed.
-	Turns func(tell func(ident.Shard, ident.Token, uint64))
+	Load        Load // may be nil
+}
+
+// Load is the work that a node does as a host.
+type Load interface {
+	// Turns tells how many turns each shard that it hosts has committed.
+	Turns(tell func(ident.Shard, ident.Token, uint64))
+	// Overloaded reports whether it has lately refused work, or kept some waiting for long.
+	Overloaded() bool
 }
 
 // Directory is one node's part in keeping the table.
@@ -60,6 +69,7 @@ type Directory struct {
 	members *membership.Membership
 	store   *replication.Store
 	started atomic.Bool // set once those two are
+	created time.Time
 
 	table   atomic.Pointer[placement.Table]
 	changed atomic.Pointer[chan struct{}]
@@ -90,7 +100,7 @@ func New(c Config) (*Directory, error) {
 		c.Disk.Fail(err)
 		return nil, c.Disk.Err()
 	}
-	d := &Directory{Config: c, absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1)}
+	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1)}
 	d.rumour.wake = make(chan struct{}, 1)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.table.Store(t)

@@ -64,7 +64,7 @@ func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
 	defer d.governor.CompareAndSwap(g, nil)
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	watching.Go(func() { g.watchHeat(ctx) })
+	watching.Go(func() { g.balanceHosting(ctx) })
 	for {
 		err := g.load(ctx)
 		if err == nil {
@@ -222,8 +222,9 @@ func refresh(t *placement.Table, view *membership.View) (rows placement.Rows) {
 func (g *governor) announce(old, next *placement.Table) {
 	rows := next.Since(old.Version)
 	for _, m := range rows.Members {
-		g.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "address", m.Addr, "version", next.Version)
+		g.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "cell", m.Cell, "address", m.Addr, "version", next.Version)
 	}
+	g.logStandIns(old, next, rows.Shards)
 	var concerned []ident.Node
 	begun := 0
 	for _, s := range rows.Shards {

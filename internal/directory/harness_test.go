@@ -285,7 +285,7 @@ func (l *life) Willing(n ident.Node) bool { return l.members.View().Willing(n) }
 
 func (l *life) Preference(id ident.Shard) []ident.Node {
 	if s := l.Table().Shard(id); s != nil {
-		return s.Replicas
+		return s.Preference()
 	}
 	return nil
 }

@@ -22,11 +22,11 @@ func TestLargestTableFitsInAnEntry(t *testing.T) {
 		retired = 4 // disks for each seat, whose rows stay
 	)
 	// What a node says of itself must fit in gossip.
-	member := &pb.Member{Stamp: huge, Id: huge, Name: strings.Repeat("n", memberlist.MetaMaxSize), Seat: large, State: large, Admitted: huge}
+	member := &pb.Member{Stamp: huge, Id: huge, Name: strings.Repeat("n", memberlist.MetaMaxSize), Seat: large, State: large, Cell: large, Admitted: huge}
 	nodes := slices.Repeat([]uint64{huge}, 10) // two sets of five, in the middle of a move
 	shard := &pb.Shard{
 		Stamp: huge, Id: large, Start: large, End: large, Generation: huge, Epoch: large,
-		Replicas: nodes, Target: nodes, SplitTo: large, Recovering: true, Heat: large,
+		Replicas: nodes, Target: nodes, SplitTo: large, Recovering: true, StandIn: huge,
 	}
 	table := &pb.Update{
 		Settings: &pb.Settings{Backup: strings.Repeat("b", maxBackupName)},

@@ -84,12 +84,16 @@ func nodeStatus(m placement.Member, state string) api.Node {
 }
 
 func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) {
-	replicas, hosts, heat := map[ident.Node]int{}, map[ident.Node]int{}, map[ident.Node]int{}
+	replicas, hosts, shed, standsIn := map[ident.Node]int{}, map[ident.Node]int{}, map[ident.Node]int{}, map[ident.Node]int{}
 	for i := range t.Shards {
-		host := placement.Host(&t.Shards[i], view.Willing)
+		s := &t.Shards[i]
+		host := placement.Host(s, view.Willing)
 		hosts[host]++
-		heat[host] += t.Shards[i].Heat
-		for _, n := range t.Shards[i].Replicas {
+		if host == s.StandIn && host != s.Replicas[0] {
+			shed[s.Replicas[0]]++
+			standsIn[host]++
+		}
+		for _, n := range s.Replicas {
 			replicas[n]++
 		}
 	}
@@ -103,7 +107,7 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 		} else if m.State == placement.Draining {
 			node.State = api.NodeDraining
 		}
-		node.Hosts, node.Heat = hosts[m.ID], heat[m.ID]
+		node.Cell, node.Hosts, node.Shed, node.StandsIn = m.Cell, hosts[m.ID], shed[m.ID], standsIn[m.ID]
 		node.Replicas, node.Directory = replicas[m.ID], t.Directory.Involves(m.ID)
 		nodes = append(nodes, node)
 	}
@@ -166,7 +170,7 @@ func (d *Directory) Placement(a ident.Actor) (api.Placement, error) {
 }
 
 func placementOf(t *placement.Table, s *placement.Shard, view *membership.View) api.Placement {
-	p := api.Placement{Shard: s.ID, Replicas: names(t, s.Replicas)}
+	p := api.Placement{Shard: s.ID, Replicas: names(t, s.Preference())}
 	host := placement.Host(s, view.Willing)
 	if host == 0 {
 		host = placement.Host(s, view.Alive) // as just after init: it is about to be willing

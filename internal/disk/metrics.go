@@ -2,9 +2,11 @@ package disk
 
 import (
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 )
 
 var (
@@ -31,6 +33,13 @@ func newSyncHistogram() prometheus.Histogram {
 		Help:    "Time taken by syncs of the write-ahead log.",
 		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
 	})
+}
+
+// SyncTime is how many syncs of the log there have been, and how long they took together.
+func (d *Disk) SyncTime() (syncs uint64, total time.Duration) {
+	var m dto.Metric
+	_ = d.metrics.syncs.Write(&m) // a histogram's never fails
+	return m.GetHistogram().GetSampleCount(), time.Duration(m.GetHistogram().GetSampleSum() * float64(time.Second))
 }
 
 func newMetrics(d *Disk, syncs prometheus.Histogram) *metrics {

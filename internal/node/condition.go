@@ -52,10 +52,16 @@ func (l *life) Willing(id ident.Node) bool { return l.members.View().Willing(id)
 // Preference is the order in which a shard's replicas should host it.
 func (l *life) Preference(shard ident.Shard) []ident.Node {
 	if s := l.directory.Table().Shard(shard); s != nil {
-		return s.Replicas
+		return s.Preference()
 	}
 	return nil
 }
+
+// Turns and Overloaded make the life a [directory.Load].
+func (l *life) Turns(tell func(ident.Shard, ident.Token, uint64)) { l.host.Turns(tell) }
+
+// Overloaded reports whether the admission queue is.
+func (l *life) Overloaded() bool { return l.queue.Overload() != nil }
 
 // supervise carries news between the parts until ctx ends or the disk fails.
 // It is level-triggered: whatever woke it, it looks at everything.

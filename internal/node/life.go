@@ -85,8 +85,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())
 	}
 	l.directory, err = directory.New(directory.Config{
-		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter,
-		Turns: func(tell func(ident.Shard, ident.Token, uint64)) { l.host.Turns(tell) },
+		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l,
 	})
 	if err != nil {
 		l.transport.Close()

@@ -38,13 +38,13 @@ func (p *planner) balanceHosts() {
 }
 
 // passHosting searches breadth first for a site that hosts at least two shards
-// fewer than from, and shifts one shard without Heat along each link of the way there.
+// fewer than from, and shifts one shard along each link of the way there.
 // It notes in reached the shard by which it came to each site.
 func (p *planner) passHosting(from *site, kept map[*site][]*Shard, reached map[*site]*Shard) bool {
 	reached[from] = nil
 	for queue := []*site{from}; len(queue) > 0; queue = queue[1:] {
 		for _, s := range kept[queue[0]] {
-			if s.Replicas[0] != queue[0].ID || s.Heat > 0 {
+			if s.Replicas[0] != queue[0].ID {
 				continue
 			}
 			for _, to := range p.lookup(s.Replicas[1:]) {

@@ -21,11 +21,12 @@ type Outlook struct {
 // under way is in the table, so a new leader of the directory carries on where
 // the last one stopped. Applied again and again, it comes to rest.
 //
-// Repair comes first. Splitting and balancing wait until no replica is on a node
+// Cells and repair come first. Splitting and balancing wait until no replica is on a node
 // that is absent or draining, since a restart or a pause must not cause any copying.
 func Plan(t *Table, o Outlook) Rows {
 	p := newPlanner(t, o)
-	calm := true
+	p.regroup()
+	calm := len(p.cells) > 0
 	for _, s := range p.groups {
 		if p.movable(s) {
 			p.repair(s)
@@ -37,10 +38,11 @@ func Plan(t *Table, o Outlook) Rows {
 	}
 	// Halfway through the splits, nodes would seem to differ in load when they do not.
 	if calm && !slices.ContainsFunc(p.shards, splitting) {
-		p.respread()
-		p.balanceReplicas()
+		p.respreadDirectory()
+		if p.gather() {
+			p.level()
+		}
 		if !slices.ContainsFunc(p.groups, busy) {
-			p.separateHot()
 			p.balanceHosts()
 			p.balanceHeirs()
 		}
@@ -57,12 +59,16 @@ type planner struct {
 	groups   []*Shard // the directory, then shards
 	shards   []*Shard
 	active   int // members that take a share
+	size     int // of a full cell
+
+	regrouped []Member // those whose cells have changed
 }
 
 func newPlanner(t *Table, o Outlook) *planner {
 	p := &planner{Outlook: o, table: t, settings: t.Settings}
 	p.layout = newLayout(t, p.present)
 	p.active = count(t.Members, func(m Member) bool { return m.State == Active })
+	p.size = min(t.Copies(1), len(p.eligible))
 	for s := range t.Groups {
 		p.groups = append(p.groups, new(*s))
 		p.account(s, 1)
@@ -97,7 +103,7 @@ func (p *planner) account(s *Shard, n int) {
 	}
 	goal := p.lookup(s.Goal())
 	tally(goal, n)
-	goal[0].hosts += n * s.weight()
+	goal[0].hosts += n
 	if s.Target == nil || !s.Quorate(p.present) {
 		return // a move that cannot advance must not hold up those that can
 	}
@@ -118,6 +124,9 @@ func (p *planner) aim(s *Shard, goal []*site) {
 	p.account(s, -1)
 	s.Target = target
 	s.Replicas = s.rank(s.Replicas)
+	if !slices.Contains(target, s.StandIn) {
+		s.StandIn = 0
+	}
 	p.account(s, 1)
 }
 
@@ -130,6 +139,7 @@ func (p *planner) prefer(s *Shard, i, j int) {
 }
 
 func (p *planner) changes() (rows Rows) {
+	rows.Members = p.regrouped
 	if p.settings != p.table.Settings {
 		rows.Settings = &p.settings
 	}
@@ -143,6 +153,6 @@ func (p *planner) changes() (rows Rows) {
 
 func (s *Shard) equal(o *Shard) bool {
 	return s.Range == o.Range && s.Generation == o.Generation && s.Epoch == o.Epoch &&
-		s.SplitTo == o.SplitTo && s.Recovering == o.Recovering && s.Heat == o.Heat &&
+		s.SplitTo == o.SplitTo && s.Recovering == o.Recovering && s.StandIn == o.StandIn &&
 		slices.Equal(s.Replicas, o.Replicas) && slices.Equal(s.Target, o.Target)
 }

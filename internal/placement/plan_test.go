@@ -268,6 +268,7 @@ func TestAnyHistoryEndsWhole(t *testing.T) {
 		w.settle()
 		w.checkWhole()
 		checkSpread(t, w.table)
+		checkHomes(t, w.table)
 	})
 }
 

@@ -68,7 +68,7 @@ func (s *Shard) absorbSplit(r Report) []Shard {
 	}
 	for i := range halves {
 		halves[i].Generation++
-		halves[i].SplitTo, halves[i].Heat = 0, 0
+		halves[i].SplitTo = 0
 	}
 	return halves
 }

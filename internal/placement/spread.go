@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -11,10 +12,11 @@ import (
 // shards' goals, so that a move under way is not planned a second time.
 type site struct {
 	*Member
-	machine, zone int // numbered, for quick comparison
+	machine, zone int   // numbered, for quick comparison
+	cell          *cell // nil if it is in none, or not eligible
 
 	replicas int
-	hosts    int           // by weight
+	hosts    int           // shards that prefer it, stand-ins aside
 	incoming int           // replicas being copied to it
 	shared   map[*site]int // with each peer, the number of shards that both keep
 }
@@ -23,6 +25,7 @@ type site struct {
 type layout struct {
 	sites    map[ident.Node]*site // retired members too
 	eligible []*site              // those that may take replicas, in order of seat
+	cells    []*cell
 	zones    int
 	larger   int // the zone with the most members
 }
@@ -30,7 +33,7 @@ type layout struct {
 func newLayout(t *Table, willing func(ident.Node) bool) *layout {
 	l := &layout{sites: make(map[ident.Node]*site)}
 	machines, zones := make(numbering), make(numbering)
-	population := make(map[int]int)
+	population, cells := make(map[int]int), make(map[int]*cell)
 	for _, list := range [][]Member{t.Members, t.Retired} {
 		for i := range list {
 			m := &list[i]
@@ -40,11 +43,17 @@ func newLayout(t *Table, willing func(ident.Node) bool) *layout {
 				continue
 			}
 			population[s.zone]++
-			if willing(m.ID) {
-				l.eligible = append(l.eligible, s)
+			if !willing(m.ID) {
+				continue
 			}
+			l.eligible = append(l.eligible, s)
+			if m.Cell != 0 && cells[m.Cell] == nil {
+				cells[m.Cell] = &cell{number: m.Cell}
+			}
+			s.moveTo(cells[m.Cell])
 		}
 	}
+	l.cells = slices.SortedFunc(maps.Values(cells), func(a, b *cell) int { return cmp.Compare(a.number, b.number) })
 	l.zones = len(population)
 	for zone := range len(zones) { // a tie goes to the zone of the lowest seat
 		if population[zone] > population[l.larger] {
@@ -167,17 +176,13 @@ func (c *site) familiarity(set []*site) (n int) {
 	return n
 }
 
-// freshSet picks size sites: the safest, of those the least loaded, and of those
-// strangers to each other. There must be that many eligible.
-func (l *layout) freshSet(size int) []*site {
-	var set []*site
-	for len(set) < size {
-		set = append(set, slices.MinFunc(l.safest(set, size), func(a, b *site) int {
-			if a.replicas != b.replicas {
-				return cmp.Compare(a.replicas, b.replicas)
-			}
-			return cmp.Compare(a.familiarity(set), b.familiarity(set))
-		}))
+// safestSet fills set up to size with the safest sites. There must be that many eligible.
+func (l *layout) safestSet(set []*site, size int) []*site {
+	for set = slices.Clone(set); len(set) < size; {
+		set = append(set, l.safest(set, size)[0])
 	}
 	return set
 }
+
+// leastRisk is that of the safest set of a size that includes these sites.
+func (l *layout) leastRisk(with []*site, size int) int { return l.risk(l.safestSet(with, size)) }

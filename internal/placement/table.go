@@ -9,6 +9,9 @@
 // last reads gossip, which changes at once when a node dies. So a failover needs
 // no new table, and a table that is out of date costs a redirect, never a wrong
 // answer: each shard's own Raft group is the authority on who belongs to it.
+//
+// Two things change the table. [Plan] puts replicas on cells of nodes (cell.go), and gives each node
+// an equal share to host. The [HostBalancer] moves hosting off nodes that turn out slow or busy.
 package placement
 
 import (
@@ -89,6 +92,7 @@ type Member struct {
 	// Seat is its index in the roster. A new disk under the same name inherits it.
 	Seat     int
 	State    State
+	Cell     int    // the number of its cell, which a new disk inherits too; zero if it is in none
 	Admitted uint64 // the table version that admitted it; 1 for a founder
 	Stamp    uint64 // the table version that last changed this row
 }
@@ -113,8 +117,9 @@ type Shard struct {
 	Recovering bool
 	// FromSetAside adds that it is to start from a store that it has set aside, and never empty.
 	FromSetAside bool
-	// Heat is how many ordinary shards it counts for, beyond itself, in its host's load.
-	Heat int
+	// StandIn, unless zero, is the replica that hosts in place of the first, which
+	// is slow or busy. See [HostBalancer].
+	StandIn ident.Node
 
 	Stamp uint64 // the table version that last changed this row
 }
@@ -165,10 +170,20 @@ func count[T any](list []T, ok func(T) bool) (n int) {
 	return n
 }
 
-// Host is the node that should run the shard's actors: the first of its
+// Preference is the order in which the replicas should host the shard. A stand-in
+// comes first, and the replica that it stands in for last.
+func (s *Shard) Preference() []ident.Node {
+	i := slices.Index(s.Replicas, s.StandIn)
+	if i <= 0 {
+		return s.Replicas
+	}
+	return slices.Concat(s.Replicas[i:], s.Replicas[1:i], s.Replicas[:1])
+}
+
+// Host is the node that should run the shard's actors: the most preferred of its
 // replicas that is willing, or zero if none is.
 func Host(s *Shard, willing func(ident.Node) bool) ident.Node {
-	for _, n := range s.Replicas {
+	for _, n := range s.Preference() {
 		if willing(n) {
 			return n
 		}

@@ -228,6 +228,7 @@ type Member struct {
 	Seat          uint32                 `protobuf:"varint,8,opt,name=seat,proto3" json:"seat,omitempty"`
 	State         uint32                 `protobuf:"varint,9,opt,name=state,proto3" json:"state,omitempty"`
 	Admitted      uint64                 `protobuf:"varint,10,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Cell          uint32                 `protobuf:"varint,11,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *Member) GetAdmitted() uint64 {
 	return 0
 }
 
+func (x *Member) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 type Shard struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -344,7 +352,7 @@ type Shard struct {
 	Target        []uint64               `protobuf:"fixed64,8,rep,packed,name=target,proto3" json:"target,omitempty"`
 	SplitTo       uint32                 `protobuf:"varint,9,opt,name=split_to,json=splitTo,proto3" json:"split_to,omitempty"`
 	Recovering    bool                   `protobuf:"varint,10,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Heat          uint32                 `protobuf:"varint,11,opt,name=heat,proto3" json:"heat,omitempty"`
+	StandIn       uint64                 `protobuf:"fixed64,11,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	FromSetAside  bool                   `protobuf:"varint,12,opt,name=from_set_aside,json=fromSetAside,proto3" json:"from_set_aside,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -450,9 +458,9 @@ func (x *Shard) GetRecovering() bool {
 	return false
 }
 
-func (x *Shard) GetHeat() uint32 {
+func (x *Shard) GetStandIn() uint64 {
 	if x != nil {
-		return x.Heat
+		return x.StandIn
 	}
 	return 0
 }
@@ -566,7 +574,7 @@ type Request struct {
 	//	*Request_Reserve
 	//	*Request_Release
 	//	*Request_Survey
-	//	*Request_Tally
+	//	*Request_Count
 	//	*Request_Admit
 	//	*Request_Report
 	//	*Request_SetState
@@ -659,10 +667,10 @@ func (x *Request) GetSurvey() bool {
 	return false
 }
 
-func (x *Request) GetTally() bool {
+func (x *Request) GetCount() bool {
 	if x != nil {
-		if x, ok := x.Kind.(*Request_Tally); ok {
-			return x.Tally
+		if x, ok := x.Kind.(*Request_Count); ok {
+			return x.Count
 		}
 	}
 	return false
@@ -738,8 +746,8 @@ type Request_Survey struct {
 	Survey bool `protobuf:"varint,5,opt,name=survey,proto3,oneof"` // list your replicas
 }
 
-type Request_Tally struct {
-	Tally bool `protobuf:"varint,11,opt,name=tally,proto3,oneof"` // count the turns of the shards that you host
+type Request_Count struct {
+	Count bool `protobuf:"varint,11,opt,name=count,proto3,oneof"` // read your counters
 }
 
 type Request_Admit struct {
@@ -773,7 +781,7 @@ func (*Request_Release) isRequest_Kind() {}
 
 func (*Request_Survey) isRequest_Kind() {}
 
-func (*Request_Tally) isRequest_Kind() {}
+func (*Request_Count) isRequest_Kind() {}
 
 func (*Request_Admit) isRequest_Kind() {}
 
@@ -844,7 +852,7 @@ type Answer struct {
 	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`  // of the answering node's table; 0 if it has none
 	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`     // for pull; for survey, the newest table on a store that was set aside
 	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"` // for survey
-	Tallies       []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`   // for tally
+	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"` // for count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,7 +922,92 @@ func (x *Answer) GetHoldings() []*Holding {
 	return nil
 }
 
-func (x *Answer) GetTallies() []*Tally {
+func (x *Answer) GetCounters() *Counters {
+	if x != nil {
+		return x.Counters
+	}
+	return nil
+}
+
+// Counters are a node's totals so far. Two readings give its health, and its shards' rates.
+type Counters struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UptimeNs      int64                  `protobuf:"varint,1,opt,name=uptime_ns,json=uptimeNs,proto3" json:"uptime_ns,omitempty"`
+	WaitedNs      int64                  `protobuf:"varint,2,opt,name=waited_ns,json=waitedNs,proto3" json:"waited_ns,omitempty"` // for a processor, by all its threads
+	Syncs         int64                  `protobuf:"varint,3,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	SyncingNs     int64                  `protobuf:"varint,4,opt,name=syncing_ns,json=syncingNs,proto3" json:"syncing_ns,omitempty"`
+	Overloaded    bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // at the moment
+	Tallies       []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Counters) Reset() {
+	*x = Counters{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Counters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Counters) ProtoMessage() {}
+
+func (x *Counters) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Counters.ProtoReflect.Descriptor instead.
+func (*Counters) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Counters) GetUptimeNs() int64 {
+	if x != nil {
+		return x.UptimeNs
+	}
+	return 0
+}
+
+func (x *Counters) GetWaitedNs() int64 {
+	if x != nil {
+		return x.WaitedNs
+	}
+	return 0
+}
+
+func (x *Counters) GetSyncs() int64 {
+	if x != nil {
+		return x.Syncs
+	}
+	return 0
+}
+
+func (x *Counters) GetSyncingNs() int64 {
+	if x != nil {
+		return x.SyncingNs
+	}
+	return 0
+}
+
+func (x *Counters) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *Counters) GetTallies() []*Tally {
 	if x != nil {
 		return x.Tallies
 	}
@@ -933,7 +1026,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1038,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1051,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -997,7 +1090,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1102,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1115,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1077,7 +1170,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1182,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1195,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1140,7 +1233,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06pieces\x18\x06 \x01(\rR\x06pieces\x12&\n" +
 	"\x0fpieces_per_node\x18\a \x01(\rR\rpiecesPerNode\x12\x16\n" +
 	"\x06backup\x18\b \x01(\tR\x06backup\x12\x1c\n" +
-	"\trestoring\x18\t \x01(\bR\trestoring\"\xdc\x01\n" +
+	"\trestoring\x18\t \x01(\bR\trestoring\"\xf0\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -1152,7 +1245,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04seat\x18\b \x01(\rR\x04seat\x12\x14\n" +
 	"\x05state\x18\t \x01(\rR\x05state\x12\x1a\n" +
 	"\badmitted\x18\n" +
-	" \x01(\x04R\badmitted\"\xb4\x02\n" +
+	" \x01(\x04R\badmitted\x12\x12\n" +
+	"\x04cell\x18\v \x01(\rR\x04cell\"\xbb\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1168,8 +1262,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\n" +
 	" \x01(\bR\n" +
-	"recovering\x12\x12\n" +
-	"\x04heat\x18\v \x01(\rR\x04heat\x12$\n" +
+	"recovering\x12\x19\n" +
+	"\bstand_in\x18\v \x01(\x06R\astandIn\x12$\n" +
 	"\x0efrom_set_aside\x18\f \x01(\bR\ffromSetAside\"\xb0\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -1187,7 +1281,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\areserve\x18\x03 \x01(\x06H\x00R\areserve\x12\x1a\n" +
 	"\arelease\x18\x04 \x01(\x06H\x00R\arelease\x12\x18\n" +
 	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x16\n" +
-	"\x05tally\x18\v \x01(\bH\x00R\x05tally\x122\n" +
+	"\x05count\x18\v \x01(\bH\x00R\x05count\x122\n" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
@@ -1197,13 +1291,23 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04kind\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xf0\x01\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xf5\x01\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x122\n" +
 	"\x06update\x18\x04 \x01(\v2\x1a.keelhaul.directory.UpdateR\x06update\x127\n" +
-	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x123\n" +
+	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
+	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\"\xce\x01\n" +
+	"\bCounters\x12\x1b\n" +
+	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
+	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
+	"\x05syncs\x18\x03 \x01(\x03R\x05syncs\x12\x1d\n" +
+	"\n" +
+	"syncing_ns\x18\x04 \x01(\x03R\tsyncingNs\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x05 \x01(\bR\n" +
+	"overloaded\x123\n" +
 	"\atallies\x18\x06 \x03(\v2\x19.keelhaul.directory.TallyR\atallies\"I\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -1235,7 +1339,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
@@ -1245,9 +1349,10 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Request)(nil),     // 5: keelhaul.directory.Request
 	(*StateChange)(nil), // 6: keelhaul.directory.StateChange
 	(*Answer)(nil),      // 7: keelhaul.directory.Answer
-	(*Tally)(nil),       // 8: keelhaul.directory.Tally
-	(*Holding)(nil),     // 9: keelhaul.directory.Holding
-	(*Range)(nil),       // 10: keelhaul.directory.Range
+	(*Counters)(nil),    // 8: keelhaul.directory.Counters
+	(*Tally)(nil),       // 9: keelhaul.directory.Tally
+	(*Holding)(nil),     // 10: keelhaul.directory.Holding
+	(*Range)(nil),       // 11: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -1258,15 +1363,16 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	6,  // 5: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
 	0,  // 6: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
 	0,  // 7: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	9,  // 8: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	8,  // 9: keelhaul.directory.Answer.tallies:type_name -> keelhaul.directory.Tally
-	4,  // 10: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	10, // 11: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	10, // 8: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	8,  // 9: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	9,  // 10: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	4,  // 11: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	11, // 12: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1280,7 +1386,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 		(*Request_Reserve)(nil),
 		(*Request_Release)(nil),
 		(*Request_Survey)(nil),
-		(*Request_Tally)(nil),
+		(*Request_Count)(nil),
 		(*Request_Admit)(nil),
 		(*Request_Report)(nil),
 		(*Request_SetState)(nil),
@@ -1293,7 +1399,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,216 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+const (
+	// SampleEvery is how often a [HostBalancer] must be given a sample. It has no other clock.
+	SampleEvery = 3 * time.Second
+
+	// A node must be slower in each of so many samples, so that a pause or a flush moves nothing.
+	slowSamples = int(12 * time.Second / SampleEvery)
+	// A shard's rate is the median of so many, so that a burst is over before anything moves for it.
+	rateSamples = int(30 * time.Second / SampleEvery)
+
+	// A node that hosts nothing may look well for that reason alone. So the wait before it gets
+	// its shards back is four times longer for each time that it has lost them again.
+	probation     = int(2 * time.Minute / SampleEvery)
+	maxRelapses   = 3
+	relapseWithin = int(6 * time.Hour / SampleEvery)
+)
+
+// A Sample is what the nodes have reported of one period.
+type Sample struct {
+	Health map[ident.Node]Health   // of those that are willing, and answered
+	Rates  map[ident.Shard]float64 // in turns a second
+}
+
+// A HostBalancer has the healthiest replica host. A slow follower is outvoted, but every turn
+// waits for its host. So when a shard's first replica is lastingly slower than another, or about as
+// fast and much busier, that other becomes the shard's stand-in. Nothing is copied.
+//
+// Nodes are only ever compared with each other, so an evenly overloaded cluster moves nothing. And
+// a stand-in is never replaced, only dismissed, after a probation in which none of the replicas
+// was overloaded. So a shard that overloads whoever hosts it moves once, and no more.
+//
+// Both rules rest on the table. What a balancer remembers only makes it wait, so a new
+// leader of the directory can start with the zero value.
+type HostBalancer struct {
+	now     int      // counts samples
+	samples []Sample // the last rateSamples, oldest first
+	calm    map[ident.Shard]int
+	records map[ident.Node]record
+}
+
+// A record is a node's history of losing shards soon after it got them back.
+type record struct {
+	relapses   int
+	restoredAt int // zero if it has lost a shard since
+}
+
+// StandIns are changes to [Shard.StandIn].
+type StandIns map[ident.Shard]ident.Node
+
+// Rows returns the rows of a table that change. It may be a later one than they were decided on.
+func (changes StandIns) Rows(t *Table) (rows Rows) {
+	for _, s := range t.Shards {
+		if n, changed := changes[s.ID]; changed && n != s.StandIn && (n == 0 || slices.Contains(s.Goal(), n)) {
+			s.StandIn = n
+			rows.Shards = append(rows.Shards, s)
+		}
+	}
+	return rows
+}
+
+// Next takes the latest sample, and returns what should change.
+func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
+	if b.now++; b.records == nil {
+		b.records = make(map[ident.Node]record)
+	}
+	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSamples):], sample)
+	h := b.survey(t)
+	changes := make(StandIns)
+	b.dismiss(t, h, changes)
+	for _, m := range t.Members {
+		b.relieve(m.ID, h, changes)
+	}
+	return changes
+}
+
+// hosting is how the work is divided.
+type hosting struct {
+	rate   map[ident.Shard]float64
+	load   map[ident.Node]float64  // the rates of what each node hosts
+	usual  map[ident.Node]float64  // the same, if there were no stand-ins
+	own    map[ident.Node][]*Shard // the resting shards that it hosts as their first replica
+	shed   map[ident.Node]bool     // whether any replica stands in for it
+	steady bool                    // every node that keeps a replica is in the latest sample
+}
+
+func (b *HostBalancer) survey(t *Table) hosting {
+	h := hosting{
+		rate: make(map[ident.Shard]float64, len(t.Shards)), load: make(map[ident.Node]float64), usual: make(map[ident.Node]float64),
+		own: make(map[ident.Node][]*Shard), shed: make(map[ident.Node]bool), steady: true,
+	}
+	rates := make([]float64, len(b.samples))
+	for i := range t.Shards {
+		s := &t.Shards[i]
+		for j, sample := range b.samples {
+			rates[j] = sample.Rates[s.ID]
+		}
+		slices.Sort(rates)
+		rate := rates[(len(rates)-1)/2] + 1 // so that idle shards are shared out too
+		first, host := s.Replicas[0], s.Preference()[0]
+		h.rate[s.ID] = rate
+		h.usual[first] += rate
+		h.load[host] += rate
+		if host != first {
+			h.shed[first] = true
+		} else if !busy(s) {
+			h.own[first] = append(h.own[first], s)
+		}
+		h.steady = h.steady && b.reported(1, s.Replicas...)
+	}
+	return h
+}
+
+// relieve finds stand-ins for some of a node's shards, the busiest first. It takes at most
+// half at a time, since the node may do well enough with the rest, and the others may not.
+func (b *HostBalancer) relieve(from ident.Node, h hosting, changes StandIns) {
+	own := h.own[from]
+	slices.SortStableFunc(own, func(x, y *Shard) int { return cmp.Compare(h.rate[y.ID], h.rate[x.ID]) })
+	left := (len(own) + 1) / 2
+	for _, s := range own {
+		takers := slices.DeleteFunc(slices.Clone(s.Replicas[1:]), func(to ident.Node) bool { return !b.hostsBetter(s, to, h) })
+		if len(takers) == 0 {
+			continue
+		}
+		to := slices.MinFunc(takers, func(x, y ident.Node) int { return cmp.Compare(h.load[x], h.load[y]) })
+		changes[s.ID] = to
+		h.load[from] -= h.rate[s.ID]
+		h.load[to] += h.rate[s.ID]
+		if r := b.records[from]; r.restoredAt != 0 && b.now-r.restoredAt < relapseWithin {
+			b.records[from] = record{relapses: min(r.relapses+1, maxRelapses)}
+		} else if r.restoredAt != 0 {
+			delete(b.records, from)
+		}
+		if left--; left == 0 {
+			return
+		}
+	}
+}
+
+// hostsBetter reports whether a replica should stand in for a shard's first.
+func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
+	from, m := s.Replicas[0], wide
+	if h.shed[from] {
+		m = narrow
+	}
+	latest := b.samples[len(b.samples)-1].Health
+	switch {
+	case !b.reported(slowSamples, from, to) || latest[to].Overloaded:
+		return false
+	case h.shed[to] && !b.always(rateSamples, func(of healths) bool { return of[from].Overloaded }):
+		return false // it has room only because it was relieved, and that is kept for real need
+	case b.always(slowSamples, func(of healths) bool { return m.slower(of[from], of[to]) }):
+		return true
+	}
+	// After the move the two must be nearer than before, by enough to be worth it.
+	return b.reported(rateSamples, s.Replicas...) && !narrow.slower(latest[to], latest[from]) &&
+		wide.busier(h.load[from], meanOf(h.load, s.Replicas)) && h.load[to]+1.5*h.rate[s.ID] <= h.load[from]
+}
+
+// dismiss gives shards back whose first replicas have served their probation. During
+// a fault the load is not what it will be after the heal, so that time does not count.
+func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
+	calm := make(map[ident.Shard]int)
+	for i := range t.Shards {
+		s := &t.Shards[i]
+		if s.StandIn == 0 || !b.needless(s, h) {
+			continue
+		}
+		if calm[s.ID] = b.calm[s.ID]; h.steady {
+			calm[s.ID]++
+		}
+		if r := b.records[s.Replicas[0]]; calm[s.ID] >= probation<<(2*r.relapses) {
+			changes[s.ID] = 0
+			b.records[s.Replicas[0]] = record{r.relapses, b.now}
+		}
+	}
+	b.calm = calm
+}
+
+// needless reports whether, by the latest sample, a shard could do without its stand-in. The trouble
+// may have come with another of the same node's shards, so every replica must be free of it.
+func (b *HostBalancer) needless(s *Shard, h hosting) bool {
+	latest := b.samples[len(b.samples)-1].Health
+	mean := meanOf(h.usual, s.Replicas)
+	return b.reported(1, s.Replicas...) && !narrow.slower(latest[s.Replicas[0]], latest[s.StandIn]) &&
+		!slices.ContainsFunc(s.Replicas, func(n ident.Node) bool { return latest[n].Overloaded || narrow.busier(h.usual[n], mean) })
+}
+
+type healths = map[ident.Node]Health
+
+// always reports whether there are n samples, and ok holds for each of the last n.
+func (b *HostBalancer) always(n int, ok func(healths) bool) bool {
+	return len(b.samples) >= n && !slices.ContainsFunc(b.samples[len(b.samples)-n:], func(s Sample) bool { return !ok(s.Health) })
+}
+
+// reported reports whether these nodes are in each of the last n samples.
+func (b *HostBalancer) reported(n int, nodes ...ident.Node) bool {
+	return b.always(n, func(of healths) bool {
+		return !slices.ContainsFunc(nodes, func(node ident.Node) bool { _, there := of[node]; return !there })
+	})
+}
+
+func meanOf(load map[ident.Node]float64, nodes []ident.Node) (mean float64) {
+	for _, n := range nodes {
+		mean += load[n] / float64(len(nodes))
+	}
+	return mean
+}
