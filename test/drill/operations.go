@@ -97,7 +97,9 @@ func hot(s *stage) {
 	s.count(Target, "and while it was hot", float64(fewest), float64(before-1))
 	stop()
 	heater.Wait()
-	s.awaitRest(patience, func(view api.Cluster) bool { return hosted(view) >= before-1 })
+	s.awaitRest(patience, func(view api.Cluster) bool {
+		return hosted(view) >= before-1 && (s.Load > 0 || !slices.ContainsFunc(view.Nodes, func(n api.Node) bool { return n.Shed > 0 }))
+	})
 	s.judgeOperation()
 }
 
@@ -130,24 +132,21 @@ func (s *stage) judgeOperation() {
 	if s.try(err); err != nil {
 		return
 	}
-	// A load's busiest actors make some nodes hot, and those are meant to host fewer than the others.
-	hot := func(n api.Node) bool { return s.Load > 0 && n.Heat > 0 }
-	cool, shards := len(now.nodes), len(now.shards)
+	// A node that is slower or busier than its fellow replicas is meant to shed shards to them.
+	// Apart from those, all should host alike, and with no load nothing should be shed.
+	mean, furthest, shedding := float64(len(now.shards))/float64(len(now.nodes)), 0.0, 0
 	for _, n := range now.nodes {
-		if hot(n) {
-			cool, shards = cool-1, shards-n.Hosts
-		}
-	}
-	mean, furthest := float64(shards)/float64(max(cool, 1)), 0.0
-	for _, n := range now.nodes {
-		if over := float64(n.Hosts) - mean; over > 0 || !hot(n) {
-			furthest = max(furthest, math.Abs(over))
+		furthest = max(furthest, math.Abs(float64(n.Hosts+n.Shed-n.StandsIn)-mean))
+		if n.Shed > 0 {
+			shedding++
 		}
 	}
 	s.count(Noted, "nodes at the end", float64(len(now.nodes)), 0)
+	mayShed := 0
 	if s.Load > 0 {
-		s.count(Target, "of which hot, and left out of the mean", float64(len(now.nodes)-cool), float64(len(now.nodes)-1))
+		mayShed = len(now.nodes) - 1
 	}
+	s.count(Target, "of which have shed shards", float64(shedding), float64(mayShed))
 	s.count(Noted, "shards hosted by each, mean", mean, 0)
-	s.count(Target, "furthest from that", furthest, math.Round(100*max(1, 0.15*mean))/100)
+	s.count(Target, "furthest from that, counting a shard that was shed as its first replica's", furthest, math.Round(100*max(1, 0.15*mean))/100)
 }
