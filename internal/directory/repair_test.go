@@ -244,12 +244,16 @@ func TestRecoverFromOneDiskOfThree(t *testing.T) {
 	})
 }
 
+// twoOfACell are two of seven founders that share shards, and have no majority of the directory.
+func (c *testCluster) twoOfACell() (first, second *testNode) { return c.nodes[4], c.nodes[5] }
+
 func TestRecoverSomeShards(t *testing.T) {
 	withFounded(t, 7, func(c *testCluster) {
 		c.awaitWhole(5 * time.Second)
-		c.nodes[5].kill()
-		c.nodes[6].wipe()
-		c.nodes[5].wipe()
+		first, second := c.twoOfACell()
+		first.kill()
+		second.wipe()
+		first.wipe()
 		time.Sleep(3 * testGrace)
 		shards := c.nodes[0].Status().Shards
 		if shards.Lost == 0 || shards.Lost != shards.Unavailable || shards.Lost != shards.UnderReplicated {
@@ -266,7 +270,7 @@ func TestRecoverSomeShards(t *testing.T) {
 // The other node's disk may be the one that is gone for good.
 func TestMislaidDiskIsNotGivenUpWhileAnotherNodeIsDown(t *testing.T) {
 	withFounded(t, 7, func(c *testCluster) {
-		n, lost := c.nodes[5], c.nodes[6]
+		n, lost := c.twoOfACell()
 		lost.kill()
 		n.kill()
 		mislaid := n.fs
@@ -288,7 +292,7 @@ func TestMislaidDiskIsNotGivenUpWhileAnotherNodeIsDown(t *testing.T) {
 // Two nodes start on empty folders because their volumes did not mount.
 func TestMislaidDiskIsNotGivenUp(t *testing.T) {
 	withFounded(t, 7, func(c *testCluster) {
-		first, second := c.nodes[5], c.nodes[6]
+		first, second := c.twoOfACell()
 		second.kill()
 		mislaid := second.fs
 		first.wipe()
