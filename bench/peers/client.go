@@ -2,6 +2,8 @@ package main
 
 import (
 	"bufio"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -9,6 +11,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -28,6 +32,9 @@ func (c *client) attempt(request []byte) (_ int64, err error) {
 	if c.conn == nil {
 		if c.conn, err = net.DialTimeout("tcp", c.addrs[c.at%len(c.addrs)], c.timeout); err != nil {
 			return 0, err
+		}
+		if secure != nil {
+			c.conn = tls.Client(c.conn, secure)
 		}
 		c.in = bufio.NewReader(c.conn)
 	}
@@ -63,6 +70,25 @@ var retries atomic.Int64
 // keelhaul selects Keelhaul's routes in place of the peers' own.
 var keelhaul bool
 
+// With keys, every connection uses TLS and every request carries a token.
+var (
+	secure        *tls.Config
+	authorization string // a whole line of the header
+)
+
+// useKeys reads a folder that 'keelhaul keys new' made.
+func useKeys(folder string) error {
+	authority, err := os.ReadFile(filepath.Join(folder, "ca.crt"))
+	if err != nil {
+		return err
+	}
+	token, err := os.ReadFile(filepath.Join(folder, "admin.token"))
+	secure = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "127.0.0.1"}
+	secure.RootCAs.AppendCertsFromPEM(authority)
+	authorization = "Authorization: Bearer " + strings.TrimSpace(string(token)) + "\r\n"
+	return err
+}
+
 // call repeats the same request until it is acknowledged, or ends the run.
 func (c *client) call(request []byte) int64 {
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
@@ -89,13 +115,13 @@ func applyRequest(key int) []byte {
 		head := fmt.Sprintf(`{"cents":%d,"note":"`, 1+rand.IntN(1e5))
 		body = head + strings.ReplaceAll(body, `"`, "'")[:len(body)-len(head)-2] + `"}`
 	}
-	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
-		path, id, len(body), body)
+	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: localhost\r\n%sContent-Type: application/json\r\nIdempotency-Key: %s\r\nContent-Length: %d\r\n\r\n%s",
+		path, authorization, id, len(body), body)
 }
 
 func countRequest(key int) []byte {
 	if keelhaul {
-		return fmt.Appendf(nil, "GET /v1/actors/shipment/s%d HTTP/1.1\r\nHost: localhost\r\n\r\n", key)
+		return fmt.Appendf(nil, "GET /v1/actors/shipment/s%d HTTP/1.1\r\nHost: localhost\r\n%s\r\n", key, authorization)
 	}
 	return fmt.Appendf(nil, "POST /Shipment/s%d/count HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n", key)
 }

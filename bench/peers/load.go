@@ -113,6 +113,7 @@ func load(args []string) {
 	service := fs.String("service", "", "service pids")
 	fault := fs.String("fault", "", "bash command to run when the warm-up ends")
 	system := fs.String("system", "", "restate, postgres, floor or keelhaul")
+	fs.Func("keys", "Keelhaul's `folder` of keys, for TLS and a token", useKeys)
 	fs.Parse(args)
 	keelhaul = *system == "keelhaul"
 

@@ -8,10 +8,11 @@
 #   open:DIST:RATE     open loop at RATE sends a second
 #   client:DIST[:RATE] Keelhaul only: the same payments through its Go client, by `keelhaul bench`
 #   kill:N, stop:N     SIGKILL or SIGSTOP node N (1-3) under FAULT_RATE (200) uniform sends a second.
-#                      Use one fault a run, as its last phase.
+#                      Use one fault a run, as its last phase. It matters which node: failover.sh tries each.
 #                      Postgres has no failover of its own: kill:1 promotes a standby at once.
 # Settings: WORK, PORT, SERVER_CPUS, LOAD_CPUS, SECS, FAULT_SECS, POOL (Postgres connections), SHARDS (Keelhaul's),
-# PARCELWISE (the program; default bin/parcelwise under the current folder),
+# PARCELWISE (the program, with its keelhaul beside it; default bin/parcelwise under the current folder),
+# KEELHAUL (the one that makes the load of a client phase; default that same one),
 # BIDI=1 (streaming to the Restate service), RESTATE_VERSION and RESTATE_* for the server.
 set -euo pipefail
 system=${1:?usage: run.sh restate|postgres|floor|keelhaul [PHASE...]}
@@ -22,6 +23,7 @@ all=$(taskset -pc $$ | sed 's/.*: //')
 : "${WORK:=${TMPDIR:-/tmp}/peerbench}" "${PORT:=27100}" "${SERVER_CPUS:=$all}" "${LOAD_CPUS:=$all}"
 : "${SECS:=10}" "${FAULT_SECS:=25}" "${RESTATE_VERSION:=1.8.1}"
 export PARCELWISE=${PARCELWISE:-$PWD/bin/parcelwise}
+export KEELHAUL=${KEELHAUL:-${PARCELWISE%/*}/keelhaul}
 mkdir -p "$WORK" && cd "$WORK"
 bench=$PWD/peerbench pg=/usr/lib/postgresql/15/bin # where Debian's package puts it
 
@@ -42,7 +44,7 @@ fi
 ip link set lo up
 data=$(mktemp -d "$PWD/data.XXXX")
 
-node=() addr=() service=
+node=() addr=() keys=() service=
 family() { echo "$1" $(ps -o pid= --ppid "$1"); }
 cleanup() {
   for pid in "${node[@]}" $service; do kill -9 $(family "$pid") || true; done
@@ -114,15 +116,18 @@ TOML
 }
 
 start_keelhaul() {
-  version=keelhaul
+  version=keelhaul keys=(-keys "$data/keys")
+  "${PARCELWISE%/*}/keelhaul" keys new "$data/keys" >/dev/null 2>&1
+  export KEELHAUL_CA=$data/keys/ca.crt KEELHAUL_TOKEN_FILE=$data/keys/admin.token
+  local curl=(curl -fsm 20 --noproxy '*' --cacert "$KEELHAUL_CA" --oauth2-bearer "$(<"$KEELHAUL_TOKEN_FILE")")
   for n in 1 2 3; do
     addr[n]=127.0.0.1:$((PORT + n))
-    start "keelhaul$n" "$PARCELWISE" serve --insecure --name "n$n" --machine "m$n" --data "$data/$n" --http "${addr[n]}" \
+    start "keelhaul$n" "$PARCELWISE" serve --keys "$data/keys" --name "n$n" --machine "m$n" --data "$data/$n" --http "${addr[n]}" \
       --listen "127.0.0.1:$((PORT + 10 * n))" --join "127.0.0.1:$((PORT + 10)),127.0.0.1:$((PORT + 20))"
     node[n]=$!
   done
-  await curl -fsm 20 --noproxy '*' "http://${addr[1]}/v1/cluster/init" --json "{\"nodes\":3,\"shards\":${SHARDS:-0}}"
-  for n in 1 2 3; do await curl -fsm 5 --noproxy '*' "http://${addr[n]}/readyz"; done
+  await "${curl[@]}" "https://${addr[1]}/v1/cluster/init" --json "{\"nodes\":3,\"shards\":${SHARDS:-0}}"
+  for n in 1 2 3; do await "${curl[@]}" "https://${addr[n]}/readyz"; done
 }
 
 start_floor() {
@@ -178,10 +183,10 @@ export PORT pg
 
 load() {
   GOGC=400 taskset -c "$LOAD_CPUS" "$bench" load -system "$system" -name "$phase" -addrs "${addr[*]}" \
-    -servers "${node[*]}" -service "$service" -for "${SECS}s" "$@" | tee -a "$data/results" >&2
+    -servers "${node[*]}" -service "$service" -for "${SECS}s" "${keys[@]}" "$@" | tee -a "$data/results" >&2
 }
 client() { # DIST RATE; its figures are key=value pairs, on the last line
-  taskset -c "$LOAD_CPUS" "${PARCELWISE%/*}/keelhaul" --url "http://${addr[1]}" bench --distribution "$1" --rate "$2" \
+  taskset -c "$LOAD_CPUS" "$KEELHAUL" --url "https://${addr[1]}" bench --distribution "$1" --rate "$2" \
     --mix payment=100 --note-bytes 180 --duration "${SECS}s" 2>/dev/null | tail -n 1 |
     sed -E "s/ wrong=/ keys_wrong=/; s/([a-z0-9_]+)=([^ ]+) ?/\"\1\":\2,/g; s/.*/{&\"name\":\"$phase\"}/" | tee -a "$data/results" >&2
 }
