@@ -54,7 +54,7 @@ type exchange struct {
 // are ignored: it fails only if the connection is gone, or is not a real one.
 func (x *exchange) begin() error {
 	timeout, err := timeoutOf(x.r.Header)
-	x.timing = newTiming(x.start, timeout)
+	x.timing = newTiming(x.start, timeout, api.HeldOf(x.r.Context()))
 	if x.unread = x.r.ContentLength != 0; x.unread {
 		_ = http.NewResponseController(x.w).SetReadDeadline(x.answer)
 	}
@@ -128,6 +128,13 @@ func (x *exchange) workContext() (context.Context, context.CancelFunc) {
 
 func (x *exchange) readContext() context.Context {
 	return api.WithRoom(api.WithCaller(x.r.Context(), x.caller), x.memory.hasRoom)
+}
+
+// nameHost tells the caller which node it could have asked to save a hop, if there is one.
+func (x *exchange) nameHost(name string) {
+	if name != "" {
+		x.w.Header()[api.HeaderHost] = []string{name}
+	}
 }
 
 // Shared header values save an allocation a response. The server only reads them.

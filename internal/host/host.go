@@ -24,12 +24,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -55,7 +55,7 @@ type Config struct {
 	Services app.Services
 	// Quarantine runs their code. By default it has no sandbox, and remembers no death.
 	Quarantine *quarantine.Quarantine
-	DB         pebble.Reader
+	DB         disk.Reader
 	Retention  func() time.Duration
 	// ClusterVersion is the newest that every member is known to speak.
 	ClusterVersion func() uint32
@@ -93,7 +93,8 @@ type Host struct {
 	workspace workspace
 	forecasts map[*app.Handler]*forecast
 	clients   admission.Accounts[api.Caller, client]
-	reads     chan struct{} // see [journal.Config]
+	refusals  admission.Accounts[string, admission.LastRefusal] // by token
+	reads     chan struct{}                                     // see [journal.Config]
 
 	shards   atomic.Pointer[[]*shard] // by range; replaced whole, under mu
 	nFiring  atomic.Int64             // timers that have been taken from the disk
@@ -281,6 +282,6 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 	}
 	sh.accept(s.Actor(), admission.Client, &job{
 		message: s.Message, body: s.Body, trace: s.Trace,
-		id: s.ID, after: s.After, request: request, deadline: deadline, client: h.clients.Of(s.Caller), done: done,
+		id: s.ID, after: s.After, afterRefusal: s.AfterRefusal, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -116,7 +115,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	g.cache = tx.Cache
 	mark := &pb.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Meta: tx.Meta}
 	put(tx.Write, rowKey(g.shard, rowApplied), mark)
-	if err := tx.Write.Commit(pebble.NoSync); err != nil {
+	if err := tx.Write.Commit(); err != nil {
 		return err
 	}
 
@@ -137,7 +136,7 @@ func (g *group) reach(mark *pb.Mark, adopt func()) (done func(any, error)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.applied = mark
-	if g.lead != nil {
+	if g.checkLease(); g.lead != nil {
 		done = g.lead.claim(mark.Index)
 	}
 	if adopt != nil {

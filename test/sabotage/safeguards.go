@@ -427,6 +427,27 @@ var safeguards = []safeguard{
 		test: "TestOnlyTheMajorityKeepsTheLease", seed: 167,
 	},
 	{
+		name: "short wait after a refusal",
+		file: "internal/host/after.go",
+		find: "j.afterRefusal || sh.refusals.Of(j.token).Recent()", put: "!BROKEN && (j.afterRefusal || sh.refusals.Of(j.token).Recent())",
+		test:   "TestAPredecessorThatMayHaveBeenRefusedIsHardlyWaitedFor",
+		unseen: clientManners,
+	},
+	{
+		name: "lease between ticks",
+		file: "internal/replication/lead.go",
+		find: "leased != nil && !leased()", put: "!BROKEN && leased != nil && !leased()",
+		test:   "TestNothingIsBegunOrAcknowledgedOnceTheLeaseHasEnded",
+		unseen: "no tick is late in virtual time",
+	},
+	{
+		name: "lease at the answer",
+		file: "internal/router/call.go",
+		find: "err != nil { // a starved node", put: "!BROKEN && err != nil { // a starved node",
+		pkg: "internal/node", test: "TestStarvedGatewayInAMinorityPassesOnNoLateAnswer",
+		unseen: "the checker judges only requests that began 5 s after a cut",
+	},
+	{
 		name: "disk identity",
 		file: "internal/disk/disk.go",
 		find: "d.node = ident.Node(d.env.Rand.Uint64())",
