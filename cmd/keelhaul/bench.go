@@ -22,6 +22,7 @@ func (c *cli) benchCommand() *cobra.Command {
 	config := bench.Config{Workload: bench.Default()}
 	var part, start, out string
 	var mix map[string]int
+	var records *recorder
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Load a Parcelwise cluster, measure it, and check every answer",
@@ -44,7 +45,7 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 			if err != nil {
 				return err
 			}
-			return c.report(result, out)
+			return errors.Join(records.record(result.Summary()), c.report(result, out))
 		},
 	}
 	flags := cmd.Flags()
@@ -63,15 +64,20 @@ the cluster answers. It checks each answer and then each actor's totals, and exi
 	flags.StringVar(&config.Distribution, "distribution", config.Distribution, "of keys: zipf, uniform or hot")
 	flags.IntVar(&config.MaxKeyRate, "max-key-rate", 0, "cap on the busiest shipments' events a second")
 	flags.BoolVar(&config.Touch, "touch", false, "send one event to every active shipment first")
+	flags.IntVar(&config.StateBytes, "state-bytes", 0, "first give every active shipment a manifest of this size")
+	flags.IntVar(&config.PastEvents, "past-events", 0, "first give the busiest shipment so many payments, and the next three a half, a third and a quarter of that")
 	flags.IntVar(&config.Stored, "stored", 0, "shipments that 'bench preload' has stored")
 	flags.Float64Var(&config.ColdPercent, "cold", 0, "percent of events that go to a stored shipment")
 	flags.StringToIntVar(&mix, "mix", nil, "weights; those left out are 0 (default carrier=70,fee=10,payment=15,deadline=5,duplicate=2,read=2)")
 	flags.IntVar(&config.NoteBytes, "note-bytes", config.NoteBytes, "padding in each message")
+	flags.IntVar(&config.MaxNoteBytes, "max-note-bytes", 0, "make the padding uneven, from --note-bytes up to this")
+	flags.BoolVar(&config.RandomIDs, "random-ids", false, "ids in no order, as UUIDs are (default: they count up)")
 	flags.StringVar(&part, "part", "1/1", "this machine's part of the load")
 	flags.StringVar(&config.Run, "run", "", "a new name, the same for all parts (default: a random one)")
 	flags.StringVar(&start, "start", "", "when all parts start, in Unix seconds or RFC 3339")
 	flags.DurationVar(&config.Patience, "patience", time.Minute, "how long to wait without progress, after the load")
 	flags.StringVar(&out, "out", "", "also write the full result, as JSON, to this file")
+	records = newRecorder(cmd)
 	cmd.AddCommand(c.benchPreloadCommand(), c.benchMergeCommand(), c.benchLocalCommand())
 	return cmd
 }
@@ -109,6 +115,7 @@ func (c *cli) benchPreloadCommand() *cobra.Command {
 func (c *cli) benchMergeCommand() *cobra.Command {
 	var out string
 	var healed int64
+	var records *recorder
 	cmd := &cobra.Command{
 		Use:   "merge FILE...",
 		Short: "Add up the results that the parts of a run wrote with --out",
@@ -133,27 +140,34 @@ func (c *cli) benchMergeCommand() *cobra.Command {
 				after := result.RecoveryFrom(time.Unix(healed, 0))
 				fmt.Fprintf(c.log, "After the heal: backlog_s=%.0f charged_s=%.0f slow_s=%.0f\n", after.Backlog.Seconds(), after.Charged.Seconds(), after.Slow.Seconds())
 			}
-			return c.report(result, out)
+			return errors.Join(records.record(result.Summary()), c.report(result, out))
 		},
 	}
 	cmd.Flags().Int64Var(&healed, "healed", 0, "also say how long the run took to recover from this time, in Unix seconds")
 	cmd.Flags().StringVar(&out, "out", "", "also write the merged result to this file")
+	records = newRecorder(cmd)
 	return cmd
 }
 
 // benchLocalCommand is the yardstick behind 'make bench'. Versions are compared
-// by it, so its phases and the keys of its last line must stay as they are.
+// by it, so its standard phases and the keys of its last line must stay as they are.
 func (c *cli) benchLocalCommand() *cobra.Command {
-	var program, data string
+	var program, data, formName string
 	var secure bool
+	var records *recorder
 	cmd := &cobra.Command{
 		Use:   "local",
 		Short: "Run the standard benchmark on a fresh cluster of three local nodes",
 		Long: `Local starts three nodes, loads them first at 20,000 events a second with Zipf
-keys and then to saturation with uniform keys, and removes them again.`,
+keys and then to saturation with uniform keys, and removes them again.
+Each other --form is harsher in one way: see docs/benchmarking.md.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			const nodes = 3
+			form, err := bench.FormNamed(formName)
+			if err != nil {
+				return usageError{err}
+			}
 			cluster, ctx, err := bench.StartLocal(cmd.Context(), program, data, nodes, secure)
 			if err != nil {
 				return err
@@ -168,15 +182,12 @@ keys and then to saturation with uniform keys, and removes them again.`,
 			c.use(cluster.Credentials)
 			founding, cancel := context.WithTimeout(ctx, time.Minute)
 			defer cancel()
-			if _, err := c.found(founding, api.Init{Nodes: nodes}); err != nil {
+			if _, err := c.found(founding, api.Init{Nodes: nodes, RetentionMs: form.Retention.Milliseconds()}); err != nil {
 				return err
 			}
 
-			open, saturated := bench.Default(), bench.Default()
-			open.Rate = 20_000
-			saturated.Distribution = bench.Uniform
 			var results [2]*bench.Result
-			for i, workload := range []bench.Workload{open, saturated} {
+			for i, workload := range []bench.Workload{form.Open, form.Saturated} {
 				fmt.Fprintf(c.log, "\n%s\n", describe(workload))
 				results[i], err = runBench(ctx, bench.Config{Workload: workload, URLs: cluster.URLs, Credentials: cluster.Credentials, Progress: c.log})
 				if err != nil {
@@ -188,12 +199,15 @@ keys and then to saturation with uniform keys, and removes them again.`,
 				writeResult(w, results[1])
 				fmt.Fprintln(w, results[0].Figures("open_"), results[1].Figures("sat_"))
 			})
+			err = errors.Join(err, records.record(map[string]bench.Summary{"open": results[0].Summary(), "saturated": results[1].Summary()}))
 			return errors.Join(err, verdict(results[0]), verdict(results[1]))
 		},
 	}
 	cmd.Flags().StringVar(&program, "program", "bin/parcelwise", "the Parcelwise program")
 	cmd.Flags().StringVar(&data, "data", "data", "where to keep the nodes' data meanwhile; the disk matters")
 	cmd.Flags().BoolVar(&secure, "secure", false, "with TLS and a token, to see what they cost")
+	cmd.Flags().StringVar(&formName, "form", bench.Standard, "one of "+bench.FormNames())
+	records = newRecorder(cmd)
 	return cmd
 }
 

@@ -69,6 +69,10 @@ type Workload struct {
 	EveryFee bool `json:"every_fee,omitempty"`
 	// NoteBytes pads each message.
 	NoteBytes int `json:"note_bytes"`
+	// MaxNoteBytes makes the padding uneven, from NoteBytes up to this. Each doubling is as likely as the next.
+	MaxNoteBytes int `json:"max_note_bytes,omitempty"`
+	// RandomIDs sends ids in no order, as UUIDs come. Otherwise they count up.
+	RandomIDs bool `json:"random_ids,omitempty"`
 
 	// Keys is the number of active shipments, over all parts.
 	Keys         int    `json:"keys"`
@@ -77,6 +81,11 @@ type Workload struct {
 	MaxKeyRate int `json:"max_key_rate,omitempty"`
 	// Touch gives every active shipment one event before the run.
 	Touch bool `json:"touch,omitempty"`
+	// StateBytes makes that event a manifest of this size, which stays in the state. It implies Touch.
+	StateBytes int `json:"state_bytes,omitempty"`
+	// PastEvents gives each part's busiest shipment so many payments before the run, the next
+	// half as many, and so on to the fourth. Half of the run's duplicates then repeat one of those.
+	PastEvents int `json:"past_events,omitempty"`
 
 	// Stored is the number of shipments that [Preload] has made, and ColdPercent
 	// the share of events that go to one of those instead of an active one.
@@ -149,6 +158,7 @@ func (c *Config) Complete() error {
 	c.Patience = cmp.Or(c.Patience, time.Minute)
 	c.Window = cmp.Or(c.Window, c.defaultWindow())
 	c.Connections = cmp.Or(c.Connections, c.Window)
+	c.Touch = c.Touch || c.StateBytes > 0
 	if c.Distribution == Hot {
 		c.Keys = c.Parts
 	}
@@ -179,8 +189,12 @@ func (c *Config) Complete() error {
 		return fmt.Errorf("--distribution must be %s, %s or %s", Zipf, Uniform, Hot)
 	case c.Duration <= 0 || c.Keys < c.Parts:
 		return errors.New("a run needs a --duration, and --keys for every part")
-	case min(c.Rate, c.Window, c.Connections, c.NoteBytes, c.MaxKeyRate, c.Stored) < 0 || min(c.Warmup, c.Patience) < 0:
+	case min(c.Rate, c.Window, c.Connections, c.NoteBytes, c.MaxKeyRate, c.Stored, c.StateBytes, c.PastEvents) < 0 || min(c.Warmup, c.Patience) < 0:
 		return errors.New("rates, counts and times must not be negative")
+	case c.MaxNoteBytes != 0 && (c.NoteBytes == 0 || c.MaxNoteBytes < c.NoteBytes):
+		return errors.New("--max-note-bytes needs --note-bytes of at least 1, and no more than itself")
+	case c.StateBytes > maxStateBytes:
+		return fmt.Errorf("--state-bytes can be at most %d, which is what one message carries", maxStateBytes)
 	case m.events() == 0 && !m.onlyReads() || min(m.Carrier, m.Fee, m.Payment, m.Deadline, m.Duplicate, m.Read) < 0 || max(m.Duplicate, m.Read) > 100:
 		return errors.New("--mix needs some kind of event, no negative weight, and duplicates and reads of at most 100")
 	case c.MaxKeyRate > 0 && (c.Rate == 0 || c.MaxKeyRate*c.Keys < c.Rate):

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"math"
 	"strconv"
 	"time"
 
@@ -16,6 +17,7 @@ const (
 	customsFee   = "customs_fee"
 	payment      = "payment"
 	setDeadline  = "set_deadline"
+	setManifest  = "set_manifest"
 )
 
 const (
@@ -35,6 +37,8 @@ type event struct {
 	number   int32 // which of that shipment's events it is, in sending order
 	status   uint8 // index into statusCodes, for a carrier event
 	cents    int64
+	manifest digest
+	past     bool      // it came before the run
 	due      time.Time // if the run times every fee
 }
 
@@ -66,9 +70,10 @@ func (r *run) newEvent(shipment int, key, name string) *event {
 	r.serial++
 	e := &event{shipment: shipment, Message: client.Message{
 		Type: shipmentType, Key: key, Name: name,
-		ID: r.prefix + strconv.FormatInt(r.serial, 36), Ordering: client.InOrderNew,
+		ID: r.id(), Ordering: client.InOrderNew,
 	}}
-	b := make([]byte, 0, 64+len(r.prefix)+r.NoteBytes)
+	note := r.noteBytes()
+	b := make([]byte, 0, 64+len(r.prefix)+note)
 	switch name {
 	case carrierEvent:
 		e.status = uint8(r.random.IntN(len(statusCodes)))
@@ -84,19 +89,48 @@ func (r *run) newEvent(shipment int, key, name string) *event {
 		due := time.Now().Add(deadlineLead + time.Duration(r.random.Int64N(int64(deadlineLead))))
 		b = strconv.AppendInt(append(b, `{"name":"d`...), r.serial, 36)
 		b = strconv.AppendInt(append(b, `","due_ms":`...), due.UnixMilli(), 10)
+	case setManifest:
+		const before = `{"lines":`
+		b = r.appendManifest(append(b, before...))
+		e.manifest, note = digestOf(b[len(before):]), 0
 	}
-	if r.NoteBytes > 0 {
-		b = append(r.appendNote(append(b, `,"note":"`...)), '"')
+	if note > 0 {
+		b = append(r.appendNote(append(b, `,"note":"`...), note), '"')
 	}
 	e.Body = append(b, '}')
 	return e
 }
 
+// id is that of the latest event.
+func (r *run) id() string {
+	id := strconv.FormatInt(r.serial, 36)
+	if r.RandomIDs {
+		return strconv.FormatUint(r.random.Uint64(), 16) + "-" + r.prefix + id
+	}
+	return r.prefix + id
+}
+
+// noteBytes draws the size of a note.
+func (r *run) noteBytes() int {
+	if r.MaxNoteBytes == 0 {
+		return r.NoteBytes
+	}
+	return int(float64(r.NoteBytes) * math.Pow(float64(r.MaxNoteBytes)/float64(r.NoteBytes), r.random.Float64()))
+}
+
+// meanNoteBytes is the mean of what noteBytes draws.
+func (w Workload) meanNoteBytes() int {
+	if w.MaxNoteBytes <= w.NoteBytes {
+		return w.NoteBytes
+	}
+	return int(float64(w.MaxNoteBytes-w.NoteBytes) / math.Log(float64(w.MaxNoteBytes)/float64(w.NoteBytes)))
+}
+
 // appendNote appends random letters. Notes that were all alike would compress to
 // nothing, and flatter the disk.
-func (r *run) appendNote(b []byte) []byte {
+func (r *run) appendNote(b []byte, n int) []byte {
 	var bits uint64
-	for i := range r.NoteBytes {
+	for i := range n {
 		if i%16 == 0 {
 			bits = r.random.Uint64()
 		}

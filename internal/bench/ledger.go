@@ -16,6 +16,8 @@ const (
 	maxExamples = 20
 	// recentEvents is how far back duplicates reach.
 	recentEvents = 1 << 14
+	// One in so many of the events from before the run is kept for duplicates too.
+	pastSpacing = 64
 )
 
 // shipmentState and accountState are the fields of Parcelwise's states that are checked.
@@ -26,6 +28,7 @@ type shipmentState struct {
 	FeesCents      int64  `json:"fees_cents"`
 	PaidCents      int64  `json:"paid_cents"`
 	DeadlinesFired int64  `json:"deadlines_fired"`
+	Manifest       digest `json:"manifest,omitempty"`
 }
 
 type accountState struct {
@@ -42,12 +45,13 @@ type shipment struct {
 	statusAt        int32 // the number of the latest carrier event
 	status          uint8
 	feesCents, paid int64
+	manifest        digest
 	// numbers is zero when the replies so far are 1 to acked, in any order.
 	numbers uint64
 }
 
 func (s *shipment) want() shipmentState {
-	want := shipmentState{Events: int64(s.acked), Fees: int64(s.fees), FeesCents: s.feesCents, PaidCents: s.paid, DeadlinesFired: int64(s.deadlines)}
+	want := shipmentState{Events: int64(s.acked), Fees: int64(s.fees), FeesCents: s.feesCents, PaidCents: s.paid, DeadlinesFired: int64(s.deadlines), Manifest: s.manifest}
 	if s.statusAt > 0 {
 		want.Status = statusCodes[s.status]
 	}
@@ -77,6 +81,7 @@ type ledger struct {
 	levies    map[int][]levy // by shipment, if the run times every fee
 	recent    []answered     // a ring
 	total     int            // events that have gone into recent
+	past      []answered     // a sample
 	wrong     int64
 	examples  []string
 }
@@ -156,6 +161,12 @@ func (l *ledger) acknowledged(e *event, least int32, ack client.Ack) {
 		s.paid += e.cents
 	case setDeadline:
 		s.deadlines++
+	case setManifest:
+		s.manifest = e.manifest
+		return // too large to keep
+	}
+	if e.past && e.number%pastSpacing == 1 {
+		l.past = append(l.past, answered{e, ack})
 	}
 	l.recent[l.total%recentEvents] = answered{e, ack}
 	l.total++
@@ -179,12 +190,15 @@ func eventsInReply(reply []byte) int32 {
 	return receipt.Events
 }
 
-// recall returns a recent event to send again, if there is one yet.
+// recall returns a recent event, or one from before the run, to send again, if there is one yet.
 func (l *ledger) recall(random *rand.Rand) (answered, bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.total == 0 {
 		return answered{}, false
+	}
+	if len(l.past) > 0 && random.IntN(2) == 0 {
+		return l.past[random.IntN(len(l.past))], true
 	}
 	return l.recent[random.IntN(min(l.total, recentEvents))], true
 }
@@ -212,6 +226,9 @@ func (l *ledger) read(shipment int, key string, least int32, got shipmentState) 
 		l.note("a read of shipment %s showed %d events; it had to show from %d to %d", key, got.Events, least, s.sent)
 		return
 	}
+	if got.Manifest != s.manifest {
+		l.note("a read of shipment %s showed another manifest than it was given", key)
+	}
 	s.seen = max(s.seen, int32(got.Events))
 }
 
@@ -221,7 +238,7 @@ func (l *ledger) settle(shipment int, key string, got shipmentState) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	s := &l.shipments[shipment]
-	if got.Events < int64(max(s.acked, s.seen)) || got.Events > int64(s.sent) || got.Fees < int64(s.fees) || got.FeesCents < s.feesCents || got.PaidCents < s.paid {
+	if got.Events < int64(max(s.acked, s.seen)) || got.Events > int64(s.sent) || got.Fees < int64(s.fees) || got.FeesCents < s.feesCents || got.PaidCents < s.paid || got.Manifest != s.manifest {
 		l.note("shipment %s ended as %s; it was sent %d events, and had acknowledged %s", key, asJSON(got), s.sent, asJSON(s.want()))
 	}
 	account := &l.accounts[l.accountOf(shipment)]

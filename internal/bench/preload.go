@@ -10,8 +10,12 @@ import (
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
-// fillWindow is the most events that a preload or a touch has unanswered.
-const fillWindow = 8192
+const (
+	// fillWindow is the most events that a preload or a touch has unanswered.
+	fillWindow = 8192
+	// pastShipments is how many of a part's shipments get [Workload.PastEvents].
+	pastShipments = 4
+)
 
 // Preload makes this part's share of config.Stored shipments, with one event
 // each, for later runs to draw cold actors from. Their keys and ids are always
@@ -29,7 +33,7 @@ func Preload(ctx context.Context, config Config) error {
 	r.ledger = newLedger(0, true)
 
 	body := []byte(`{"code":"` + statusCodes[0] + `"}`)
-	err = r.fill(ctx, "Stored", (r.Stored-r.Part+r.Parts)/r.Parts, func(i int) bool {
+	err = r.fill(ctx, "Stored", "shipments", (r.Stored-r.Part+r.Parts)/r.Parts, func(i int) bool {
 		key := storedKey(i*r.Parts + r.Part - 1)
 		m := client.Message{Type: shipmentType, Key: key, Name: carrierEvent, ID: "preload", Body: body, Ordering: client.AnyOrder}
 		return r.submit(m, func(ack client.Ack) {
@@ -44,20 +48,57 @@ func Preload(ctx context.Context, config Config) error {
 	return err
 }
 
-// touch gives every active shipment an event, so that all are in memory.
-func (r *run) touch(ctx context.Context) error {
+// prepare sends what comes before the run.
+func (r *run) prepare(ctx context.Context) error {
 	if r.Via != ViaClient { // whose callers may give up, and whose attempts are counted
 		defer func(d driver) { r.driver = d }(r.driver)
 		r.driver = r.cluster
 	}
-	return r.fill(ctx, "Touched", r.picker.keys, func(i int) bool {
-		return r.send(r.newEvent(i, r.shipmentKey(i), carrierEvent), func() {})
+	if r.Touch {
+		if err := r.touch(ctx); err != nil {
+			return err
+		}
+	}
+	if r.PastEvents > 0 {
+		return r.age(ctx)
+	}
+	return nil
+}
+
+// touch gives every active shipment an event, so that all are in memory.
+func (r *run) touch(ctx context.Context) error {
+	name := carrierEvent
+	if r.StateBytes > 0 {
+		name = setManifest
+	}
+	return r.fill(ctx, "Touched", "shipments", r.picker.keys, func(i int) bool {
+		return r.send(r.newEvent(i, r.shipmentKey(i), name), func() {})
 	})
 }
 
-// fill calls send for each of n shipments, as fast as the cluster answers, and waits
+// age gives the busiest shipments their past. It is of payments, whose ids never expire.
+func (r *run) age(ctx context.Context) error {
+	// In each round, shipment i takes one in i+1 of the turns that the first does.
+	const turnsOfFirst = 12
+	var round []int
+	for turn := range turnsOfFirst {
+		for i := range min(pastShipments, r.picker.keys) {
+			if turn%(i+1) == 0 {
+				round = append(round, i)
+			}
+		}
+	}
+	return r.fill(ctx, "Sent", "past events", r.PastEvents*len(round)/turnsOfFirst, func(n int) bool {
+		i := round[n%len(round)]
+		e := r.newEvent(i, r.shipmentKey(i), payment)
+		e.past = true
+		return r.send(e, func() {})
+	})
+}
+
+// fill calls send for each of n things, as fast as the cluster answers, and waits
 // for the last answer. If send reports false, it is called again for the same one.
-func (r *run) fill(ctx context.Context, verb string, n int, send func(i int) bool) error {
+func (r *run) fill(ctx context.Context, verb, things string, n int, send func(i int) bool) error {
 	defer func(w *window) { r.window = w }(r.window)
 	r.window = newWindow(min(r.Window, fillWindow))
 	stuck := func(i int) error {
@@ -65,7 +106,7 @@ func (r *run) fill(ctx context.Context, verb string, n int, send func(i int) boo
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		return fmt.Errorf("the cluster made no progress for %v, at shipment %d of %d", r.Patience, i, n)
+		return fmt.Errorf("the cluster made no progress for %v, after %d of %d %s", r.Patience, i, n, things)
 	}
 
 	start := time.Now()
@@ -81,12 +122,12 @@ func (r *run) fill(ctx context.Context, verb string, n int, send func(i int) boo
 		}
 		if i%1024 == 0 && time.Since(said) >= 2*time.Second {
 			said = time.Now()
-			r.say("%s %d of %d shipments (%.0f/s)", verb, i, n, float64(i)/said.Sub(start).Seconds())
+			r.say("%s %d of %d %s (%.0f/s)", verb, i, n, things, float64(i)/said.Sub(start).Seconds())
 		}
 	}
 	if r.window.drain(ctx, r.Patience) > 0 {
 		return stuck(n)
 	}
-	r.say("%s %d shipments in %v", verb, n, time.Since(start).Round(time.Millisecond))
+	r.say("%s %d %s in %v", verb, n, things, time.Since(start).Round(time.Millisecond))
 	return nil
 }

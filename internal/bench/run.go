@@ -116,10 +116,12 @@ func (r *run) newClient() (*client.Client, error) {
 // events of a stranded shard before they fill the window and hold up the rest.
 func (r *run) pendingBytes() int {
 	const leastPerMessage = 400
+	const manifests = 32 // under way at once, before the run
+	message := leastPerMessage + r.meanNoteBytes()
 	if r.Rate == 0 {
-		return 4 * r.Window * (leastPerMessage + r.NoteBytes)
+		return max(4*r.Window*message, manifests*r.StateBytes)
 	}
-	return max(r.Window/2, 1) * (leastPerMessage + r.NoteBytes)
+	return max(max(r.Window/2, 1)*message, manifests*r.StateBytes)
 }
 
 func (r *run) close() {
@@ -140,10 +142,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	defer context.AfterFunc(ctx, r.cluster.Close)() // in case the load is blocked in it
 	r.picker = newPicker(r.Workload, r.Part)
 	r.ledger = newLedger(r.picker.keys, r.Via == ViaClient)
-	if r.Touch {
-		if err := r.touch(ctx); err != nil {
-			return nil, err
-		}
+	if err := r.prepare(ctx); err != nil {
+		return nil, err
 	}
 	nodes := r.nodeURLs(ctx)
 	start, err := r.awaitStart(ctx)

@@ -2,6 +2,7 @@ package freight_test
 
 import (
 	"math"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestFeesAreChargedToTheAccount(t *testing.T) {
 		freight.Payment{Cents: 400},
 	)
 
-	if got, want := actortest.Read(w, box), (freight.Shipment{Events: 4, Status: "HELD", Fees: 2, FeesCents: 950, PaidCents: 400}); got != want {
+	if got, want := actortest.Read(w, box), (freight.Shipment{Events: 4, Status: "HELD", Fees: 2, FeesCents: 950, PaidCents: 400}); !reflect.DeepEqual(got, want) {
 		t.Errorf("shipment = %+v, want %+v", got, want)
 	}
 	if got, want := actortest.Read(w, acme), (freight.Account{Charges: 2, ChargedCents: 950}); got != want {
@@ -72,7 +73,7 @@ func TestRefusalsChangeNothing(t *testing.T) {
 			if _, err := actortest.Ask(w, box, e); err == nil {
 				t.Error("accepted")
 			}
-			if actortest.Read(w, box) != shipment || actortest.Read(w, acme) != account {
+			if !reflect.DeepEqual(actortest.Read(w, box), shipment) || actortest.Read(w, acme) != account {
 				t.Errorf("left %+v and %+v", actortest.Read(w, box), actortest.Read(w, acme))
 			}
 		})

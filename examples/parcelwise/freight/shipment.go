@@ -23,6 +23,7 @@ var Shipments = actor.Define("shipment",
 	actor.OnQuestion[Payment]("payment", actor.KeepID),
 	actor.OnQuestion[SetDeadline]("set_deadline"),
 	actor.OnQuestion[CancelDeadline]("cancel_deadline"),
+	actor.OnQuestion[SetManifest]("set_manifest"),
 	actor.On[Deadline]("deadline", actor.Internal),
 	actor.OnQuestion[Statement]("statement", actor.Internal),
 )
@@ -35,6 +36,16 @@ type Shipment struct {
 	FeesCents      int64  `json:"fees_cents"`
 	PaidCents      int64  `json:"paid_cents"`
 	DeadlinesFired int64  `json:"deadlines_fired"`
+	Manifest       []Line `json:"manifest,omitempty"`
+}
+
+// Line is one kind of goods in a shipment.
+type Line struct {
+	Marks      string `json:"marks"` // on the packages
+	Goods      string `json:"goods"`
+	Pieces     int64  `json:"pieces"`
+	Grams      int64  `json:"grams"`
+	ValueCents int64  `json:"value_cents"`
 }
 
 // Receipt answers each event with the number that the shipment has now seen.
@@ -90,6 +101,18 @@ func (m Payment) Answer(t *actor.Turn[Shipment]) (Receipt, error) {
 	if err := addCents(&t.State.PaidCents, m.Cents); err != nil {
 		return Receipt{}, err
 	}
+	return t.State.countEvent(), nil
+}
+
+// SetManifest says what the shipment holds.
+type SetManifest struct {
+	Lines []Line `json:"lines"`
+	Note  string `json:"note,omitempty"`
+}
+
+// Answer replaces the manifest.
+func (m SetManifest) Answer(t *actor.Turn[Shipment]) (Receipt, error) {
+	t.State.Manifest = m.Lines
 	return t.State.countEvent(), nil
 }
 
