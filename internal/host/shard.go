@@ -128,8 +128,17 @@ func (sh *shard) rest(a *activation) {
 	a.mailbox = nil
 	a.idleAt = sh.idle.PushBack(a)
 	sh.idleBytes += a.size
-	sh.evictDownTo(sh.MemoryBudget / int64(max(len(*sh.shards.Load()), 1)))
+	share := sh.shardBudget()
+	sh.evictDownTo(share - sh.session.TrimFilter(share/filterPart))
 }
+
+// filterPart is how many times larger a shard's budget is than its filter of ids may grow.
+const filterPart = 2
+
+// shardBudget is each hosted shard's part of the MemoryBudget.
+func (h *Host) shardBudget() int64 { return h.MemoryBudget / int64(max(len(*h.shards.Load()), 1)) }
+
+func (h *Host) filterBudget() int64 { return h.shardBudget() / filterPart }
 
 func (sh *shard) evictDownTo(bytes int64) {
 	for sh.idleBytes > bytes {

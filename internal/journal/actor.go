@@ -22,7 +22,7 @@ type Actor struct {
 	position   ident.Position
 	state      app.State
 	names      names
-	seen       *seen // nil while names has them all
+	misses     int // new ids that the session's filter did not cover, since it last learned from this actor
 
 	unsavedItems unsavedItems
 }
@@ -53,7 +53,7 @@ func (a *Actor) State() app.State { return a.state }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
 func (a *Actor) Bytes() int {
-	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.seen.bytes()
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes)
 }
 
 // lookup reads one of the actor's rows. Only this Actor adds them to unsaved,
@@ -77,17 +77,21 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 
 // Receipt is the answer that a client's id got, or nil if it has had no turn.
 func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
-	if !a.seen.mayHave(id) {
+	covered, mayHave := true, true
+	if !a.names.all { // which lookup would consult
+		covered, mayHave = a.s.ids.check(a.address, id)
+	}
+	if !mayHave {
 		return nil, nil
 	}
 	r := new(pb.Receipt)
 	switch found, err := a.lookup(kindReceipt, id, r); {
 	case found && err == nil:
 		return r, nil
-	case err != nil || a.names.all:
+	case err != nil || covered:
 		return nil, err
 	}
-	return nil, a.learn()
+	return nil, a.missed(id)
 }
 
 // Answer is what a receipt says to its client.

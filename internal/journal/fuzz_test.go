@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
@@ -58,18 +57,5 @@ func TestKeysAreFrozen(t *testing.T) {
 	key := ownerOf(ident.Actor{Type: "shipment", Key: "box"}).key(kindHistory, be32(1), be64(17))
 	if got, want := hex.EncodeToString(key), "273386000000010c736869706d656e742f626f780000000000000011"; got != want {
 		t.Errorf("got %s, want %s", got, want)
-	}
-}
-
-func TestAFilterThatIsFullRulesNothingOut(t *testing.T) {
-	var f filter
-	for i := 0; !f.full; i++ {
-		id := strconv.Itoa(i)
-		if f.add(id); !f.mayHave(id) || !f.mayHave(strconv.Itoa(i/2)) {
-			t.Fatalf("an id is lost after %d", i)
-		}
-	}
-	if !f.mayHave("any") || f.layers != nil {
-		t.Error("a full filter still answers, or still takes memory")
 	}
 }

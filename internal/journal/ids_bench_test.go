@@ -3,6 +3,7 @@
 package journal_test
 
 import (
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -15,6 +16,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
+
+// The default is the most that a shard has on three nodes of 4 GiB.
+var filterMiB = flag.Int64("filter-mib", 42, "the memory of BenchmarkManyIDs's filter of ids")
 
 // BenchmarkManyIDs gives one actor more and more ids to keep for life. At each size a new
 // host takes over, and the actor gets 200,000 new ones. It times the host's part in those
@@ -36,7 +40,10 @@ func benchmarkManyIDs(b *testing.B, id func(n int) string) {
 	defer d.Close()
 	log := &soloLog{b: b, db: d.DB}
 	takeOver := func() *journal.Actor {
-		s, err := journal.Fence(b.Context(), journal.Config{Log: log, DB: d.DB, Node: "n1", Retention: week, Fail: d.Fail})
+		s, err := journal.Fence(b.Context(), journal.Config{
+			Log: log, DB: d.DB, Node: "n1", Retention: week, Fail: d.Fail,
+			FilterBudget: func() int64 { return *filterMiB << 20 },
+		})
 		check(b, err)
 		a, err := s.Activate(box)
 		check(b, err)

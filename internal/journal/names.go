@@ -18,7 +18,7 @@ const maxNames = 128
 // to say "no": it searches each write buffer, and then a Bloom filter on each
 // level, which for a week of ids are too large to stay in memory. Most actors
 // have few rows, and this answers for them. One that outgrows it has none, and
-// relies on [seen].
+// relies on the [idFilter].
 type names struct {
 	hashes []byte // never changed in place: a turn in flight may hold them
 	all    bool   // every row is in hashes

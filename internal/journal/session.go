@@ -42,6 +42,8 @@ type Config struct {
 	// Reads, unless nil, has a place for each read that may be under way on the node. A row
 	// is in memory before its size is known, so this is all that bounds those.
 	Reads chan struct{}
+	// FilterBudget is the bytes that the filter of busy actors' ids may take just now; 1 MiB if nil.
+	FilterBudget func() int64
 }
 
 // Session is one host's hold on a shard, from its fence to the first doubt.
@@ -58,6 +60,7 @@ type Session struct {
 
 	activations atomic.Uint64
 	backlog     atomic.Int64
+	ids         *idFilter
 
 	mu          sync.Mutex
 	backupEpoch uint64
@@ -91,7 +94,7 @@ func Fence(ctx context.Context, c Config) (*Session, error) {
 	s := &Session{
 		Config: c, desc: desc, token: ident.Token(meta.Token),
 		born: time.Now(), bornAge: time.Duration(meta.AgeMs) * time.Millisecond,
-		restored: meta.Restored, backupEpoch: meta.BackupEpoch, unsaved: map[string]*pb.Write{},
+		restored: meta.Restored, backupEpoch: meta.BackupEpoch, unsaved: map[string]*pb.Write{}, ids: newIDFilter(),
 	}
 	s.ctx, s.end = context.WithCancelCause(c.Log.Context())
 	return s, nil

@@ -70,7 +70,7 @@ func (d *Draft) consume(t *Turn) error {
 		}
 		t.Receipt = receipt
 		d.put(kindReceipt, r.Id, receipt)
-		d.actor.seen.add(r.Id)
+		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
 		d.receive(r.From, t.Number, t.Parked)
