@@ -5,23 +5,27 @@
 # the population under DATA, once. "hold" restarts the nodes on that data, holds the
 # target's rate, and prints the figures, the worst seconds, what the nodes used and a
 # profile. It can be repeated, and the data grows. Needs make build, curl and jq.
+# PARCELWISE is the nodes' program, with its keelhaul beside it, and KEELHAUL the one that makes the load.
 set -euo pipefail
 step=${1:?usage: bench/full.sh preload|hold}
 : "${DATA:=data/full}" "${STORED:=40000000}" "${ACTIVE:=2000000}" "${RATE:=80000}" "${SECS:=900}" "${NOTE_BYTES:=100}"
 : "${SERVER_CPUS:=0-23}" "${LOAD_CPUS:=24-31}" "${NET:=127.0.1}" "${MIN_FREE_GIB:=6}"
-export KEELHAUL_URL=http://$NET.1:7700
+: "${PARCELWISE:=bin/parcelwise}" "${KEELHAUL:=bin/keelhaul}"
+export KEELHAUL_URL=https://$NET.1:7700 KEELHAUL_CA=$DATA/keys/ca.crt KEELHAUL_TOKEN_FILE=$DATA/keys/admin.token
+operator=${PARCELWISE%/*}/keelhaul
 mkdir -p "$DATA"
+[ -e "$DATA/keys" ] || env -u KEELHAUL_CA -u KEELHAUL_TOKEN_FILE "$operator" keys new "$DATA/keys" >/dev/null 2>&1
 
 nodes=()
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null' EXIT
 for n in 1 2 3; do
-  taskset -c "$SERVER_CPUS" bin/parcelwise serve --insecure --name "n$n" --machine "m$n" --data "$DATA/n$n" \
+  taskset -c "$SERVER_CPUS" "$PARCELWISE" serve --keys "$DATA/keys" --name "n$n" --machine "m$n" --data "$DATA/n$n" \
     --http "$NET.$n:7700" --listen "$NET.$n:7400" --join "$NET.1:7400" --pprof "$NET.$n:6060" >"$DATA/n$n.log" 2>&1 &
   nodes+=($!)
 done
-[ -e "$DATA/founded" ] || { bin/keelhaul init --nodes 3 --wait 1m >/dev/null && touch "$DATA/founded"; }
-fetch() { curl -fs --noproxy '*' "$@"; }
-for n in 1 2 3; do fetch --retry 90 --retry-delay 1 --retry-all-errors "http://$NET.$n:7700/readyz" >/dev/null; done
+[ -e "$DATA/founded" ] || { "$operator" init --nodes 3 --wait 1m >/dev/null && touch "$DATA/founded"; }
+fetch() { curl -fs --noproxy '*' --cacert "$KEELHAUL_CA" --oauth2-bearer "$(<"$KEELHAUL_TOKEN_FILE")" "$@"; }
+for n in 1 2 3; do fetch --retry 90 --retry-delay 1 --retry-all-errors "https://$NET.$n:7700/readyz" >/dev/null; done
 
 free_gib() { df -BG --output=avail "$DATA" | tr -dc 0-9; }
 kept_mb() { { du -sc -BMB "$DATA"/n? 2>/dev/null || true; } | awk 'END { print $1 + 0 }'; }
@@ -29,7 +33,7 @@ written_mb() { for pid in "${nodes[@]}"; do cat "/proc/$pid/io"; done | awk '$1 
 
 # load runs keelhaul bench, and gives up rather than fill the disk.
 load() {
-  GOGC=400 taskset -c "$LOAD_CPUS" bin/keelhaul bench "$@" --stored "$STORED" >"$DATA/load.log" 2>&1 &
+  GOGC=400 taskset -c "$LOAD_CPUS" "$KEELHAUL" bench "$@" --stored "$STORED" >"$DATA/load.log" 2>&1 &
   local pid=$!
   while kill -0 $pid 2>/dev/null; do
     [ "$(free_gib)" -ge "$MIN_FREE_GIB" ] || { echo "stopped: less than $MIN_FREE_GIB GiB of disk is free" && exit 1; }
@@ -59,7 +63,7 @@ settle() {
 }
 
 hold() {
-  { sleep $((SECS * 3 / 4)) && fetch "http://$NET.1:6060/debug/pprof/profile?seconds=$((SECS / 20 + 1))" -o "$DATA/cpu.prof"; } &
+  { sleep $((SECS * 3 / 4)) && fetch "https://$NET.1:6060/debug/pprof/profile?seconds=$((SECS / 20 + 1))" -o "$DATA/cpu.prof"; } &
   load --rate "$RATE" --duration "${SECS}s" --warmup 5s --keys "$ACTIVE" --touch --max-key-rate 200 --cold 1 \
     --note-bytes "$NOTE_BYTES" --out "$DATA/result.json"
   jq -r '
