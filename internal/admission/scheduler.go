@@ -63,6 +63,17 @@ func (s *scheduler) pass(t *Task) bool {
 	return false
 }
 
+// hopeless reports whether a request is to be refused on arrival, because it would probably wait
+// for more than half of [MaxWait]. That is only for a gateway's own. Other nodes' are limited by
+// their windows, in which a quick refusal would only make room for the next.
+func (s *scheduler) hopeless(t *Task, now time.Time) bool {
+	if !t.Unparsed {
+		return false
+	}
+	f := s.foreground[t.Class].flows[t.Flow]
+	return f != nil && f.unparsed.expectedWait(now) > MaxWait/2
+}
+
 // add has a task wait.
 func (s *scheduler) add(t *Task, now time.Time) {
 	t.queued = now

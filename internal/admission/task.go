@@ -43,6 +43,7 @@ type Task struct {
 	Start func(waited time.Duration, refusal *api.Error)
 
 	queued time.Time
+	place  int // in its list, on arrival
 	next   *Task
 }
 
@@ -70,7 +71,10 @@ var (
 )
 
 // fifo is a list of tasks. The zero value is empty.
-type fifo struct{ head, tail *Task }
+type fifo struct {
+	head, tail *Task
+	length     int
+}
 
 func (f *fifo) push(t *Task) {
 	if f.head == nil {
@@ -78,13 +82,24 @@ func (f *fifo) push(t *Task) {
 	} else {
 		f.tail.next = t
 	}
-	f.tail = t
+	f.length++
+	f.tail, t.place = t, f.length
 }
 
 func (f *fifo) pop() *Task {
 	t := f.head
+	f.length--
 	if f.head, t.next = t.next, nil; f.head == nil {
 		f.tail = nil
 	}
 	return t
+}
+
+// expectedWait is how long a newcomer would wait, if the list goes on at the pace at which its head
+// has moved up. It is zero until the head has waited long enough to tell.
+func (f *fifo) expectedWait(now time.Time) time.Duration {
+	if f.head == nil || now.Sub(f.head.queued) < longWait {
+		return 0
+	}
+	return now.Sub(f.head.queued) * time.Duration(f.length) / time.Duration(f.head.place)
 }
