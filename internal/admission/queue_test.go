@@ -71,7 +71,7 @@ func TestAFloodIsRefusedInTimeReportedAndForgotten(t *testing.T) {
 func TestARequestWithNoTimeLeftIsNoSignOfOverload(t *testing.T) {
 	inDebt(t, nil, func(t *testing.T, q *Queue, _ *atomic.Int64) {
 		hasty := func() *api.Error {
-			_, refusal := q.Wait(t.Context(), Task{Cost: spareCost + 1, Deadline: time.Now()})
+			_, refusal := q.Wait(t.Context(), Task{Cost: smallCost + 1, Deadline: time.Now()})
 			synctest.Wait()
 			return refusal
 		}
@@ -145,7 +145,7 @@ func TestLargeWorkWaitsForItsOwnCostAndNobodyElseDoes(t *testing.T) {
 		}()
 		for range 100 {
 			time.Sleep(10 * time.Millisecond)
-			light := Task{Flow: Flow{Caller: api.Caller{Token: "light"}}, Cost: spareCost + 1}
+			light := Task{Flow: Flow{Caller: api.Caller{Token: "light"}}, Cost: smallCost + 1}
 			if waited, refusal := q.Wait(t.Context(), light); refusal != nil || waited > 20*time.Millisecond {
 				t.Errorf("a light caller waited %v, and got %v", waited, refusal)
 				break

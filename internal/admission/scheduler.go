@@ -11,11 +11,10 @@ const (
 	// through in roundTarget, or a spell of cheap work would open the door to a flood.
 	minQuantum, maxQuantumPerCore = 16, 128
 
-	// spareCost is what idle flows may start in a round beyond its quantum.
-	spareCost = 4
+	// smallCost is the most that a small task costs. Idle flows may start that much in a round, beyond its quantum.
+	smallCost = 4
 
-	// MaxWait is how long a client's task may wait. It is refused then and not on arrival, since
-	// to answer at once would only bring a caller that ignores Retry-After straight back.
+	// MaxWait is how long a client's task may wait.
 	MaxWait = 500 * time.Millisecond
 
 	// promisedWeight is how many times the clients' share promised work gets, when both wait.
@@ -64,10 +63,13 @@ func (s *scheduler) pass(t *Task) bool {
 }
 
 // hopeless reports whether a request is to be refused on arrival, because it would probably wait
-// for more than half of [MaxWait]. That is only for a gateway's own. Other nodes' are limited by
-// their windows, in which a quick refusal would only make room for the next.
+// for more than half of [MaxWait].
+//
+// A quick refusal frees the caller's connection, or its place in a window, for its next request.
+// So it is only for large requests at their gateway. To refuse a small one takes a third of the
+// time that it takes to serve it, and a flood of those is better held.
 func (s *scheduler) hopeless(t *Task, now time.Time) bool {
-	if !t.Unparsed {
+	if !t.Unparsed || t.Cost <= smallCost {
 		return false
 	}
 	f := s.foreground[t.Class].flows[t.Flow]
@@ -121,7 +123,7 @@ func (s *scheduler) endRound(r round) (refused []*Task) {
 	} else {
 		s.credit = s.quantum
 	}
-	s.limited, s.spare = false, spareCost
+	s.limited, s.spare = false, smallCost
 
 	for class := range Background {
 		s.foreground[class].expire(

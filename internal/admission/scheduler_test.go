@@ -44,7 +44,7 @@ func argument[T any](d *datadriven.TestData, name string, otherwise T, parse fun
 }
 
 func (p *player) submit(d *datadriven.TestData) string {
-	passed, n := 0, argument(d, "n", 1, strconv.Atoi)
+	passed, refused, n := 0, 0, argument(d, "n", 1, strconv.Atoi)
 	for i := range n {
 		through := ident.Node(i % argument(d, "nodes", 1, strconv.Atoi))
 		t := &Task{Flow: Flow{Node: through, Caller: api.Caller{Token: d.CmdArgs[0].Key}}, Cost: argument(d, "cost", 1, strconv.Atoi), Unparsed: d.HasArg("unparsed")}
@@ -58,11 +58,17 @@ func (p *player) submit(d *datadriven.TestData) string {
 		}
 		if p.pass(t) {
 			passed++
+		} else if p.hopeless(t, p.now) {
+			refused++
 		} else {
 			p.add(t, p.now)
 		}
 	}
-	return fmt.Sprintf("%d started at once, %d wait", passed, n-passed)
+	said := fmt.Sprintf("%d started at once, %d wait", passed, n-passed-refused)
+	if refused > 0 {
+		said += fmt.Sprintf(", %d refused", refused)
+	}
+	return said
 }
 
 func (p *player) rounds(d *datadriven.TestData) string {
