@@ -142,4 +142,6 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [110](110-a-review-of-the-overload-tests.md) A review of the tests that this work changed: what was restored, and what is still looser.
 - [111](111-late-answers-in-a-flood.md) Late answers in a flood of costly handlers: a cost for each handler, and runs that wait in the queue.
 - [112](112-the-campaign-after-hostile-work-and-overload.md) The campaign after this work: what it found, and the heals that still miss 15 s.
+- [113](113-when-to-refuse.md) When to refuse: a prompt 429 is nearly free for a batch, and costs single sends a third of the rate.
+- [114](114-shares-and-time-outs.md) Shares and time-outs on a slow machine.
 - [116](116-a-lease-that-was-read-too-seldom.md) A lease that was read too seldom: how a starved node answered 5.8 s after a cut.
