@@ -116,7 +116,14 @@ type Ack struct {
 type State struct {
 	Position ident.Position  `json:"position"`
 	State    json.RawMessage `json:"state"`
-	Host     string          `json:"-"` // for [HeaderHost]
+}
+
+// ReadResult is to a read of state what [Result] is to a send.
+type ReadResult struct {
+	State  State
+	Err    *Error
+	Waited time.Duration
+	Host   string
 }
 
 // Outcome is what a turn did with its message.

@@ -59,16 +59,10 @@ func (f *fake) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	}
 }
 
-func (f *fake) Read(ctx context.Context, a ident.Actor) (api.State, error) {
-	if a.Key == "silent" {
-		<-ctx.Done()
-		return api.State{}, ctx.Err()
+func (f *fake) Read(a ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {
+	if state, _ := json.Marshal(a.Key); a.Key != "silent" {
+		done(api.ReadResult{State: api.State{Position: 1, State: state}, Err: failure(a.Key)})
 	}
-	if err := failure(a.Key); err != nil {
-		return api.State{}, err
-	}
-	state, err := json.Marshal(a.Key)
-	return api.State{Position: 1, State: state}, err
 }
 
 func (f *fake) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (h api.History, _ error) {

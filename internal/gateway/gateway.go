@@ -30,7 +30,8 @@ type Actors interface {
 	// Send never blocks. It calls done exactly once, perhaps before it returns
 	// and perhaps a little after the deadline.
 	Send(s *api.Send, deadline time.Time, done func(api.Result))
-	Read(ctx context.Context, a ident.Actor) (api.State, error)
+	// Read does likewise.
+	Read(a ident.Actor, who api.Caller, deadline time.Time, done func(api.ReadResult))
 	History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (api.History, error)
 }
 

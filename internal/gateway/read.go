@@ -3,7 +3,9 @@ package gateway
 import (
 	"net/url"
 	"strconv"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -26,18 +28,38 @@ func (g *Gateway) read(x *exchange) error {
 	if err := g.admit(x, 0); err != nil {
 		return err
 	}
-	ctx, cancel := x.workContext()
-	defer cancel()
-	state, err := g.Actors.Read(ctx, x.actor)
-	if err != nil {
-		return err
+	result := g.readState(x)
+	x.waited += result.Waited
+	if x.nameHost(result.Host); result.Err != nil {
+		return result.Err
 	}
-	x.nameHost(state.Host)
+	state := result.State
 	body := parts{last: append(make([]byte, 0, ackBytes+min(len(state.State), firstRead)), `{"position":`...)}
 	body.last = append(strconv.AppendUint(body.last, uint64(state.Position), 10), `,"state":`...)
 	body.addJSON(state.State)
 	x.respondInParts(body, "}\n")
 	return nil
+}
+
+var errReadTimedOut = api.Errorf(api.CodeUnavailable, "the actor's host did not answer in time; retry")
+
+// readState waits for the actor's state, for as long as the cluster may work on it.
+func (g *Gateway) readState(x *exchange) api.ReadResult {
+	answered := make(chan api.ReadResult, 1)
+	g.Actors.Read(x.actor, x.caller, x.work, func(r api.ReadResult) {
+		if !x.memory.hasRoom(len(r.State.State)) {
+			r = api.ReadResult{Err: admission.ErrMemory}
+		}
+		answered <- r
+	})
+	timer := time.NewTimer(time.Until(x.work))
+	defer timer.Stop()
+	select {
+	case r := <-answered:
+		return r
+	case <-timer.C:
+		return api.ReadResult{Err: errReadTimedOut}
+	}
 }
 
 // history serves GET /v1/actors/{type}/{key}/history. Pages join up without a

@@ -142,7 +142,7 @@ func New(c Config) *Host {
 		h.services[name] = newService(s)
 	}
 	h.quit, h.stop = context.WithCancel(context.Background())
-	h.workers.idle = make(chan *activation)
+	h.workers.idle = make(chan task)
 	h.shards.Store(new([]*shard))
 	h.edited = make(chan struct{})
 	h.metrics = newMetrics(h)

@@ -14,37 +14,102 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/quarantine"
+	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
-// Read returns an actor's state, with every turn committed before the call. It
-// does not activate the actor.
-func (h *Host) Read(ctx context.Context, a ident.Actor) (api.State, error) {
-	typ := h.Types[a.Type]
-	if typ == nil && h.shardOf(a.Slice()) != nil {
-		return api.State{}, errUnknownType(a)
+// Read gives done an actor's state, with every turn committed before the call. It
+// does not activate the actor. It never blocks, and done must not either.
+//
+// Reads are as frequent as sends, so one has no goroutine, context or timer of its own. It
+// waits for the barrier as a callback, and only then takes a worker.
+func (h *Host) Read(a ident.Actor, who api.Caller, deadline time.Time, done func(api.State, error)) {
+	sh := h.shardOf(a.Slice())
+	if sh == nil {
+		done(api.State{}, ErrNotHost)
+	} else if h.Types[a.Type] == nil {
+		done(api.State{}, errUnknownType(a))
+	} else if held, err := h.AdmitRead(who, false); err != nil {
+		done(api.State{}, err)
+	} else {
+		r := &stateRead{shard: sh, actor: a, deadline: deadline, held: held, done: done}
+		sh.session.Log.AfterBarrier(deadline, r.start)
 	}
-	type head struct {
-		position ident.Position
-		state    app.State
+}
+
+// stateRead is a read of an actor's state, from its admission to its answer.
+type stateRead struct {
+	shard    *shard
+	actor    ident.Actor
+	deadline time.Time
+	barred   error           // why the barrier was not passed
+	held     admission.Claim // what it was admitted at
+	work     admission.Claim // on the workspace
+	done     func(api.State, error)
+}
+
+func (r *stateRead) start(barred error) {
+	if r.barred = barred; !r.shard.workers.start(r) {
+		go r.answer(api.State{}, ErrNotHost)
 	}
-	found, err := readFrom(ctx, h, a.Slice(), func(s *journal.Session) (found head, size int, err error) {
-		found.position, found.state, err = s.Read(ctx, a)
-		return found, len(found.state.Data), err
+}
+
+func (r *stateRead) perform(w *worker) bool {
+	sh := r.shard
+	if r.barred != nil {
+		r.answer(api.State{}, readError(r.barred))
+		return true
+	}
+	var position ident.Position
+	state, err := readWithRoom(sh.quit, r.deadline, sh.Host, &r.work, func() (state app.State, size int, err error) {
+		position, state, err = sh.session.ReadApplied(r.actor)
+		return state, len(state.Data), err
 	})
 	if err != nil {
-		return api.State{}, err
+		r.answer(api.State{}, err)
+		return true
 	}
-	shown, err := h.view(&quarantine.Call{
-		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: typ.Name}, Input: app.Input{Actor: a, State: found.state}},
-		Number: uint64(found.position),
-	}, "state")
-	return api.State{Position: found.position, State: shown.Output.Reply}, err
+	w.call = quarantine.Call{
+		Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.View, Name: r.actor.Type}, Input: app.Input{Actor: r.actor, State: state}},
+		Number: uint64(position),
+	}
+	shown, err := w.run(sh, r)
+	if err == errOverran {
+		return false
+	} else if err != nil && sh.session.Context().Err() != nil {
+		err = ErrNotHost // a sandbox's call ends with the session
+	} else {
+		shown, err = sh.checkView(r.actor, "state", shown, err)
+	}
+	r.answer(api.State{Position: position, State: shown.Output.Reply}, err)
+	return true
+}
+
+func (r *stateRead) hangs(int) {}
+
+func (r *stateRead) takeOver(why error) {
+	if why == errOverran {
+		why = sandbox.Failuref(sandbox.Overran, "it ran for more than %v", r.shard.TurnTimeout)
+	}
+	_, err := r.shard.checkView(r.actor, "state", sandbox.Return{}, why)
+	r.answer(api.State{}, err)
+	r.shard.workers.work(nil)
+}
+
+func (r *stateRead) answer(state api.State, err error) {
+	r.held.Release()
+	r.done(state, err)
+	r.work.Release() // only now has the state been counted by whoever takes it on
 }
 
 // view has the application turn something of an actor's into JSON for a reader.
 func (h *Host) view(c *quarantine.Call, what string) (sandbox.Return, error) {
 	shown, err := h.Quarantine.Await(h.quit, c, h.TurnTimeout)
+	return h.checkView(c.Input.Actor, what, shown, err)
+}
+
+// checkView passes on what a view has shown, or says to the reader why it cannot.
+func (h *Host) checkView(a ident.Actor, what string, shown sandbox.Return, err error) (sandbox.Return, error) {
 	size := len(shown.Output.Reply)
 	for _, item := range shown.Items {
 		size += len(item)
@@ -59,11 +124,11 @@ func (h *Host) view(c *quarantine.Call, what string) (sandbox.Return, error) {
 	case h.quit.Err() != nil:
 		return sandbox.Return{}, ErrNotHost
 	case sandbox.Is(err, sandbox.NewerState):
-		return sandbox.Return{}, h.errOutdated(c.Input.Actor, err)
+		return sandbox.Return{}, h.errOutdated(a, err)
 	case sandbox.Is(err, sandbox.Overran): // as it may on a starved machine
 		code = api.CodeUnavailable
 	}
-	return sandbox.Return{}, api.Errorf(code, "the %s of %s cannot be shown: %v", what, c.Input.Actor, err)
+	return sandbox.Return{}, api.Errorf(code, "the %s of %s cannot be shown: %v", what, a, err)
 }
 
 var outcomes = map[pb.Outcome]api.Outcome{
@@ -105,44 +170,51 @@ func showTurn(position ident.Position, r *pb.Record) api.Turn {
 	return t
 }
 
-// readFrom runs a read on the session that holds a slice, and has what it finds counted
-// until ctx ends. If there is no room for that, it drops it, waits, and reads again.
-func readFrom[T any](ctx context.Context, h *Host, slice ident.Slice, read func(*journal.Session) (found T, size int, err error)) (T, error) {
-	var nothing T
+// readFrom runs a read on the session that holds a slice, and has what it finds counted until ctx ends.
+func readFrom[T any](ctx context.Context, h *Host, slice ident.Slice, read func(*journal.Session) (found T, size int, err error)) (found T, err error) {
 	sh := h.shardOf(slice)
 	if sh == nil {
-		return nothing, ErrNotHost
+		return found, ErrNotHost
+	}
+	deadline, ok := ctx.Deadline()
+	if !ok {
+		deadline = time.Now().Add(api.DefaultTimeout)
 	}
 	var work admission.Claim
+	found, err = readWithRoom(ctx, deadline, h, &work, func() (T, int, error) { return read(sh.session) })
+	keep(ctx, work)
+	return found, err
+}
+
+// readWithRoom has a claim count what a read finds. If there is no room for that, it drops it,
+// waits, and reads again. After an error the claim is empty.
+func readWithRoom[T any](ctx context.Context, deadline time.Time, h *Host, work *admission.Claim, read func() (found T, size int, err error)) (T, error) {
+	var nothing T
 	for {
-		found, size, err := read(sh.session)
+		found, size, err := read()
 		if err != nil {
 			work.Release()
 			return nothing, readError(err)
 		}
-		if h.workspace.reserve(&work, nil, size) {
-			h.charge(ctx, admission.Client, size)
-			keep(ctx, work)
+		if h.workspace.reserve(work, nil, size) {
+			if size > covered {
+				paying, cancel := context.WithDeadline(ctx, deadline)
+				h.charge(paying, admission.Client, size)
+				cancel()
+			}
 			return found, nil
 		}
 		// It waits for half of the time that it has, so that it can still be served, or told why not.
-		patience, cancel := context.WithTimeout(ctx, halfOfTimeLeft(ctx))
-		room := h.workspace.wait(patience, admission.Client, &work, nil, size)
+		patience, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
+		room := h.workspace.wait(patience, admission.Client, work, nil, size)
 		if cancel(); !room {
 			return nothing, h.shed()
 		}
 	}
 }
 
-func halfOfTimeLeft(ctx context.Context) time.Duration {
-	if deadline, ok := ctx.Deadline(); ok {
-		return time.Until(deadline) / 2
-	}
-	return api.DefaultTimeout / 2
-}
-
 func readError(err error) error {
-	if errors.Is(err, journal.ErrEnded) {
+	if errors.Is(err, journal.ErrEnded) || errors.Is(err, replication.ErrLeadOver) {
 		return ErrNotHost
 	}
 	return api.Errorf(api.CodeUnavailable, "the actor's host could not reach a majority of its replicas in time; retry")

@@ -69,7 +69,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		// That there was room is enough. Slow actors must not hold it for what they may never write.
 		a.shard.workspace.settle(&j.work, &a.working, given)
 	}
-	out, err := w.run(a, j, app.Input{
+	out, err := w.handle(a, j, app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: a.shard.Env.Rand,
 	})

@@ -15,41 +15,58 @@ import (
 // maxIdleWorkers are kept, because a new goroutine pays to grow its stack.
 const maxIdleWorkers = 256
 
-// workers has one goroutine for each activation with something to do, so that no
-// actor ever waits for another. Admission is what bounds their number.
-type workers struct {
-	idle    chan *activation
-	resting atomic.Int32
-	all     sync.WaitGroup
+// task is what a worker is started for: an activation's mailbox, or a read of state.
+type task interface {
+	// perform reports false if the application overran, and the worker was replaced.
+	perform(*worker) bool
 }
 
-func (p *workers) start(a *activation) {
+// workers has one goroutine for each task, so that no actor ever waits for another.
+// Admission is what bounds their number.
+type workers struct {
+	idle    chan task
+	resting atomic.Int32
+	all     sync.WaitGroup
+
+	mu     sync.RWMutex // orders start and close
+	closed bool
+}
+
+// start reports false if the host has closed.
+func (p *workers) start(t task) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	if p.closed {
+		return false
+	}
 	select {
-	case p.idle <- a:
+	case p.idle <- t:
 	default:
 		p.all.Add(1)
-		go p.work(a)
+		go p.work(t)
 	}
+	return true
 }
 
 func (p *workers) close() {
+	p.mu.Lock()
+	p.closed = true
+	p.mu.Unlock()
 	close(p.idle)
 	p.all.Wait()
 }
 
-func (p *workers) work(a *activation) {
+func (p *workers) work(t task) {
 	w := new(worker)
-	for ; a != nil; a = p.rest() {
-		for j := a.next(); j != nil; j = a.next() {
-			if !w.take(a, j) {
-				return // its successor has its place in all
-			}
+	for ; t != nil; t = p.rest() {
+		if !t.perform(w) {
+			return // its successor has its place in all
 		}
 	}
 	p.all.Done()
 }
 
-func (p *workers) rest() *activation {
+func (p *workers) rest() task {
 	defer p.resting.Add(-1)
 	if p.resting.Add(1) > maxIdleWorkers {
 		return nil
@@ -57,34 +74,38 @@ func (p *workers) rest() *activation {
 	return <-p.idle
 }
 
-// worker runs handlers on its own goroutine, with an alarm set.
+// worker calls the application on its own goroutine, with an alarm set.
 //
 // Go cannot stop a goroutine. So when the alarm goes off, its goroutine becomes
-// the worker and the old one is abandoned. That is safe because a handler is
+// the worker and the old one is abandoned. That is safe because the application is
 // given bytes that it may not change, and returns bytes that are then ignored.
 type worker struct {
 	alarm *time.Timer
 	// What is running, for the alarm.
-	activation *activation
-	job        *job
-	call       quarantine.Call
+	call  quarantine.Call
+	shard *shard
+	owner callOwner
 }
 
-var errOverran = errors.New("the handler overran")
+// callOwner is a turn or a read, as a worker needs it if its call does not return.
+type callOwner interface {
+	// hangs is told +1 when the call overruns, and -1 if it returns after all.
+	hangs(delta int)
+	// takeOver fails the call, and carries on in place of the goroutine that made it.
+	takeOver(why error)
+}
 
-func (w *worker) run(a *activation, j *job, in app.Input) (out app.Output, err error) {
-	sh, ctx := a.shard, a.shard.session.Context()
-	if j.slow = sh.hung.bars(a.actor, j); j.slow {
-		return app.Output{}, errors.New("it is still running from an earlier try")
-	}
-	w.activation, w.job = a, j
-	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, in)
+var errOverran = errors.New("the application overran")
+
+// run makes w.call. After errOverran, the owner is another goroutine's.
+func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
+	ctx := sh.session.Context()
 	if r, diverted, err := sh.Quarantine.Divert(ctx, &w.call, sh.TurnTimeout); diverted {
-		j.slow = sandbox.Is(err, sandbox.Overran)
 		w.forget()
-		return r.Output, err
+		return r, err
 	}
 
+	w.shard, w.owner = sh, owner
 	if w.alarm == nil {
 		w.alarm = time.AfterFunc(sh.TurnTimeout, w.overrun)
 	} else {
@@ -95,36 +116,60 @@ func (w *worker) run(a *activation, j *job, in app.Input) (out app.Output, err e
 		switch {
 		case !w.alarm.Stop():
 			w.countHung(-1)
-			out, err = app.Output{}, errOverran
+			r, err = sandbox.Return{}, errOverran
 		case !returned: // nothing can stop runtime.Goexit
-			go w.replace(sandbox.ErrGoexit)
+			go owner.takeOver(sandbox.ErrGoexit)
 		default:
 			w.forget()
 		}
 	}()
-	r, err := sh.Quarantine.Run(ctx, &w.call)
+	r, err = sh.Quarantine.Run(ctx, &w.call)
 	returned = true
-	return r.Output, err
+	return r, err
 }
 
-// forget keeps an idle worker from holding on to its last message.
+// forget keeps an idle worker from holding on to its last call.
 func (w *worker) forget() { *w = worker{alarm: w.alarm} }
 
 func (w *worker) overrun() {
-	w.job.slow = true
 	w.countHung(+1)
-	w.replace(fmt.Errorf("it ran for more than %v; a turn must not wait", w.activation.shard.TurnTimeout))
+	w.owner.takeOver(errOverran)
 }
 
 func (w *worker) countHung(delta int) {
-	a := w.activation
-	a.shard.hung.count(a.actor, w.job, delta)
-	a.shard.Quarantine.Abandon(&w.call, delta)
+	w.owner.hangs(delta)
+	w.shard.Quarantine.Abandon(&w.call, delta)
 }
 
-// replace fails the job, and carries on in place of the goroutine that was running it.
-func (w *worker) replace(why error) {
-	a, j := w.activation, w.job
+func (a *activation) perform(w *worker) bool {
+	for j := a.next(); j != nil; j = a.next() {
+		if !w.take(a, j) {
+			return false
+		}
+	}
+	return true
+}
+
+// handle runs a job's handler.
+func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error) {
+	if j.slow = a.shard.hung.bars(a.actor, j); j.slow {
+		return app.Output{}, errors.New("it is still running from an earlier try")
+	}
+	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, in)
+	r, err := w.run(a.shard, j)
+	if sandbox.Is(err, sandbox.Overran) { // in a sandbox
+		j.slow = true
+	}
+	return r.Output, err
+}
+
+func (j *job) hangs(delta int) { j.to.shard.hung.count(j.to.actor, j, delta) }
+
+func (j *job) takeOver(why error) {
+	a := j.to
+	if why == errOverran {
+		j.slow, why = true, fmt.Errorf("it ran for more than %v; a turn must not wait", a.shard.TurnTimeout)
+	}
 	j.run.cancel()
 	a.turnAway(j, a.failed(j, why))
 	a.shard.workers.work(a)

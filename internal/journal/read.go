@@ -20,22 +20,32 @@ import (
 // the fence does not help them: a host that wakes from a pause has no idea that
 // it was replaced. Only a round trip to a majority can tell.
 func (s *Session) read(ctx context.Context, f func() error) error {
-	if err := s.Log.Barrier(ctx); errors.Is(err, replication.ErrLeadOver) {
-		return ErrEnded
-	} else if err != nil {
+	if err := s.barrier(ctx); err != nil {
 		return err
 	}
 	return s.checked(s.bounded(f))
 }
 
+func (s *Session) barrier(ctx context.Context) error {
+	err := s.Log.Barrier(ctx)
+	if errors.Is(err, replication.ErrLeadOver) {
+		return ErrEnded
+	}
+	return err
+}
+
 // Read returns an actor's latest committed state.
 func (s *Session) Read(ctx context.Context, a ident.Actor) (ident.Position, app.State, error) {
-	head := new(pb.Head)
-	err := s.read(ctx, func() (err error) {
-		_, err = get(s.DB, ownerOf(a).key(kindHead, nil, nil), head)
-		return err
-	})
-	return ident.Position(head.Position), app.State{Version: head.StateVersion, Data: head.State}, err
+	if err := s.barrier(ctx); err != nil {
+		return 0, app.State{}, err
+	}
+	return s.ReadApplied(a)
+}
+
+// ReadApplied is [Session.Read] for a reader who has just passed the log's barrier.
+func (s *Session) ReadApplied(a ident.Actor) (ident.Position, app.State, error) {
+	head, err := s.head(ownerOf(a))
+	return ident.Position(head.Position), app.State{Version: head.StateVersion, Data: head.State}, s.checked(err)
 }
 
 // Past is a turn of an actor's history.

@@ -28,6 +28,7 @@ type Log interface {
 	Commit(ctx context.Context, command []byte) (any, error)
 	Propose(command []byte, done func(any, error))
 	Barrier(context.Context) error
+	AfterBarrier(deadline time.Time, done func(error))
 }
 
 // Config is what a [Session] needs.

@@ -106,6 +106,8 @@ func (l *soloLog) Descriptor() replication.Descriptor {
 func (l *soloLog) Context() context.Context      { return l.b.Context() }
 func (l *soloLog) Barrier(context.Context) error { return nil }
 
+func (l *soloLog) AfterBarrier(_ time.Time, done func(error)) { done(nil) }
+
 func (l *soloLog) Propose(command []byte, done func(any, error)) {
 	l.pending = append(l.pending, heldAppend{command, done})
 }

@@ -143,7 +143,7 @@ func (g *group) reach(mark *pb.Mark, adopt func()) (done func(any, error)) {
 		adopt() // before any reader passes: a split ends the Lead
 	}
 	if g.lead != nil {
-		g.lead.pass(mark.Index)
+		g.lead.barriers.pass(mark.Index)
 	}
 	return done
 }

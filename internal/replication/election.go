@@ -187,13 +187,16 @@ func (g *group) candidates() []ident.Node {
 func (g *group) tickLeader(now tick) {
 	// A quiet group beats slowly. One that waits for something beats at every
 	// tick, which resends what was lost and soon shows whether it has a quorum.
-	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.asked != nil
+	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.barriers.asked != nil
 	if !g.heirless() && !g.standsBack(now) && (waiting || now%beat == 0 || !g.inTouch(g.desc, now)) {
 		if g.lead != nil {
-			g.lead.askAgain(now)
+			g.lead.barriers.askAgain(now)
 		}
 		g.raft.Tick()
 		g.advance()
+	}
+	if g.lead != nil {
+		g.lead.barriers.expire(time.Now())
 	}
 	g.watchGait(now)
 	// A hand-over that has just timed out is renewed before a Lead can begin, or

@@ -239,7 +239,7 @@ func (g *group) advance() {
 			g.become(rd.RaftState, rd.Lead)
 		}
 		if g.lead != nil {
-			g.lead.confirm(rd.ReadStates)
+			g.lead.barriers.confirm(rd.ReadStates)
 		}
 		for _, m := range rd.Messages {
 			switch m.GetType() {
@@ -317,7 +317,7 @@ func (g *group) release(messages ...*raftpb.Message) {
 
 func (g *group) send(m *raftpb.Message) {
 	p := g.peers[m.GetTo()]
-	if p == nil || g.keepsBack(m) {
+	if p == nil || g.keepsBack(m) || g.lead != nil && g.lead.barriers.spares(m) {
 		return
 	}
 	w := wireMessage(m)
@@ -364,6 +364,9 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 		p.feed.window, p.feed.check, p.starved = int(w.Window), true, w.Starved
+		if g.lead != nil && len(w.Context) > 0 {
+			g.lead.barriers.heard(w.From)
+		}
 	case raftpb.MsgAppResp:
 		p.feed.window, p.feed.check = int(w.Window), w.Reject
 	case raftpb.MsgTimeoutNow:

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 
 	"go.etcd.io/raft/v3"
@@ -32,23 +31,13 @@ type Lead struct {
 
 	// Guarded by g.mu.
 	proposals []proposal // in log order
-	next      *barrier   // for readers who came after asked was sent
-	asked     *barrier   // waits for a quorum
-	confirmed []*barrier // wait for the applier
-	changeAt  uint64     // the index of the last change of membership proposed
+	barriers  barriers
+	changeAt  uint64 // the index of the last change of membership proposed
 }
 
 type proposal struct {
 	index uint64
 	done  func(any, error)
-}
-
-// barrier is one ReadIndex, shared by all who asked for it before it was sent.
-type barrier struct {
-	id     uint64
-	index  uint64
-	sent   tick // when Raft was last asked
-	passed chan struct{}
 }
 
 // reviewLead begins or ends the Lead as the facts demand.
@@ -59,6 +48,7 @@ func (g *group) reviewLead() {
 		g.endLead()
 	} else if g.lead == nil {
 		l := &Lead{g: g}
+		l.barriers.lead = l
 		l.ctx, l.cancel = context.WithCancel(context.Background())
 		g.lead = l
 		s.leading.Add(1)
@@ -84,6 +74,7 @@ func (g *group) endLead() {
 	g.lead = nil
 	g.store.leading.Add(-1)
 	l.cancel()
+	l.barriers.abandon()
 	if lost := l.proposals; len(lost) > 0 {
 		go func() { // not under the lock: done may take locks of its own
 			for _, p := range lost {
@@ -181,73 +172,4 @@ func (l *Lead) claim(index uint64) (done func(any, error)) {
 		l.proposals = l.proposals[1:]
 	}
 	return done
-}
-
-// Barrier returns once this node's disk holds every command that was committed,
-// by any leader, before the call.
-func (l *Lead) Barrier(ctx context.Context) error {
-	var b *barrier
-	if !l.do(func() {
-		if l.next == nil {
-			l.next = &barrier{id: l.g.store.barriers.Add(1), passed: make(chan struct{})}
-		}
-		b = l.next
-		l.ask()
-	}) {
-		return ErrLeadOver
-	}
-	select {
-	case <-b.passed:
-		return nil
-	case <-l.Done():
-		return ErrLeadOver
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// ask sends the next barrier, unless one is already out.
-func (l *Lead) ask() {
-	if l.asked == nil && l.next != nil {
-		l.asked, l.next = l.next, nil
-		l.readIndex()
-	}
-}
-
-// askAgain repeats a barrier that has been out for a whole tick. Raft does not promise
-// to answer a ReadIndex, nor say when it will not, and every later reader waits behind
-// this one. It never answers, for instance, if the last other voter is removed meanwhile.
-//
-// An answer to any of the requests will do, since all were made after the barrier's
-// last reader came.
-func (l *Lead) askAgain(now tick) {
-	if l.asked != nil && now-l.asked.sent > 1 {
-		l.readIndex()
-	}
-}
-
-func (l *Lead) readIndex() {
-	l.asked.sent = l.g.store.now()
-	l.g.raft.ReadIndex(binary.BigEndian.AppendUint64(nil, l.asked.id))
-}
-
-func (l *Lead) confirm(states []raft.ReadState) {
-	for _, rs := range states {
-		if b := l.asked; b != nil && binary.BigEndian.Uint64(rs.RequestCtx) == b.id {
-			if l.g.checkLease(); l.Over() {
-				return
-			}
-			b.index = rs.Index
-			l.confirmed, l.asked = append(l.confirmed, b), nil
-			l.pass(l.g.applied.Index)
-			l.ask()
-		}
-	}
-}
-
-func (l *Lead) pass(applied uint64) {
-	for len(l.confirmed) > 0 && l.confirmed[0].index <= applied {
-		close(l.confirmed[0].passed)
-		l.confirmed = l.confirmed[1:]
-	}
 }

@@ -131,10 +131,16 @@ func (r *Router) HostOf(slice ident.Slice) ident.Node {
 	return r.routeOf(slice).host()
 }
 
-// Read returns an actor's state. Its errors are [*api.Error].
-func (r *Router) Read(ctx context.Context, a ident.Actor) (api.State, error) {
-	answer, err := r.await(ctx, &pb.Request{Type: a.Type, Key: a.Key, Work: &pb.Request_Read{Read: &pb.Read{}}})
-	return api.State{Position: ident.Position(answer.GetPosition()), State: answer.GetJson(), Host: answer.GetHost()}, err
+// Read fetches an actor's state. It never blocks, and calls done once.
+func (r *Router) Read(actor ident.Actor, who api.Caller, deadline time.Time, done func(api.ReadResult)) {
+	request := &pb.Request{Type: actor.Type, Key: actor.Key, Caller: who.Token, Work: &pb.Request_Read{Read: &pb.Read{}}}
+	r.start(request, deadline, func(a *pb.Answer) {
+		result := api.ReadResult{Err: errorOf(a), Waited: waitOf(a), Host: a.Host}
+		if result.Err == nil {
+			result.State = api.State{Position: ident.Position(a.Position), State: a.Json}
+		}
+		done(result)
+	})
 }
 
 // History returns a page of an actor's turns. Its errors are [*api.Error].

@@ -119,9 +119,8 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 			done(answerOf(&pb.Answer{Saved: uint32(receipt.Saved), BackupEpoch: receipt.BackupEpoch}, err))
 		})
 	case *pb.Request_Read:
-		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
-			state, err := r.Host.Read(ctx, actor)
-			return answerOf(&pb.Answer{Position: uint64(state.Position), Json: state.State}, err)
+		r.Host.Read(actor, callerOf(request), deadline, func(state api.State, err error) {
+			done(answerOf(&pb.Answer{Position: uint64(state.Position), Json: state.State}, err))
 		})
 	case *pb.Request_History:
 		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {

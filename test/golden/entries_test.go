@@ -106,6 +106,8 @@ func newReplica(t *testing.T) *replica {
 func (r *replica) Context() context.Context      { return r.t.Context() }
 func (r *replica) Barrier(context.Context) error { return nil }
 
+func (r *replica) AfterBarrier(_ time.Time, done func(error)) { done(nil) }
+
 func (r *replica) Descriptor() replication.Descriptor {
 	return replication.Descriptor{Shard: 1, Range: ident.Range{End: ident.Slices}}
 }

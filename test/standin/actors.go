@@ -152,7 +152,7 @@ func (c *Cluster) turn(a ident.Actor, turn api.Turn) api.Result {
 	return api.Result{Ack: api.Ack{Position: turn.Position, Token: turn.Token, Reply: out.Reply}}
 }
 
-func (n *node) Read(_ context.Context, a ident.Actor) (api.State, error) {
+func (n *node) Read(a ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	r := n.record(a)
@@ -161,7 +161,11 @@ func (n *node) Read(_ context.Context, a ident.Actor) (api.State, error) {
 	if n.script.Read != nil {
 		n.script.Read(&state)
 	}
-	return state, err
+	if err != nil {
+		done(api.ReadResult{Err: api.Errorf(api.CodeUnavailable, "%v", err)})
+		return
+	}
+	done(api.ReadResult{State: state})
 }
 
 func (n *node) History(_ context.Context, a ident.Actor, from ident.Position, limit int) (api.History, error) {
