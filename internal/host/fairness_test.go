@@ -38,7 +38,7 @@ func (w *world) sendAll(n int, draw func(i int) (key string, n note)) {
 
 func (w *world) position(key string) int {
 	w.t.Helper()
-	state, err := w.host.Load().Read(w.t.Context(), ident.Actor{Type: "diary", Key: key})
+	state, err := w.read(key)
 	w.Must(err)
 	return int(state.Position)
 }

@@ -77,6 +77,8 @@ type world struct {
 	loseReceipts atomic.Bool
 	// intercept, if set, takes the deliveries in place of their receivers.
 	intercept atomic.Pointer[host.DeliverFunc]
+	// nextView, if set, runs once before a state is shown.
+	nextView  atomic.Pointer[func()]
 	budget    int64
 	memory    int64 // for messages; zero for the default
 	closeHost func()
@@ -107,6 +109,13 @@ func (w *world) moveTo(n *rig.Node) {
 				return run(in)
 			}
 		}
+	}
+	view := types["diary"].View
+	types["diary"].View = func(s app.State) ([]byte, error) {
+		if f := w.nextView.Swap(nil); f != nil {
+			(*f)()
+		}
+		return view(s)
 	}
 	e := n.Env
 	e.Now = func() time.Time { return time.Now().Add(time.Duration(w.skew.Load())) }
@@ -165,9 +174,19 @@ func (w *world) wantCode(a answer, code api.Code) {
 	}
 }
 
+func (w *world) read(key string) (state api.State, err error) {
+	answered := make(chan struct{})
+	w.host.Load().Read(ident.Actor{Type: "diary", Key: key}, api.Caller{}, time.Now().Add(time.Minute), func(s api.State, e error) {
+		state, err = s, e
+		close(answered)
+	})
+	<-answered
+	return state, err
+}
+
 func (w *world) wantLines(key string, lines ...string) {
 	w.t.Helper()
-	state, err := w.host.Load().Read(w.t.Context(), ident.Actor{Type: "diary", Key: key})
+	state, err := w.read(key)
 	w.Must(err)
 	var d diary
 	w.Must(json.Unmarshal(state.State, &d))

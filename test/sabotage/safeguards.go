@@ -240,10 +240,24 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "read asked again",
-		file: "internal/replication/lead.go",
-		find: "now-l.asked.sent > 1", put: "!BROKEN && now-l.asked.sent > 1",
+		file: "internal/replication/barrier.go",
+		find: "now-bs.asked.sent > 1", put: "!BROKEN && now-bs.asked.sent > 1",
 		test:   "TestBarrierPassesThoughTheOnlyOtherVoterLeavesUnderIt",
 		unseen: "it takes a read during a move, with one replica",
+	},
+	{
+		name: "read hedged",
+		file: "internal/replication/barrier.go",
+		find: "len(bs.asked.spared) > 0", put: "!BROKEN && len(bs.asked.spared) > 0",
+		test:   "TestBarrierSoonTurnsFromASilentFollower",
+		unseen: "the read is late, and not wrong",
+	},
+	{
+		name: "read let go at its deadline",
+		file: "internal/replication/barrier.go",
+		find: "late := ", put: "late := !BROKEN && ",
+		test:   "TestReaderIsLetGoAtItsDeadline",
+		unseen: "it does not measure memory",
 	},
 	{
 		name: "stall in the log",
@@ -286,8 +300,8 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "read barrier",
-		file: "internal/replication/lead.go",
-		find: "var b *barrier", put: "if BROKEN { return nil }; var b *barrier",
+		file: "internal/replication/barrier.go",
+		find: "if !l.do(func() { l.barriers.join(", put: "if BROKEN { done(nil); return }; if !l.do(func() { l.barriers.join(",
 		pkg: "internal/journal", test: "TestDeposedHostAnswersNoRead", seed: 12,
 	},
 	{
