@@ -48,10 +48,29 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	if state := t.Output.State; state.Version == a.state.Version && bytes.Equal(state.Data, a.state.Data) {
 		d.turn.KeepsState, t.Output.State = true, a.state // or each unsaved turn would hold a copy that its size does not show
 	} else {
-		d.turn.StateVersion, d.turn.State = state.Version, state.Data
+		first, last := unchanged(a.state.Data, state.Data)
+		d.turn.StateVersion, d.turn.State = state.Version, state.Data[first:len(state.Data)-last]
+		d.turn.KeepsFirst, d.turn.KeepsLast = uint32(first), uint32(last)
 	}
 	d.state = t.Output.State
 	return d.finish(errors.Join(d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t)))
+}
+
+// unchanged counts the bytes at each end of a state that a turn has left alone, in whole
+// blocks. It reports none unless they are half of it, since replicas must read to get them.
+func unchanged(old, new []byte) (first, last int) {
+	const block = 256
+	shared := min(len(old), len(new))
+	for first+block <= shared && bytes.Equal(old[first:first+block], new[first:first+block]) {
+		first += block
+	}
+	for first+last+block <= shared && bytes.Equal(old[len(old)-last-block:len(old)-last], new[len(new)-last-block:len(new)-last]) {
+		last += block
+	}
+	if first+last < max(len(new)/2, 4*block) {
+		return 0, 0
+	}
+	return first, last
 }
 
 // consume records that the turn's message must never be applied again.

@@ -286,19 +286,22 @@ func (x *Fence) GetAtLeast() uint64 {
 }
 
 type Turn struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"` // type/key
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Activation    uint64                 `protobuf:"varint,3,opt,name=activation,proto3" json:"activation,omitempty"`
-	Follows       uint64                 `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"` // the activation that took the turn before
-	KeepsState    bool                   `protobuf:"varint,5,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
-	StateVersion  uint32                 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	State         []byte                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	Record        []byte                 `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"` // a Record
-	Writes        []*Write               `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
-	Names         []byte                 `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
-	Aside         bool                   `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
-	DropsItems    bool                   `protobuf:"varint,13,opt,name=drops_items,json=dropsItems,proto3" json:"drops_items,omitempty"` // deletes all rows of the actor's collections
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Actor        string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"` // type/key
+	Position     uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Activation   uint64                 `protobuf:"varint,3,opt,name=activation,proto3" json:"activation,omitempty"`
+	Follows      uint64                 `protobuf:"varint,4,opt,name=follows,proto3" json:"follows,omitempty"` // the activation that took the turn before
+	KeepsState   bool                   `protobuf:"varint,5,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
+	StateVersion uint32                 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	State        []byte                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	Record       []byte                 `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"` // a Record
+	Writes       []*Write               `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
+	Names        []byte                 `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
+	Aside        bool                   `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
+	DropsItems   bool                   `protobuf:"varint,13,opt,name=drops_items,json=dropsItems,proto3" json:"drops_items,omitempty"` // deletes all rows of the actor's collections
+	// The new state is so many bytes of the old one's start, then state, then so many of the old one's end.
+	KeepsFirst    uint32 `protobuf:"varint,30,opt,name=keeps_first,json=keepsFirst,proto3" json:"keeps_first,omitempty"`
+	KeepsLast     uint32 `protobuf:"varint,31,opt,name=keeps_last,json=keepsLast,proto3" json:"keeps_last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -415,6 +418,20 @@ func (x *Turn) GetDropsItems() bool {
 		return x.DropsItems
 	}
 	return false
+}
+
+func (x *Turn) GetKeepsFirst() uint32 {
+	if x != nil {
+		return x.KeepsFirst
+	}
+	return 0
+}
+
+func (x *Turn) GetKeepsLast() uint32 {
+	if x != nil {
+		return x.KeepsLast
+	}
+	return 0
 }
 
 // Write puts or deletes one of an actor's rows. Replicas do not look inside.
@@ -1483,7 +1500,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x126\n" +
 	"\brestored\x18\x03 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"\"\n" +
 	"\x05Fence\x12\x19\n" +
-	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\xe4\x02\n" +
+	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\xa4\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -1501,7 +1518,11 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	" \x01(\fR\x05names\x12\x14\n" +
 	"\x05aside\x18\f \x01(\bR\x05aside\x12\x1f\n" +
 	"\vdrops_items\x18\r \x01(\bR\n" +
-	"dropsItems\"s\n" +
+	"dropsItems\x12\x1f\n" +
+	"\vkeeps_first\x18\x1e \x01(\rR\n" +
+	"keepsFirst\x12\x1d\n" +
+	"\n" +
+	"keeps_last\x18\x1f \x01(\rR\tkeepsLast\"s\n" +
 	"\x05Write\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\fR\x05order\x12\x12\n" +

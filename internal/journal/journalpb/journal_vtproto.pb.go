@@ -247,6 +247,20 @@ func (m *Turn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsLast != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepsLast))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.KeepsFirst != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeepsFirst))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.DropsItems {
 		i--
 		if m.DropsItems {
@@ -1346,6 +1360,12 @@ func (m *Turn) SizeVT() (n int) {
 	}
 	if m.DropsItems {
 		n += 2
+	}
+	if m.KeepsFirst != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepsFirst))
+	}
+	if m.KeepsLast != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeepsLast))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2560,6 +2580,44 @@ func (m *Turn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropsItems = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsFirst", wireType)
+			}
+			m.KeepsFirst = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepsFirst |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLast", wireType)
+			}
+			m.KeepsLast = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepsLast |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5905,6 +5963,44 @@ func (m *Turn) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DropsItems = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsFirst", wireType)
+			}
+			m.KeepsFirst = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepsFirst |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsLast", wireType)
+			}
+			m.KeepsLast = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeepsLast |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
