@@ -104,16 +104,15 @@ func TestABusyActorKnowsEveryIDWhileItLearnsThem(t *testing.T) {
 
 func TestActorsDoNotShareRangesOfIDs(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
-		first := &busyActor{world: w, id: idOrders["rising"]}
-		first.takeOver(1 << 20)
-		second := *first
-		second.id, second.a = idOrders["falling"], w.activate(first.s, acme)
-		for range 3 {
-			first.send(300)
-			second.send(300)
-		}
-		first.wantAll()
-		second.wantAll()
+		b := &busyActor{world: w, id: idOrders["rising"]}
+		b.takeOver(1 << 20)
+		b.send(300)
+
+		b.takeOver(1 << 20)
+		other := *b
+		other.a = w.activate(b.s, acme)
+		other.send(200) // which gives it a range without bounds, and box has none
+		b.wantAll()
 	})
 }
 
