@@ -13,13 +13,14 @@
 #   full        3 nodes on 12 cores, saturated: a store that compacts and expires, against an empty one
 #   form:NAME   a form of 'keelhaul bench local'
 #   state:BYTES what a turn costs one actor, whose state has a manifest of that size
+#   ids:N       the rate of one actor that keeps N random ids for life, before and after its host is killed
 # Settings:
 #   NODES       where the nodes come from: a commit, or the folder of another checkout. The default is this
 #               checkout, from which the load always comes. So do Parcelwise's messages.
 #   COMMIT      the name of that commit in the results, if Git cannot tell
 #   DATA        a folder on the disk to measure; default data/compare
 #   SECS        the measured time of light (20), whole (90), postgres (6), full (30) and state (5)
-#   SERVER_CPUS, LOAD_CPUS  for postgres, failover, full and state; default 0-11 and 16-23
+#   SERVER_CPUS, LOAD_CPUS  for postgres, failover, full, state and ids; default 0-11 and 16-23
 set -euo pipefail
 [ $# -gt 0 ] || { sed -n '2,/^set /s/^# \?//p' "$0" && exit 2; }
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -108,7 +109,7 @@ step_store() {
 step_whole() {
   step_store >/dev/null
   step_floor >/dev/null
-  SECS=${SECS:-90} KEELHAUL_RECORD=$dir/record whole hold
+  SECS=${SECS:-90} whole hold --record "$dir/record"
   recorded | figures 'brief + {p999_ms, max_ms, p99_floors: .p99_ms | times($floor.p99_ms), $floor}' --argjson floor "$(step_floor)"
 }
 
@@ -159,6 +160,19 @@ step_state() {
   cat "$dir"/{figures,result,before,after} | figures '.[1].counts.all_events as $turns |
     def each(f): (.[3] | f) - (.[2] | f) | . / $turns | round;
     (.[0] | {events_per_s, cpu_us, wrong}) + {sent_bytes: each(.sent), written_bytes: each(.written)}' --slurp
+}
+
+step_ids() {
+  start 3 "$SERVER_CPUS"
+  load "$LOAD_CPUS" --run ids --distribution hot --mix payment=100,duplicate=2 --random-ids --past-events "$1" \
+    --warmup 0s --duration 12s --out "$dir/result" >"$dir/figures" 2> >(tee "$dir/progress" >&2) &
+  local run=$! host
+  until grep -qs 'past events in' "$dir/progress"; do kill -0 $run && sleep 0.1 || return; done
+  host=$("$KEELHAUL" placement shipment/ids-1-0 --json | jq -r .host)
+  sleep 5 && kill -9 "${nodes[${host#n} - 1]}"
+  wait $run
+  figures 'def rate($from; $to): .timeline[$from:$to] | map(.latency.count) | add / length | round;
+    {before_per_s: rate(1; 5), first_3s_per_s: rate(5; 8), later_per_s: rate(8; 12), max_ms: .latency.max_ms | round, wrong}' <"$dir/result"
 }
 
 for step; do

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# usage: bench/full.sh preload|hold
+# usage: bench/full.sh preload|hold [FLAG...]
 #
 # The whole Parcelwise load on three nodes of one large Linux machine. "preload" stores
 # the population under DATA, once. "hold" restarts the nodes on that data, holds the
 # target's rate, and prints the figures, the worst seconds, what the nodes used and a
-# profile. It can be repeated, and the data grows. Needs make build, curl and jq.
+# profile. It can be repeated, and the data grows. FLAGs go to keelhaul bench.
+# Needs make build, curl and jq.
 # PARCELWISE is the nodes' program, with its keelhaul beside it, and KEELHAUL the one that makes the load.
 set -euo pipefail
 step=${1:?usage: bench/full.sh preload|hold}
@@ -65,7 +66,7 @@ settle() {
 hold() {
   { sleep $((SECS * 3 / 4)) && fetch "https://$NET.1:6060/debug/pprof/profile?seconds=$((SECS / 20 + 1))" -o "$DATA/cpu.prof"; } &
   load --rate "$RATE" --duration "${SECS}s" --warmup 5s --keys "$ACTIVE" --touch --max-key-rate 200 --cold 1 \
-    --note-bytes "$NOTE_BYTES" --out "$DATA/result.json"
+    --note-bytes "$NOTE_BYTES" --out "$DATA/result.json" "$@"
   jq -r '
     "events \(.counts.all_events), p99 before leaving \(.departure.p99_ms) ms",
     (.timeline | map(.latency + {second}) | sort_by(-.p99_ms) |
@@ -79,7 +80,7 @@ hold() {
 before=$(kept_mb)
 case $step in
   preload) load preload && settle ;;
-  hold) hold ;;
+  hold) hold "${@:2}" ;;
   *) echo "unknown step $step" && exit 2 ;;
 esac
 syncs

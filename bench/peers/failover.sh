@@ -2,7 +2,7 @@
 # usage (as root): failover.sh restate|keelhaul [FAULT...]
 # Kills and stops each of the three nodes in turn, on a fresh cluster each time, and prints
 # the longest wait of a send under each fault, in milliseconds, as one line of JSON. The
-# nodes are not alike: one of them also leads the cluster's own bookkeeping.
+# nodes need not be alike, and Restate's are not.
 # null is a run that did not end well. Mostly a send went unanswered for a minute; stderr says.
 # Settings: those of run.sh.
 set -euo pipefail

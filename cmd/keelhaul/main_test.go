@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -47,6 +48,7 @@ func TestMistakesInTheCommandLine(t *testing.T) {
 		"bench --part 1/2":            "same --run and --start",
 		"bench --mix parcels=1":       `no "parcels"`,
 		"bench --cold 1":              "needs --stored",
+		"bench local --form easy":     "standard, uneven",
 		"bench --via pigeon":          "client, http, batch or balancer",
 	} {
 		expect(t, line, exitUsage, pattern)
@@ -135,9 +137,14 @@ func TestCommandsOnARealCluster(t *testing.T) {
 		{"bench preload --stored 50", exitOK, ""},
 		{"bench --rate 300 --keys 100 --warmup 0s --duration 1s --stored 50 --cold 5 --out " + result, exitOK, `events_per_s=.* wrong=0\n$`},
 		{"bench merge " + result, exitOK, `wrong=0\n$`},
+		{"bench --rate 100 --keys 5 --warmup 0s --duration 1s --mix payment=1 --state-bytes 5000 --past-events 300 --random-ids --commit abc --record " + result + "l", exitOK, `wrong=0\n$`},
 		{"bench --via http --rate 50 --keys 5 --warmup 0s --duration 1s --mix carrier=1 --stored 1000000 --cold 50", exitFailed, "not been preloaded"},
 	} {
 		expect(t, step.line, step.code, step.pattern)
+	}
+	const want = `^{"commit":"abc","date":"20.*"command":"keelhaul bench --rate=100 .*--mix=payment=1 --random-ids=true","variant":"","result":{"events_per_s":.*"wrong":0}}\n$`
+	if line, err := os.ReadFile(result + "l"); err != nil || !regexp.MustCompile(want).Match(line) {
+		t.Errorf("it recorded %s, %v", line, err)
 	}
 }
 
