@@ -17,7 +17,7 @@ const (
 	learnRows = 256
 
 	firstFilterWords = 128     // of four ids each
-	maxFilterWords   = 1 << 17 // so an actor's filters end at 700,000 ids, and 1.3 MiB
+	maxFilterWords   = 1 << 27
 )
 
 // seen takes over from [names] for a busy actor. It is a filter of the actor's ids
