@@ -58,6 +58,7 @@ type Store struct {
 	Config
 	self    ident.Node
 	writer  *writer
+	rounds  rounds
 	metrics metrics
 
 	ctx    context.Context
@@ -105,6 +106,7 @@ func New(c Config) *Store {
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
 	s.writer = startWriter(s)
+	s.rounds.store = s
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleCall(transport.KindFetch, s.serveFetch)

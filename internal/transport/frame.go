@@ -47,6 +47,7 @@ type frame struct {
 	id      uint64
 	cluster ident.Cluster
 	payload []byte
+	held    bool
 }
 
 // errProtocol marks bytes that no healthy node would send.
@@ -200,6 +201,7 @@ type batch struct {
 	bytes     []byte
 	claim     admission.Claim // for its answers
 	frames    int
+	due       bool
 	borrowed  *[borrowedBuffer]byte
 }
 

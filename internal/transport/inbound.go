@@ -30,6 +30,7 @@ type inbound struct {
 	sincePong int
 	lastPong  time.Time
 
+	wmu       sync.Mutex
 	mu        sync.Mutex
 	queue     batch
 	closed    bool
@@ -133,7 +134,8 @@ func (in *inbound) claim(n int) bool {
 // enqueue needs in.mu.
 func (in *inbound) enqueue(f frame) {
 	in.queue.add(f)
-	if in.queue.frames == 1 {
+	if !f.held && !in.queue.due {
+		in.queue.due = true
 		in.queued.raise()
 	}
 }
@@ -145,10 +147,12 @@ func (in *inbound) write(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		in.wmu.Lock()
 		in.mu.Lock()
 		b := in.queue.take()
 		in.mu.Unlock()
-		if b.flush(in.conn, in.t.metrics) != nil {
+		err := b.flush(in.conn, in.t.metrics)
+		if in.wmu.Unlock(); err != nil {
 			in.close()
 			return
 		}
