@@ -20,42 +20,33 @@ import (
 // next host of a shard has nothing to replay.
 func (g *group) applyLoop() {
 	defer close(g.applyDone)
+	var work []*raftpb.Message
 	for range g.applyWake {
-		g.applyMu.Lock()
-		more := g.applyOnce()
-		g.applyMu.Unlock()
-		if !more {
+		if g.dropCache.Swap(false) {
+			g.cache = nil
+		}
+		if !g.do(func() { work, g.toApply = g.toApply, work[:0] }) {
 			return
 		}
-	}
-}
-
-func (g *group) applyOnce() bool {
-	var work []*raftpb.Message
-	if g.dropCache.Swap(false) {
-		g.cache = nil
-	}
-	if !g.do(func() { work, g.toApply = g.toApply, nil }) {
-		return false
-	}
-	slicer := admission.Slicer{Queue: g.store.Queue}
-	for _, m := range work {
-		if err := g.applyAll(m.Entries, &slicer); errors.Is(err, errRemoved) {
-			g.do(func() { g.removed = true })
-			return false
-		} else if err != nil {
-			g.do(func() { g.fail(err) })
-			return false
+		slicer := admission.Slicer{Queue: g.store.Queue}
+		for _, m := range work {
+			if err := g.applyAll(m.Entries, &slicer); errors.Is(err, errRemoved) {
+				g.do(func() { g.removed = true })
+				return
+			} else if err != nil {
+				g.do(func() { g.fail(err) })
+				return
+			}
+			if !g.do(func() {
+				g.applying -= sizeOf(m.Entries)
+				g.release(m.Responses...)
+				wake.Up(g.progressed)
+			}) {
+				return
+			}
 		}
-		if !g.do(func() {
-			g.applying -= sizeOf(m.Entries)
-			g.release(m.Responses...)
-			wake.Up(g.progressed)
-		}) {
-			return false
-		}
+		clear(work)
 	}
-	return true
 }
 
 // applyAll applies consecutive entries, and reads those of which it has only stubs.

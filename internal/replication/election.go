@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // tick is the store's own time. It stands still while the process does, so a
@@ -105,9 +104,6 @@ func (g *group) awaitBallot(now tick) {
 }
 
 func (g *group) tick(now tick) {
-	if len(g.toApply) > 0 {
-		wake.Up(g.applyWake)
-	}
 	switch {
 	case g.role == raft.StateLeader:
 		g.tickLeader(now)

@@ -94,12 +94,7 @@ func (g *group) feed(id uint64, cued bool) {
 		f.sent += uint64(len(entries))
 		f.flights, f.flying = append(f.flights, flight{f.sent, bytes}), f.flying+bytes
 	}
-	post := g.store.Transport.Post
-	if g.proposing {
-		post = g.store.Transport.Hold
-		defer g.store.rounds.holdFor(p.node)
-	}
-	if !g.store.postBy(post, p.node, w) {
+	if !g.store.post(p.node, w) {
 		g.raft.ReportUnreachable(id)
 	}
 }

@@ -53,12 +53,8 @@ type group struct {
 	floor    uint64            // every replica has the log up to here
 	doubted  tick              // since when it may be far behind, or zero; see [Store.Doubt]
 
-	lead      *Lead // while this node may propose
-	gait      gait
-	proposing bool
-	acking    *[]ident.Node
-	applyMu   sync.Mutex
-	stepping  raftpb.MessageType
+	lead *Lead // while this node may propose
+	gait gait
 	fetcher
 	election
 	audit
@@ -252,9 +248,7 @@ func (g *group) advance() {
 			case raftpb.MsgStorageApply:
 				g.toApply = append(g.toApply, m)
 				g.applying += sizeOf(m.Entries)
-				if !(inlineApply && g.stepping == raftpb.MsgAppResp) && (!lazyApply || g.stepping != raftpb.MsgApp || g.applying > g.window()/16) {
-					wake.Up(g.applyWake)
-				}
+				wake.Up(g.applyWake)
 			case raftpb.MsgSnap:
 				g.copyTo(m.GetTo())
 			case raftpb.MsgApp:
@@ -293,11 +287,7 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 		w.readable, w.then = w.then[last], w.then[:last]
 	}
 	g.writing++
-	if g.proposing {
-		g.store.writer.hold(w)
-	} else {
-		g.store.writer.add(w)
-	}
+	g.store.writer.add(w)
 }
 
 // stored runs once a write is in the store, perhaps not yet synced.
@@ -345,13 +335,6 @@ func (g *group) send(m *raftpb.Message) {
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
 	}
-	if g.acking != nil {
-		g.store.postBy(g.store.Transport.Hold, p.node, w)
-		if !slices.Contains(*g.acking, p.node) {
-			*g.acking = append(*g.acking, p.node)
-		}
-		return
-	}
 	g.store.post(p.node, w)
 }
 
@@ -392,9 +375,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	}
 	term := g.hard.term
 	_ = g.raft.Step(raftMessage(w)) // fails only for an answer from a replica that has left
-	g.stepping = raftpb.MessageType(w.Type)
 	g.advance()
-	g.stepping = 0
 	switch raftpb.MessageType(w.Type) {
 	case raftpb.MsgVote:
 		if g.hard.term > term && g.hard.vote == w.From {

@@ -39,9 +39,8 @@ type Lead struct {
 }
 
 type proposal struct {
-	index  uint64
-	done   func(any, error)
-	number uint64
+	index uint64
+	done  func(any, error)
 }
 
 // barrier is one ReadIndex, shared by all who asked for it before it was sent.
@@ -133,15 +132,10 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 	}
 	ran := l.do(func() {
 		g := l.g
-		l.proposals = append(l.proposals, proposal{index: g.entries.last + 1, done: done})
+		l.proposals = append(l.proposals, proposal{g.entries.last + 1, done})
 		if g.raft.Propose(data) != nil {
 			g.endLead()
-			return
 		}
-		g.proposing = true
-		g.advance()
-		g.proposing = false
-		l.proposals[len(l.proposals)-1].number = g.store.rounds.add(len(data))
 	})
 	if !ran {
 		go done(nil, ErrLeadOver)
@@ -173,7 +167,6 @@ func (l *Lead) commit(ctx context.Context, c *pb.Command) (any, error) {
 func (l *Lead) claim(index uint64) (done func(any, error)) {
 	if len(l.proposals) > 0 && l.proposals[0].index == index {
 		done = l.proposals[0].done
-		l.g.store.rounds.committed(l.proposals[0].number)
 		l.proposals[0].done = nil
 		l.proposals = l.proposals[1:]
 	}

@@ -58,7 +58,6 @@ type Store struct {
 	Config
 	self    ident.Node
 	writer  *writer
-	rounds  rounds
 	metrics metrics
 
 	ctx    context.Context
@@ -106,7 +105,6 @@ func New(c Config) *Store {
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
 	s.writer = startWriter(s)
-	s.rounds.store = s
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleCall(transport.KindFetch, s.serveFetch)

@@ -10,7 +10,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Raft's messages cross the network in a format of our own. It carries what
@@ -81,14 +80,15 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 
 // post sends a message with this disk's sync number. An acknowledgement or vote
 // leaves only after its sync, so the number that it carries covers it.
-func (s *Store) post(to ident.Node, w *pb.Message) bool { return s.postBy(s.Transport.Post, to, w) }
-
-func (s *Store) postBy(post func(ident.Node, transport.Kind, []byte) bool, to ident.Node, w *pb.Message) bool {
+func (s *Store) post(to ident.Node, w *pb.Message) bool {
 	if s.MayPost != nil && !s.MayPost(to) {
 		return false
 	}
 	w.Syncs = s.Disk.Syncs()
-	return post(to, transport.KindRaft, codec.Encode(w))
+	if raftpb.MessageType(w.Type) == raftpb.MsgApp {
+		return s.writer.gate.post(to, codec.Encode(w))
+	}
+	return s.Transport.Post(to, transport.KindRaft, codec.Encode(w))
 }
 
 // receive routes a peer's message to its replica.
@@ -107,12 +107,6 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 	switch {
 	case g != nil && g.id == w.To && g.epoch == w.Epoch:
 		g.do(func() { g.receive(from, w) })
-		if inlineApply && raftpb.MessageType(w.Type) == raftpb.MsgAppResp && g.applyMu.TryLock() {
-			g.applyOnce()
-			g.applyMu.Unlock()
-		} else if inlineApply && raftpb.MessageType(w.Type) == raftpb.MsgAppResp {
-			wake.Up(g.applyWake)
-		}
 	case raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat, raftpb.MessageType(w.Type) == raftpb.MsgPreVote:
 		s.post(from, &pb.Message{Shard: w.Shard, Epoch: w.Epoch, From: w.To, To: w.From, Missing: true})
 	}

@@ -3,14 +3,15 @@ package replication
 import (
 	"cmp"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
@@ -43,13 +44,18 @@ const maxUnsynced = 64
 // leader thus answers when any majority has synced, even one without its own disk.
 // No crash can keep the rows and lose the entry, which precedes them in Pebble's log.
 type writer struct {
-	disk      *disk.Disk
-	transport *transport.Transport
-	wake      chan struct{}
-	quit      chan struct{}
-	done      chan struct{}
+	disk *disk.Disk
+	wake chan struct{}
+	quit chan struct{}
+	done chan struct{}
 
-	rounds chan round // from the first stage to the second
+	rounds   chan round   // from the first stage to the second
+	unsynced atomic.Int32 // rounds that the second has not finished
+
+	gauge  gauge
+	gate   gate
+	behind bool // the last rest ended before its round's sync
+	paced  prometheus.Counter
 
 	mu    sync.Mutex
 	queue []write
@@ -58,14 +64,16 @@ type writer struct {
 // round is the writes that share a batch.
 type round struct {
 	writes []write
+	bytes  int // of entries
 	batch  *pebble.Batch
 	sync   *disk.Pending // nil if none of them needs one
 }
 
 func startWriter(s *Store) *writer {
 	w := &writer{
-		disk: s.Disk, transport: s.Transport, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
+		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
 		rounds: make(chan round, maxUnsynced),
+		gauge:  gauge{store: s}, gate: gate{transport: s.Transport}, paced: s.metrics.paced,
 	}
 	go w.writeLoop()
 	go w.acknowledgeLoop()
@@ -73,24 +81,10 @@ func startWriter(s *Store) *writer {
 }
 
 func (w *writer) add(wr write) {
-	w.hold(wr)
-	wake.Up(w.wake)
-}
-
-// hold queues a write, which waits for the next to be added, or for [writer.start].
-func (w *writer) hold(wr write) {
 	w.mu.Lock()
-	defer w.mu.Unlock()
 	w.queue = append(w.queue, wr)
-}
-
-// start has the writes that are held go ahead.
-func (w *writer) start() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.queue) > 0 {
-		wake.Up(w.wake)
-	}
+	w.mu.Unlock()
+	wake.Up(w.wake)
 }
 
 // flush waits for the writes added so far.
@@ -116,6 +110,7 @@ func (w *writer) writeLoop() {
 		case <-w.quit:
 			return
 		}
+		began := time.Now()
 		r, err := w.begin()
 		if err != nil {
 			w.disk.Fail(err)
@@ -126,7 +121,11 @@ func (w *writer) writeLoop() {
 				wr.g.stored(wr)
 			}
 		}
+		rest := w.restAfter(began, r)
+		w.gate.set(rest > 0 && !w.behind)
+		w.unsynced.Add(1)
 		w.rounds <- r
+		w.rest(rest)
 	}
 }
 
@@ -141,6 +140,9 @@ func (w *writer) begin() (r round, err error) {
 	for _, wr := range r.writes {
 		wr.stage(r.batch)
 		mustSync = mustSync || wr.mustSync()
+		for _, e := range wr.entries {
+			r.bytes += len(e.Data)
+		}
 	}
 	if mustSync {
 		r.sync, err = w.disk.Begin(r.batch)
@@ -157,7 +159,6 @@ func (w *writer) acknowledgeLoop() {
 		if r.sync != nil {
 			failure = cmp.Or(failure, r.sync.Wait())
 		}
-		var peers []ident.Node
 		for _, wr := range r.writes {
 			if wr.flushed != nil {
 				close(wr.flushed)
@@ -165,16 +166,13 @@ func (w *writer) acknowledgeLoop() {
 				wr.g.do(func() {
 					wr.g.writing--
 					wr.g.written++
-					wr.g.acking = &peers
 					wr.g.release(wr.then...)
-					wr.g.acking = nil
 					wake.Up(wr.g.progressed)
 				})
 			}
 		}
-		for _, to := range peers {
-			w.transport.Flush(to)
-		}
+		w.gate.flush()
+		w.unsynced.Add(-1)
 		r.batch.Close()
 	}
 }

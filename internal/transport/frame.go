@@ -47,7 +47,6 @@ type frame struct {
 	id      uint64
 	cluster ident.Cluster
 	payload []byte
-	held    bool
 }
 
 // errProtocol marks bytes that no healthy node would send.
@@ -201,7 +200,6 @@ type batch struct {
 	bytes     []byte
 	claim     admission.Claim // for its answers
 	frames    int
-	due       bool
 	borrowed  *[borrowedBuffer]byte
 }
 

@@ -30,7 +30,6 @@ type inbound struct {
 	sincePong int
 	lastPong  time.Time
 
-	wmu       sync.Mutex
 	mu        sync.Mutex
 	queue     batch
 	closed    bool
@@ -134,8 +133,7 @@ func (in *inbound) claim(n int) bool {
 // enqueue needs in.mu.
 func (in *inbound) enqueue(f frame) {
 	in.queue.add(f)
-	if !f.held && !in.queue.due {
-		in.queue.due = true
+	if in.queue.frames == 1 {
 		in.queued.raise()
 	}
 }
@@ -147,12 +145,10 @@ func (in *inbound) write(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		in.wmu.Lock()
 		in.mu.Lock()
 		b := in.queue.take()
 		in.mu.Unlock()
-		err := b.flush(in.conn, in.t.metrics)
-		if in.wmu.Unlock(); err != nil {
+		if b.flush(in.conn, in.t.metrics) != nil {
 			in.close()
 			return
 		}

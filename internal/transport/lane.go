@@ -39,8 +39,6 @@ type lane struct {
 	revived signal // cuts short the wait between dials
 
 	mu      sync.Mutex
-	wmu     sync.Mutex
-	conn    *conn
 	running bool  // the goroutine is
 	wanted  bool  // send was called since the goroutine last looked
 	down    error // why sends fail at once, if they do
@@ -96,8 +94,7 @@ func (l *lane) send(f frame, c call) (id uint64, err error) {
 // enqueue needs l.mu.
 func (l *lane) enqueue(f frame) {
 	l.queue.add(f)
-	if !f.held && !l.queue.due {
-		l.queue.due = true
+	if l.queue.frames == 1 {
 		l.queued.raise()
 	}
 }
@@ -220,7 +217,7 @@ func (l *lane) use(c *conn) error {
 	ctx, hangUp := context.WithCancelCause(l.t.ctx)
 	stop := context.AfterFunc(ctx, c.abort) // frees a write that is stuck
 	l.mu.Lock()
-	l.down, l.hangUp, l.silence, l.conn = nil, hangUp, 0, c
+	l.down, l.hangUp, l.silence = nil, hangUp, 0
 	l.posting.Store(false)
 	l.mu.Unlock()
 
@@ -233,7 +230,7 @@ func (l *lane) use(c *conn) error {
 	reader.Wait()
 
 	l.mu.Lock()
-	l.hangUp, l.conn = nil, nil
+	l.hangUp = nil
 	l.mu.Unlock()
 	switch cause := context.Cause(ctx); {
 	case err == errIdle:
@@ -252,13 +249,11 @@ func (l *lane) write(ctx context.Context, c *conn) error {
 	idle := time.NewTicker(idlePeriod)
 	defer idle.Stop()
 	for ctx.Err() == nil {
-		l.wmu.Lock()
 		l.mu.Lock()
 		b := l.queue.take()
 		l.written = l.calls.lastID
 		l.mu.Unlock()
-		err := b.flush(c, l.t.metrics)
-		if l.wmu.Unlock(); err != nil {
+		if err := b.flush(c, l.t.metrics); err != nil {
 			return err
 		}
 		select {

@@ -25,7 +25,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"sync"
 	"time"
 
@@ -206,41 +205,6 @@ func (t *Transport) Post(to ident.Node, k Kind, payload []byte) bool {
 		t.metrics.dropped.Inc()
 	}
 	return queued
-}
-
-func (t *Transport) Hold(to ident.Node, k Kind, payload []byte) bool {
-	return t.peer(to).post(frame{typ: framePost, kind: k, payload: payload, held: true})
-}
-
-var inlineSend = os.Getenv("KH_INSEND") == "1"
-
-func (t *Transport) Flush(to ident.Node) {
-	p := t.peer(to)
-	if in := p.shared.Load(); in != nil {
-		in.mu.Lock()
-		if inlineSend && in.wmu.TryLock() {
-			b := in.queue.take()
-			in.mu.Unlock()
-			_ = b.flush(in.conn, t.metrics)
-			in.wmu.Unlock()
-			in.mu.Lock()
-		} else if in.queue.frames > 0 {
-			in.queued.raise()
-		}
-		in.mu.Unlock()
-	}
-	l := p.posts
-	l.mu.Lock()
-	if c := l.conn; inlineSend && c != nil && l.wmu.TryLock() {
-		b := l.queue.take()
-		l.mu.Unlock()
-		_ = b.flush(c, t.metrics)
-		l.wmu.Unlock()
-		return
-	} else if l.queue.frames > 0 {
-		l.queued.raise()
-	}
-	l.mu.Unlock()
 }
 
 // Go sends a copy of the payload as a call, and runs done exactly once, perhaps
