@@ -10,11 +10,12 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // TestScheduler plays the transcripts in testdata. Run it with -rewrite to renew their output.
 //
-//	submit CALLER [n=1] [cost=1] [promised] [background] [unparsed] [within=DURATION]
+//	submit CALLER [n=1] [nodes=1] [cost=1] [promised] [background] [unparsed] [within=DURATION]
 //	round [busy=3ms] [debt=0] [times=1]
 //
 // A round prints the tasks that it starts and refuses, in order, or with times their sums.
@@ -43,9 +44,10 @@ func argument[T any](d *datadriven.TestData, name string, otherwise T, parse fun
 }
 
 func (p *player) submit(d *datadriven.TestData) string {
-	passed, n := 0, argument(d, "n", 1, strconv.Atoi)
-	for range n {
-		t := &Task{Flow: Flow{Caller: api.Caller{Token: d.CmdArgs[0].Key}}, Cost: argument(d, "cost", 1, strconv.Atoi), Unparsed: d.HasArg("unparsed")}
+	passed, refused, n := 0, 0, argument(d, "n", 1, strconv.Atoi)
+	for i := range n {
+		through := ident.Node(i % argument(d, "nodes", 1, strconv.Atoi))
+		t := &Task{Flow: Flow{Node: through, Caller: api.Caller{Token: d.CmdArgs[0].Key}}, Cost: argument(d, "cost", 1, strconv.Atoi), Unparsed: d.HasArg("unparsed")}
 		if d.HasArg("promised") {
 			t.Class = Promised
 		} else if d.HasArg("background") {
@@ -56,11 +58,17 @@ func (p *player) submit(d *datadriven.TestData) string {
 		}
 		if p.pass(t) {
 			passed++
+		} else if p.hopeless(t, p.now) {
+			refused++
 		} else {
 			p.add(t, p.now)
 		}
 	}
-	return fmt.Sprintf("%d started at once, %d wait", passed, n-passed)
+	said := fmt.Sprintf("%d started at once, %d wait", passed, n-passed-refused)
+	if refused > 0 {
+		said += fmt.Sprintf(", %d refused", refused)
+	}
+	return said
 }
 
 func (p *player) rounds(d *datadriven.TestData) string {

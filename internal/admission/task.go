@@ -43,6 +43,7 @@ type Task struct {
 	Start func(waited time.Duration, refusal *api.Error)
 
 	queued time.Time
+	place  int // in its list, on arrival
 	next   *Task
 }
 
@@ -65,11 +66,15 @@ var (
 	ErrMemory     = api.Errorf(api.CodeOverloaded, "a node has as much work in memory as its --memory allows; retry after a pause")
 	ErrDisks      = api.Errorf(api.CodeOverloaded, "the actor's shard is taking turns faster than its replicas save them; retry after a pause")
 	ErrWindow     = api.Errorf(api.CodeOverloaded, "the actor's host is overloaded, and has enough of this caller's requests already; retry after a pause")
+	ErrExpired    = api.Errorf(api.CodeUnavailable, "the request's time was up before a node could begin it; retry, with a longer %s", api.HeaderTimeout)
 	ErrStopping   = api.Errorf(api.CodeUnavailable, "this node is stopping; try another")
 )
 
 // fifo is a list of tasks. The zero value is empty.
-type fifo struct{ head, tail *Task }
+type fifo struct {
+	head, tail *Task
+	length     int
+}
 
 func (f *fifo) push(t *Task) {
 	if f.head == nil {
@@ -77,13 +82,24 @@ func (f *fifo) push(t *Task) {
 	} else {
 		f.tail.next = t
 	}
-	f.tail = t
+	f.length++
+	f.tail, t.place = t, f.length
 }
 
 func (f *fifo) pop() *Task {
 	t := f.head
+	f.length--
 	if f.head, t.next = t.next, nil; f.head == nil {
 		f.tail = nil
 	}
 	return t
+}
+
+// expectedWait is how long a newcomer would wait, if the list goes on at the pace at which its head
+// has moved up. It is zero until the head has waited long enough to tell.
+func (f *fifo) expectedWait(now time.Time) time.Duration {
+	if f.head == nil || now.Sub(f.head.queued) < longWait {
+		return 0
+	}
+	return now.Sub(f.head.queued) * time.Duration(f.length) / time.Duration(f.head.place)
 }
