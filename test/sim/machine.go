@@ -100,7 +100,7 @@ func (m *machine) start() {
 		},
 		Name: m.name, Data: dataFolder, Page: "/run/page", Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
 		Memory: node.MinMemory, RepairAfter: repairAfter,
-		NoLease: s.NoLease, Crowded: s.Crowded, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
+		NoLease: s.NoLease, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
 	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")

@@ -24,7 +24,6 @@ type Scenario struct {
 	// With the lease off, or gossip that lies, no answer may be wrong, but no
 	// progress is owed until the heal.
 	NoLease, Lies bool
-	Crowded       bool // the machines are short of processor time, so the nodes pace their writes
 	Rounds        []Round
 	Hostility
 }
@@ -86,7 +85,6 @@ func Draw(seed uint64) Scenario {
 			s.Rounds = append(s.Rounds, s.drawStorm(r, kinds))
 		}
 	}
-	s.Crowded = r.IntN(2) == 0
 	if s.Nodes == 3 {
 		s.Rounds = append(s.Rounds, s.drawRestart(env.Seeded(seed, restartStream)))
 	}
@@ -139,8 +137,8 @@ func (s *Scenario) clash(f, g Fault) bool {
 
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: %d nodes (%d at first), %d shards of %d replicas, log limit %d, %d jobs/s, network %+v, syncs up to %v, skew up to %v, lease off: %v, crowded: %v",
-		s.Seed, s.Nodes, s.Founders, s.Shards, s.Replicas, s.LogBytes, s.Rate, s.Network, s.SyncTime, s.Skew, s.NoLease, s.Crowded)
+	fmt.Fprintf(&b, "seed %d: %d nodes (%d at first), %d shards of %d replicas, log limit %d, %d jobs/s, network %+v, syncs up to %v, skew up to %v, lease off: %v",
+		s.Seed, s.Nodes, s.Founders, s.Shards, s.Replicas, s.LogBytes, s.Rate, s.Network, s.SyncTime, s.Skew, s.NoLease)
 	fmt.Fprintf(&b, ", hostility %+v", s.Hostility)
 	for i, round := range s.Rounds {
 		for _, f := range round.Faults {
