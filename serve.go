@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/dev"
 	"github.com/keelhaul/keelhaul/internal/directory"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/program"
 )
 
@@ -36,6 +37,9 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 			}
 			limitMemory(n.Memory)
 			debug.SetMaxStack(maxStack)
+			if err := env.RelaxTimers(); err != nil {
+				n.Log.Debug("cannot set a timer slack, which saves processor time; build with CGO_ENABLED=0", "err", err)
+			}
 			n.resting = returnMemory
 			return n.Run(ctx)
 		},

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package env
+
+// RelaxTimers does nothing, since only Linux has a timer slack.
+func RelaxTimers() error { return nil }
