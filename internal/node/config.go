@@ -67,11 +67,10 @@ type Config struct {
 	// NoLease and Lie are for simulations: see [membership.Config].
 	NoLease bool
 	Lie     func(truth []membership.Member) []membership.Member
-	// So are LogBytes, CheckEvery and Crowded, which let a short run truncate its logs,
-	// compare its replicas and work in rounds: see replication.Config.
+	// So are LogBytes and CheckEvery, which let a short run truncate its logs and
+	// compare its replicas: see replication.Config.
 	LogBytes   int
 	CheckEvery time.Duration
-	Crowded    bool
 	// And ParkAfter, with which messages get parked between one fault and the next.
 	ParkAfter time.Duration
 }

@@ -11,9 +11,9 @@
 //	             └─▶ applier:   one goroutine a group
 //
 // Each queue takes all that has gathered when it comes round, so batches grow
-// with the load and nothing waits for a timer. A leader's own sync runs beside
-// its followers', and any majority of them will do. Only a node that is short of
-// processor time waits; see pace.go.
+// with the load. A leader's own sync runs beside its followers', and any majority
+// of them will do. Under a light load two queues are woken a little late, so that they
+// batch too: see pace.go for a leader's proposals, and lazy.go for a follower's applier.
 //
 // A follower is sent only what it says it has room for, and fetches the rest; see feed.go.
 //

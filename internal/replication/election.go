@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // tick is the store's own time. It stands still while the process does, so a
@@ -86,6 +87,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 		p.feed = feed{window: firstWindow, check: true}
 	}
 	g.stopFetching()
+	wake.Up(g.applyWake) // it may be about to lead
 	g.resetGait(now)
 	g.role, g.leader, g.heirReady, g.roleSince = role, leader, 0, now
 }

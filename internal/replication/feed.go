@@ -94,7 +94,11 @@ func (g *group) feed(id uint64, cued bool) {
 		f.sent += uint64(len(entries))
 		f.flights, f.flying = append(f.flights, flight{f.sent, bytes}), f.flying+bytes
 	}
-	if !g.store.post(p.node, w) {
+	var by poster = g.store.Transport
+	if g.proposing {
+		by = g.store.cork
+	}
+	if !g.store.postBy(by, p.node, w) {
 		g.raft.ReportUnreachable(id)
 	}
 }

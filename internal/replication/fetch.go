@@ -54,6 +54,7 @@ func (g *group) noteWithheld(w *pb.Message) {
 		var ctx context.Context
 		ctx, g.endFetch = context.WithCancel(g.store.ctx)
 		leader := g.peers[g.leader].node
+		wake.Up(g.applyWake) // a fetch waits for it
 		g.store.tasks.Go(func() {
 			for g.fetch(ctx, leader) {
 			}

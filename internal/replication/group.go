@@ -53,8 +53,9 @@ type group struct {
 	floor    uint64            // every replica has the log up to here
 	doubted  tick              // since when it may be far behind, or zero; see [Store.Doubt]
 
-	lead *Lead // while this node may propose
-	gait gait
+	lead      *Lead // while this node may propose
+	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
+	gait      gait
 	fetcher
 	election
 	audit
@@ -246,9 +247,7 @@ func (g *group) advance() {
 			case raftpb.MsgStorageAppend:
 				g.persist(m, voted)
 			case raftpb.MsgStorageApply:
-				g.toApply = append(g.toApply, m)
-				g.applying += sizeOf(m.Entries)
-				wake.Up(g.applyWake)
+				g.handToApplier(m)
 			case raftpb.MsgSnap:
 				g.copyTo(m.GetTo())
 			case raftpb.MsgApp:
@@ -286,8 +285,14 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	if last := len(w.then) - 1; last >= 0 && w.then[last].GetType() == raftpb.MsgStorageAppendResp {
 		w.readable, w.then = w.then[last], w.then[:last]
 	}
-	g.writing++
-	g.store.writer.add(w)
+	if !w.mustSync() && len(w.then) == 0 {
+		return // a new commit index only repeats the note, which is not worth waking the writer for
+	}
+	if g.writing++; g.proposing {
+		g.store.writer.hold(w)
+	} else {
+		g.store.writer.add(w)
+	}
 }
 
 // stored runs once a write is in the store, perhaps not yet synced.

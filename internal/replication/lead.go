@@ -39,8 +39,9 @@ type Lead struct {
 }
 
 type proposal struct {
-	index uint64
-	done  func(any, error)
+	index  uint64
+	serial uint64 // see [pacer]
+	done   func(any, error)
 }
 
 // barrier is one ReadIndex, shared by all who asked for it before it was sent.
@@ -142,10 +143,15 @@ func (l *Lead) propose(c *pb.Command, done func(any, error)) {
 	}
 	ran := l.do(func() {
 		g := l.g
-		l.proposals = append(l.proposals, proposal{g.entries.last + 1, done})
+		l.proposals = append(l.proposals, proposal{index: g.entries.last + 1, done: done})
 		if g.raft.Propose(data) != nil {
 			g.endLead()
+			return
 		}
+		g.proposing = true
+		g.advance()
+		g.proposing = false
+		l.proposals[len(l.proposals)-1].serial = g.store.pacer.add(len(data))
 	})
 	if !ran {
 		go done(nil, ErrLeadOver)
@@ -176,6 +182,7 @@ func (l *Lead) commit(ctx context.Context, c *pb.Command) (any, error) {
 // overwrites its own log, so during a Lead an index is enough to know it by.
 func (l *Lead) claim(index uint64) (done func(any, error)) {
 	if len(l.proposals) > 0 && l.proposals[0].index == index {
+		l.g.store.pacer.done(l.proposals[0].serial)
 		done = l.proposals[0].done
 		l.proposals[0].done = nil
 		l.proposals = l.proposals[1:]

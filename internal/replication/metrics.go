@@ -6,7 +6,7 @@ import (
 )
 
 type metrics struct {
-	leads, snapshots, snapshotBytes, checks, divergences, fetched, paced prometheus.Counter
+	leads, snapshots, snapshotBytes, checks, divergences, fetched prometheus.Counter
 }
 
 func newMetrics(s *Store) metrics {
@@ -32,7 +32,6 @@ func newMetrics(s *Store) metrics {
 		snapshotBytes: counter("snapshot_received_bytes_total", "Bytes of snapshots that this node received."),
 		fetched:       counter("fetched_bytes_total", "Bytes of log that this node fetched from leaders, being behind or because they did not fit its window."),
 		checks:        counter("checksums_compared_total", "Checksums compared with another replica's."),
-		paced:         counter("paced_rounds_total", "Writes of the log after which this node rested, because its machine is short of processor time."),
 		divergences:   counter("divergences_total", "Checksums that differed from another replica's. Always a fault."),
 	}
 }

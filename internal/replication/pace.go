@@ -3,138 +3,99 @@ package replication
 import (
 	"sync"
 	"time"
-
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
-// Batches that grow by themselves do so only once something is saturated. At a few
-// hundred turns a second each entry has a sync and packets of its own, and on a
-// small machine those take all the processor there is. Everything then queues.
+// An entry that travels alone costs three fsyncs and four packets, which is far more than the
+// work in it. Queues batch by themselves only once something is saturated, so at a few hundred
+// entries a second nearly all would travel alone.
 //
-// So a node that is kept waiting for a processor works in rounds: one sync, then
-// one packet to each peer with both its answers and its own appends, then a rest.
-// That adds about a round to a commit, and takes far more than that off the slow
-// ones. A node with processors to spare never rests.
+// So a leader does group commit across all its shards, much as Nagle's algorithm does for TCP.
+// An entry that finds nothing under way leaves at once. Those that come meanwhile are in the
+// log's tail and in the queues, but wake neither the writer nor a connection until the next batch
+// starts. To Raft that is a slow disk and a slow network, so safety is not involved.
+//
+// Nothing else waits. A heartbeat, a vote or an acknowledgement goes at once, and takes along
+// whatever is queued before it.
 
 const (
-	// roundTime is the least time from one sync to the next, on a crowded machine.
-	roundTime = 4 * time.Millisecond
-	// A round that wrote fullRound bytes has spread its cost thinly, and needs no rest.
-	fullRound = 32 << 10
-
-	// A machine is crowded from when the node's threads, together, wait for a
-	// processor for crowdedAt of the time. Rounds shorten that wait, so they go on
-	// until it is well below.
-	crowdedAt, roomyAt = 0.7, 0.25
-	gaugeEvery         = time.Second
-	// With no more peers than this a node's messages share packets anyway, and
-	// rounds were measured to add their delay and save little.
-	fewPeers = 4
+	// maxBatchWait is the most time from the start of one batch to the start of the next. So a shard
+	// with a stalled disk or a distant peer holds the others up for no longer.
+	maxBatchWait = 4 * time.Millisecond
+	// A batch of fullBatch bytes spreads its cost thinly enough, and waits for nothing.
+	fullBatch = 8 << 10
 )
 
-// gauge tells whether to work in rounds.
-type gauge struct {
-	store   *Store
-	readAt  time.Time
-	waited  time.Duration // by then
-	crowded bool
+// pacer decides when a node's proposals leave. It knows them by serial numbers, from 1.
+type pacer struct {
+	start func() // sends all that is queued on its way, and does not block
+
+	mu          sync.Mutex
+	newest      uint64
+	bytes       int    // of those that wait
+	first, last uint64 // of the latest batch
+	began       time.Time
+	applied     uint64        // the highest so far
+	pause       time.Duration // from began until the next batch may start
+	timer       *time.Timer
 }
 
-func (g *gauge) isCrowded() bool {
-	s := g.store
-	if passed := time.Since(g.readAt); s.Env.Waited != nil && passed >= gaugeEvery {
-		waited := s.Env.Waited()
-		share := float64(waited-g.waited) / float64(passed) // next to nothing, the first time
-		g.crowded = (share >= crowdedAt || g.crowded && share >= roomyAt) && s.countPeers() > fewPeers
-		g.readAt, g.waited = time.Now(), waited
-	}
-	return g.crowded || s.Crowded
+// add notes a proposal that has been queued, and returns its number.
+func (p *pacer) add(bytes int) (serial uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.newest++
+	p.bytes += bytes
+	p.review()
+	return p.newest
 }
 
-// countPeers counts the other nodes that share a shard of actors with this one.
-func (s *Store) countPeers() int {
-	peers := map[ident.Node]bool{}
-	for _, st := range s.Replicas() {
-		for _, r := range st.Replicas {
-			if r.Node != s.self && st.Shard != ident.Directory {
-				peers[r.Node] = true
-			}
-		}
-	}
-	return len(peers)
-}
-
-// gate keeps a leader's appends until the round's sync is done. To Raft that is a
-// slow network, and what it lets a group have in flight bounds the queue.
-type gate struct {
-	transport *transport.Transport
-
-	mu   sync.Mutex
-	shut bool
-	held []heldAppend
-}
-
-type heldAppend struct {
-	to      ident.Node
-	payload []byte
-}
-
-// post is like the transport's. An append that is held counts as queued: if the
-// peer then turns out to be down, it is as if the network had lost it.
-func (g *gate) post(to ident.Node, payload []byte) bool {
-	g.mu.Lock()
-	shut := g.shut
-	if shut {
-		g.held = append(g.held, heldAppend{to, payload})
-	}
-	g.mu.Unlock()
-	return shut || g.transport.Post(to, transport.KindRaft, payload)
-}
-
-// flush sends what is held.
-func (g *gate) flush() {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.send()
-}
-
-// set shuts the gate or opens it.
-func (g *gate) set(shut bool) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.shut = shut; !shut {
-		g.send()
-	}
-}
-
-// send runs under the lock, so that nothing overtakes what was held.
-func (g *gate) send() {
-	for _, a := range g.held {
-		g.transport.Post(a.to, transport.KindRaft, a.payload)
-	}
-	clear(g.held)
-	g.held = g.held[:0]
-}
-
-// restAfter is how long the writer should rest after the round that began then.
-func (w *writer) restAfter(began time.Time, r round) time.Duration {
-	if r.sync == nil || r.bytes >= fullRound || !w.gauge.isCrowded() {
-		return 0
-	}
-	return roundTime - time.Since(began)
-}
-
-// rest ends a round. The gate stays shut only while rounds follow each other, and
-// their syncs are short: a lone append, or one on a slow disk, should not wait for
-// the leader's sync before it reaches the followers'.
-func (w *writer) rest(d time.Duration) {
-	if d <= 0 {
+// done notes that a proposal is applied. The first of a batch stands for all: they went together.
+//
+// If that was alone, its caller may well be waiting to make the next, and gains nothing from a
+// pause. Otherwise the next batch gathers for as long again as this one took. The wait is thus in
+// proportion to what a commit takes anyway, on fast machines and on slow ones.
+func (p *pacer) done(serial uint64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	underWay := p.applied < p.first
+	p.applied = max(p.applied, serial)
+	if !underWay || serial < p.first {
 		return
 	}
-	w.paced.Inc()
-	time.Sleep(d)
-	if w.behind = w.unsynced.Load() > 0; w.behind || len(w.wake) == 0 {
-		w.gate.set(false)
+	if p.pause = 0; p.last > p.first {
+		p.pause = min(2*time.Since(p.began), maxBatchWait)
 	}
+	p.review()
+}
+
+// review starts a batch if one is due, and otherwise sets the timer for it. It needs the lock.
+func (p *pacer) review() {
+	if p.last == p.newest {
+		return
+	}
+	now := time.Now()
+	if wait := p.began.Add(p.pause).Sub(now); wait > 0 && p.bytes < fullBatch {
+		p.reviewIn(wait)
+		return
+	}
+	if p.timer != nil {
+		p.timer.Stop()
+	}
+	p.first, p.last, p.bytes, p.began, p.pause = p.last+1, p.newest, 0, now, maxBatchWait
+	if p.applied >= p.first { // it went along with something else
+		p.pause = 0
+	}
+	p.start()
+}
+
+func (p *pacer) reviewIn(wait time.Duration) {
+	if p.timer != nil {
+		p.timer.Reset(wait)
+		return
+	}
+	p.timer = time.AfterFunc(wait, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.review()
+	})
 }

@@ -2,7 +2,6 @@ package replication_test
 
 import (
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,40 +9,24 @@ import (
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-// crowd makes a rig's machines keep their threads waiting all the time, or none of it.
-type crowd struct{ on atomic.Bool }
+// batchWait is the most that the pacer may add to a commit.
+const batchWait = 4 * time.Millisecond
 
-func (c *crowd) tune(config *replication.Config) {
-	var waited time.Duration
-	last := time.Now()
-	config.Env.Waited = func() time.Duration {
-		if c.on.Load() {
-			waited += time.Since(last)
-		}
-		last = time.Now()
-		return waited
+// trickle commits a command every millisecond for a second.
+func (w *world) trickle(l *replication.Lead) (longest time.Duration) {
+	var mu sync.Mutex
+	var commits sync.WaitGroup
+	for range 1000 {
+		commits.Go(func() {
+			took := w.timeCommit(l)
+			mu.Lock()
+			defer mu.Unlock()
+			longest = max(longest, took)
+		})
+		time.Sleep(time.Millisecond)
 	}
-}
-
-// trickle commits a command every millisecond for some seconds, and reports on the last of them.
-func (w *world) trickle(l *replication.Lead) (syncs uint64, longest time.Duration) {
-	for range 4 {
-		var mu sync.Mutex
-		var commits sync.WaitGroup
-		syncs, longest = w.Nodes[0].Disk.Syncs(), 0
-		for range 1000 {
-			commits.Go(func() {
-				took := w.timeCommit(l)
-				mu.Lock()
-				defer mu.Unlock()
-				longest = max(longest, took)
-			})
-			time.Sleep(time.Millisecond)
-		}
-		commits.Wait()
-		syncs = w.Nodes[0].Disk.Syncs() - syncs
-	}
-	return syncs, longest
+	commits.Wait()
+	return longest
 }
 
 func (w *world) timeCommit(l *replication.Lead) time.Duration {
@@ -54,35 +37,55 @@ func (w *world) timeCommit(l *replication.Lead) time.Duration {
 	return time.Since(began)
 }
 
-func TestOnlyACrowdedMachineGathersItsWrites(t *testing.T) {
-	var machines crowd
-	inWorld(t, rig.Config{Nodes: 7, Replicas: 7, Tune: machines.tune}, func(t *testing.T, w *world) {
+// syncsTake gives every disk a delay, and returns a bound on what a lone commit then takes.
+func (w *world) syncsTake(d time.Duration, l *replication.Lead) time.Duration {
+	for _, n := range w.Nodes {
+		n.DelaySyncs(d)
+	}
+	time.Sleep(time.Second)
+	return w.timeCommit(l) + d + time.Millisecond/2 // a sync may be under way, and the network jitters
+}
+
+func TestCommitsThatOverlapShareSyncsAndPackets(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
 		l := w.Prefer(w.Nodes[0], rig.Shard)
-		_, prompt := w.trickle(l)
-		prompt += time.Millisecond / 2 // the network jitters
-
-		machines.on.Store(true)
-		if syncs, longest := w.trickle(l); syncs > 260 || longest > prompt+8*time.Millisecond {
-			t.Errorf("crowded, 1000 commits took %d syncs and up to %v", syncs, longest)
-		}
-		time.Sleep(20 * time.Millisecond)
-		if took := w.timeCommit(l); took > prompt {
-			t.Errorf("a lone commit took %v, and %v is enough", took, prompt)
-		}
-
-		machines.on.Store(false)
-		if syncs, longest := w.trickle(l); syncs < 900 || longest > prompt {
-			t.Errorf("with room again, 1000 commits took %d syncs and up to %v", syncs, longest)
+		prompt := w.syncsTake(2*time.Millisecond, l)
+		leader, writes := w.Nodes[0], "keelhaul_transport_writes_total"
+		syncs, packets := leader.Disk.Syncs(), leader.Metric(writes)
+		longest := w.trickle(l)
+		syncs, packets = leader.Disk.Syncs()-syncs, leader.Metric(writes)-packets
+		if syncs > 300 || packets > 600 || longest > prompt+batchWait {
+			t.Errorf("1000 commits took the leader %v syncs and %v packets, and up to %v, where one takes %v", syncs, packets, longest, prompt)
 		}
 	})
 }
 
-func TestNodeWithFewPeersNeverGathersItsWrites(t *testing.T) {
-	var machines crowd
-	machines.on.Store(true)
-	inWorld(t, rig.Config{Nodes: 5, Replicas: 5, Tune: machines.tune}, func(t *testing.T, w *world) {
-		if syncs, _ := w.trickle(w.Prefer(w.Nodes[0], rig.Shard)); syncs < 900 {
-			t.Errorf("1000 commits took %d syncs", syncs)
+func TestCommitsOneAfterAnotherAreNotHeld(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		l := w.Prefer(w.Nodes[0], rig.Shard)
+		prompt := w.syncsTake(0, l)
+		w.trickle(l)
+		time.Sleep(batchWait)
+		for range 100 {
+			if took := w.timeCommit(l); took > prompt {
+				t.Fatalf("a lone commit took %v, and %v is enough", took, prompt)
+			}
+		}
+	})
+}
+
+func TestFollowersApplyWithinATickOfHearingOfACommit(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		l := w.Prefer(w.Nodes[0], rig.Shard)
+		for i := range byte(20) {
+			w.set(l, 1, []byte{i})
+			w.set(l, 2, []byte{i}) // which tells of the first
+			time.Sleep(110 * time.Millisecond)
+			for _, n := range w.Nodes {
+				if got := w.rows(n)[string(cellKey(1))]; got != string([]byte{i}) {
+					t.Fatalf("%s has %q, and not %d", n.IP, got, i)
+				}
+			}
 		}
 	})
 }

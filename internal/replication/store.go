@@ -51,9 +51,6 @@ type Config struct {
 	// CheckEvery is how often the node has some rows of a shard that it leads
 	// compared among the replicas. The default is 10 s, and see [restingPace].
 	CheckEvery time.Duration
-	// Crowded has the node work in rounds whatever its gauge says. It is for
-	// simulations, whose clusters are too small to choose them.
-	Crowded bool
 }
 
 // Store is all of a node's replicas.
@@ -61,6 +58,9 @@ type Store struct {
 	Config
 	self    ident.Node
 	writer  *writer
+	cork    *transport.Cork // on proposals' appends
+	pacer   pacer
+	lazy    lazyAppliers
 	metrics metrics
 
 	ctx    context.Context
@@ -107,7 +107,11 @@ func New(c Config) *Store {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ticks.Store(1)
 	s.metrics = newMetrics(s)
-	s.writer = startWriter(s)
+	s.writer, s.cork = startWriter(s), c.Transport.NewCork()
+	s.pacer.start = func() {
+		s.writer.start()
+		s.cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
+	}
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleCall(transport.KindFetch, s.serveFetch)
@@ -213,6 +217,7 @@ func (s *Store) tickLoop() {
 	for due := time.Now(); ; {
 		s.fit.Store(s.Advisor.Fit())
 		s.watchStarvation(&late, due)
+		s.lazy.wake()
 		now := tick(s.ticks.Add(1))
 		for _, g := range s.all() {
 			g.do(func() { g.tick(now) })

@@ -80,15 +80,19 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 
 // post sends a message with this disk's sync number. An acknowledgement or vote
 // leaves only after its sync, so the number that it carries covers it.
-func (s *Store) post(to ident.Node, w *pb.Message) bool {
+func (s *Store) post(to ident.Node, w *pb.Message) bool { return s.postBy(s.Transport, to, w) }
+
+// poster is the transport, or a cork on it.
+type poster interface {
+	Post(ident.Node, transport.Kind, []byte) bool
+}
+
+func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 	if s.MayPost != nil && !s.MayPost(to) {
 		return false
 	}
 	w.Syncs = s.Disk.Syncs()
-	if raftpb.MessageType(w.Type) == raftpb.MsgApp {
-		return s.writer.gate.post(to, codec.Encode(w))
-	}
-	return s.Transport.Post(to, transport.KindRaft, codec.Encode(w))
+	return by.Post(to, transport.KindRaft, codec.Encode(w))
 }
 
 // receive routes a peer's message to its replica.

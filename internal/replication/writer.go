@@ -3,10 +3,7 @@ package replication
 import (
 	"cmp"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -48,13 +45,7 @@ type writer struct {
 	quit chan struct{}
 	done chan struct{}
 
-	rounds   chan round   // from the first stage to the second
-	unsynced atomic.Int32 // rounds that the second has not finished
-
-	gauge  gauge
-	gate   gate
-	behind bool // the last rest ended before its round's sync
-	paced  prometheus.Counter
+	rounds chan round // from the first stage to the second
 
 	mu    sync.Mutex
 	queue []write
@@ -63,7 +54,6 @@ type writer struct {
 // round is the writes that share a batch.
 type round struct {
 	writes []write
-	bytes  int // of entries
 	batch  *disk.Batch
 	sync   *disk.Pending // nil if none of them needs one
 }
@@ -72,7 +62,6 @@ func startWriter(s *Store) *writer {
 	w := &writer{
 		disk: s.Disk, wake: make(chan struct{}, 1), quit: make(chan struct{}), done: make(chan struct{}),
 		rounds: make(chan round, maxUnsynced),
-		gauge:  gauge{store: s}, gate: gate{transport: s.Transport}, paced: s.metrics.paced,
 	}
 	go w.writeLoop()
 	go w.acknowledgeLoop()
@@ -80,10 +69,24 @@ func startWriter(s *Store) *writer {
 }
 
 func (w *writer) add(wr write) {
-	w.mu.Lock()
-	w.queue = append(w.queue, wr)
-	w.mu.Unlock()
+	w.hold(wr)
 	wake.Up(w.wake)
+}
+
+// hold queues a write without waking the writer. It goes with the next that is added, or at [writer.start].
+func (w *writer) hold(wr write) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.queue = append(w.queue, wr)
+}
+
+// start has the writes that are held go ahead.
+func (w *writer) start() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if len(w.queue) > 0 {
+		wake.Up(w.wake)
+	}
 }
 
 // flush waits for the writes added so far.
@@ -109,7 +112,6 @@ func (w *writer) writeLoop() {
 		case <-w.quit:
 			return
 		}
-		began := time.Now()
 		r, err := w.begin()
 		if err != nil {
 			w.disk.Fail(err)
@@ -120,11 +122,7 @@ func (w *writer) writeLoop() {
 				wr.g.stored(wr)
 			}
 		}
-		rest := w.restAfter(began, r)
-		w.gate.set(rest > 0 && !w.behind)
-		w.unsynced.Add(1)
 		w.rounds <- r
-		w.rest(rest)
 	}
 }
 
@@ -139,9 +137,6 @@ func (w *writer) begin() (r round, err error) {
 	for _, wr := range r.writes {
 		wr.stage(r.batch)
 		mustSync = mustSync || wr.mustSync()
-		for _, e := range wr.entries {
-			r.bytes += len(e.Data)
-		}
 	}
 	if mustSync {
 		r.sync, err = w.disk.Begin(r.batch)
@@ -170,8 +165,6 @@ func (w *writer) acknowledgeLoop() {
 				})
 			}
 		}
-		w.gate.flush()
-		w.unsynced.Add(-1)
 		r.batch.Close()
 	}
 }

@@ -47,6 +47,7 @@ type frame struct {
 	id      uint64
 	cluster ident.Cluster
 	payload []byte
+	corked  bool // see [Cork]; not on the wire
 }
 
 // errProtocol marks bytes that no healthy node would send.
@@ -200,6 +201,7 @@ type batch struct {
 	bytes     []byte
 	claim     admission.Claim // for its answers
 	frames    int
+	signalled bool
 	borrowed  *[borrowedBuffer]byte
 }
 
@@ -214,6 +216,14 @@ func (b *batch) add(f frame) {
 	}
 	b.bytes = f.appendTo(b.bytes)
 	b.frames++
+}
+
+// signal tells the writer that there are frames, unless it has been told.
+func (b *batch) signal(writer signal) {
+	if b.frames > 0 && !b.signalled {
+		b.signalled = true
+		writer.raise()
+	}
 }
 
 func (b *batch) size() int { return b.inEarlier + len(b.bytes) }

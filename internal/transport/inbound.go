@@ -133,8 +133,8 @@ func (in *inbound) claim(n int) bool {
 // enqueue needs in.mu.
 func (in *inbound) enqueue(f frame) {
 	in.queue.add(f)
-	if in.queue.frames == 1 {
-		in.queued.raise()
+	if !f.corked {
+		in.queue.signal(in.queued)
 	}
 }
 

@@ -94,8 +94,8 @@ func (l *lane) send(f frame, c call) (id uint64, err error) {
 // enqueue needs l.mu.
 func (l *lane) enqueue(f frame) {
 	l.queue.add(f)
-	if l.queue.frames == 1 {
-		l.queued.raise()
+	if !f.corked {
+		l.queue.signal(l.queued)
 	}
 }
 

@@ -200,7 +200,11 @@ func (t *Transport) spawn(f func()) bool {
 // for as long as a connection lasts. It reports false if it dropped the
 // payload at once, because the peer is known to be down or its queue is full.
 func (t *Transport) Post(to ident.Node, k Kind, payload []byte) bool {
-	queued := t.peer(to).post(frame{typ: framePost, kind: k, payload: payload})
+	return t.post(t.peer(to), frame{typ: framePost, kind: k, payload: payload})
+}
+
+func (t *Transport) post(to *peer, f frame) bool {
+	queued := to.post(f)
 	if !queued {
 		t.metrics.dropped.Inc()
 	}

@@ -1,0 +1,78 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+// Nobody waits for a follower to apply a turn: reads go to the leader. Yet it learns of each commit
+// from the next append, just when that append's fsync is what somebody does wait for. So it lets
+// committed turns gather, and applies them together, with one wake-up and warm processor caches.
+
+// maxLazyBytes is how much a node lets gather over all its replicas, for a tick at most. That is
+// under a millisecond's work, which is all that it adds to a failover or to the node's own turns.
+const maxLazyBytes = 16 << 10
+
+// lazyAppliers is the appliers that have work and have not been woken for it.
+type lazyAppliers struct {
+	mu     sync.Mutex
+	asleep []chan struct{}
+	bytes  int
+}
+
+func (l *lazyAppliers) add(applier chan struct{}, bytes int) {
+	l.mu.Lock()
+	if !slices.Contains(l.asleep, applier) {
+		l.asleep = append(l.asleep, applier)
+	}
+	l.bytes += bytes
+	full := l.bytes >= maxLazyBytes
+	l.mu.Unlock()
+	if full {
+		l.wake()
+	}
+}
+
+func (l *lazyAppliers) wake() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, applier := range l.asleep {
+		wake.Up(applier)
+	}
+	l.asleep, l.bytes = l.asleep[:0], 0
+}
+
+// handToApplier takes entries that Raft says are committed.
+func (g *group) handToApplier(m *raftpb.Message) {
+	bytes := sizeOf(m.Entries)
+	g.toApply = append(g.toApply, m)
+	g.applying += bytes
+	if g.mayApplyLater(m.Entries) {
+		g.store.lazy.add(g.applyWake, bytes)
+	} else {
+		wake.Up(g.applyWake)
+	}
+}
+
+// mayApplyLater reports whether nothing can be waiting for these entries to be applied. A new
+// leader may be, or a fetch, or the window. So may anyone for the directory, or for a change to the group itself.
+func (g *group) mayApplyLater(entries []*raftpb.Entry) bool {
+	return g.role == raft.StateFollower && g.endFetch == nil && g.applying < g.window() &&
+		g.shard != ident.Directory && !slices.ContainsFunc(entries, concernsGroup)
+}
+
+// machineField is the number of Command.machine, in replication.proto.
+const machineField = 1
+
+// concernsGroup reports whether an entry may be anything but a command for the [Machine].
+func concernsGroup(e *raftpb.Entry) bool {
+	field, _, _ := protowire.ConsumeTag(e.Data)
+	return e.GetType() != raftpb.EntryNormal || field != machineField
+}

@@ -1,0 +1,57 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// A Cork lets posts gather, so that they share a packet, as TCP_CORK does for a socket. They are in
+// their peers' queues all the while, so no later post overtakes them: it takes them along.
+type Cork struct {
+	t *Transport
+
+	mu    sync.Mutex
+	peers []*peer // that have had a post since the last flush
+}
+
+// NewCork makes a cork. It is safe for concurrent use.
+func (t *Transport) NewCork() *Cork { return &Cork{t: t} }
+
+// Post is [Transport.Post], except that the post may wait until [Cork.Flush].
+func (c *Cork) Post(to ident.Node, k Kind, payload []byte) bool {
+	p := c.t.peer(to)
+	queued := c.t.post(p, frame{typ: framePost, kind: k, payload: payload, corked: true})
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !slices.Contains(c.peers, p) {
+		c.peers = append(c.peers, p)
+	}
+	return queued
+}
+
+// Flush has all that was posted so far written. It never blocks.
+func (c *Cork) Flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, p := range c.peers {
+		if in := p.shared.Load(); in != nil {
+			in.uncork()
+		}
+		p.posts.uncork()
+	}
+	c.peers = c.peers[:0]
+}
+
+func (in *inbound) uncork() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.queue.signal(in.queued)
+}
+
+func (l *lane) uncork() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue.signal(l.queued)
+}
