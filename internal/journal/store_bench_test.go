@@ -4,8 +4,6 @@ package journal_test
 
 import (
 	"context"
-	"encoding/binary"
-	"flag"
 	"fmt"
 	"log/slog"
 	"math"
@@ -16,6 +14,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -24,71 +23,149 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-var shrink = flag.Int("shrink", 16, "divide BenchmarkFullStore's actors, events and memory by this")
-
-// BenchmarkFullStore is one replica's share of the whole Parcelwise load, without Raft or a
-// network: 40 million actors are stored, and then 72 million events go to 2 million others.
-// Memory shrinks with the data, so the store's tree has the shape that it has at full size.
+// BenchmarkFullStore is one replica's share of the Parcelwise load, without Raft or a network. The
+// shard ages with the events, so that the store fills, and then expires as much as it takes in.
+// It reports an event's cost in the empty store, and over one retention of the full one.
 func BenchmarkFullStore(b *testing.B) {
-	stored, active, events := 40_000_000 / *shrink, 2_000_000 / *shrink, 72_000_000 / *shrink
-	d, err := disk.Open(env.System(slog.New(slog.DiscardHandler)), b.TempDir(), "bench", disk.WithMemory(1<<30/int64(*shrink)))
+	// As bench/strain.sh soak has it, where the store is a few times its memory.
+	b.Run("shallow", storeLoad{memory: 112 << 20, active: 50_000, retained: 1_000_000}.run)
+	// The whole load of 40 million stored actors, divided by 128. The tree is then as deep as at full size.
+	b.Run("deep", storeLoad{memory: 8 << 20, stored: 312_500, active: 15_625, retained: 1_000_000, zipf: true}.run)
+}
+
+type storeLoad struct {
+	memory         int64
+	stored, active int // actors
+	retained       int // events in one retention
+	zipf           bool
+}
+
+func (l storeLoad) run(b *testing.B) {
+	d, err := disk.Open(env.System(slog.New(slog.DiscardHandler)), b.TempDir(), "bench", disk.WithMemory(l.memory))
 	check(b, err)
 	defer d.Close()
 	log := &soloLog{b: b, db: d.DB}
 	s, err := journal.Fence(b.Context(), journal.Config{Log: log, DB: d.DB, Node: "n1", Retention: week, Fail: d.Fail})
 	check(b, err)
+	p := &parcels{storeLoad: l, b: b, log: log, session: s, random: rand.New(rand.NewPCG(1, 2)), actors: map[ident.Actor]*journal.Actor{}}
 
-	random := rand.New(rand.NewPCG(1, 2))
-	activate := func(key string) *journal.Actor {
-		a, err := s.Activate(ident.Actor{Type: "shipment", Key: key})
-		check(b, err)
-		return a
+	empty, _ := p.measure(l.retained / 20)
+	for i := range l.stored {
+		p.send(p.activate(shipment("stored-", i)), p.event())
 	}
-	sent := 0
-	send := func(a *journal.Actor) {
-		id := fmt.Sprintf("%016x", random.Uint64())
-		_, err := a.Receipt(id)
-		check(b, err)
-		draft, err := a.Prepare(&journal.Turn{
-			Record:      &pb.Record{Id: id, Message: "carrier_event", TimeMs: time.Now().UnixMilli(), Body: fmt.Appendf(nil, `{"code":"arrived","note":"%x%x"}`, random.Uint64(), random.Uint64())},
-			Output:      app.Output{State: app.State{Version: 1, Data: fmt.Appendf(nil, `{"status":"arrived","events":%d,"fees":0,"paid":0}`, a.Position())}},
-			Fingerprint: random.Uint64(), Request: random.Uint64(),
-		})
-		check(b, err)
-		draft.Append(func(err error) { check(b, err) })
-		if sent++; sent%64 == 0 {
-			log.drain()
-		}
-		for sent%1024 == 0 && d.DB.Stats().Compacting {
-			time.Sleep(5 * time.Millisecond) // leave no debt, which would hide the cost
-		}
-	}
-	for i := range stored {
-		send(activate("stored-" + strconv.Itoa(i)))
-	}
-	log.drain()
-
-	before, start := d.DB.Stats(), cpuTime()
-	actors := make([]*journal.Actor, active)
-	for range events {
-		if random.IntN(100) == 0 {
-			send(activate("stored-" + strconv.Itoa(random.IntN(stored))))
-			log.drain() // or the actor could be activated twice
-			continue
-		}
-		const flat = 25 // ranks that share the top rate
-		i := int(flat*math.Pow(float64(active)/flat, random.Float64())) - flat
-		if actors[i] == nil {
-			actors[i] = activate("active-" + strconv.Itoa(i))
-		}
-		send(actors[i])
-	}
-	log.drain()
-	m := d.DB.Stats()
+	p.measure(l.retained * 5 / 4)
+	full, written := p.measure(l.retained)
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64((cpuTime()-start).Microseconds())/float64(events), "cpu-µs/event")
-	b.ReportMetric(float64(m.Compacted-before.Compacted)/float64(events), "compacted-B/event")
-	b.ReportMetric(float64(m.Size)/float64(stored+events), "kept-B/event")
+	b.ReportMetric(empty, "empty-µs/event")
+	b.ReportMetric(full, "full-µs/event")
+	b.ReportMetric(written, "written-B/event")
+	b.ReportMetric(float64(d.DB.Stats().Size)/float64(l.retained), "kept-B/event")
+}
+
+// parcels makes the turns of a storeLoad.
+type parcels struct {
+	storeLoad
+	b       *testing.B
+	log     *soloLog
+	session *journal.Session
+	random  *rand.Rand
+	actors  map[ident.Actor]*journal.Actor
+	turns   int
+	trims   []*pb.Trim
+}
+
+func shipment(prefix string, i int) ident.Actor {
+	return ident.Actor{Type: "shipment", Key: prefix + strconv.Itoa(i)}
+}
+
+// measure sends events, and returns the processor time and the bytes of tables that each took.
+func (p *parcels) measure(events int) (micros, written float64) {
+	before, start := p.log.db.Stats(), cpuTime()
+	for i := range events {
+		p.next()
+		if i%64 == 0 {
+			p.session.GrowOlder(64 * week / time.Duration(p.retained))
+			p.tidy()
+		}
+	}
+	after := p.log.db.Stats()
+	return float64((cpuTime() - start).Microseconds()) / float64(events),
+		float64(after.Flushed+after.Compacted-before.Flushed-before.Compacted) / float64(events)
+}
+
+// tidy trims delivered mail, and takes a step of the sweep if one is due.
+func (p *parcels) tidy() {
+	e := &pb.Entry{Token: uint64(p.session.Token()), Trims: p.trims, SweepBefore: p.session.SweepBefore()}
+	p.log.drain()
+	_, err := p.log.Commit(p.b.Context(), codec.Encode(e))
+	check(p.b, err)
+	p.trims = nil
+}
+
+func (p *parcels) next() {
+	if p.stored > 0 && p.random.IntN(100) == 0 {
+		p.send(p.activate(shipment("stored-", p.random.IntN(p.stored))), p.event())
+		p.log.drain() // or the actor could be activated twice
+		return
+	}
+	i := p.random.IntN(p.active)
+	if p.zipf {
+		const flat = 25 // ranks that share the top rate
+		i = int(flat*math.Pow(float64(p.active)/flat, p.random.Float64())) - flat
+	}
+	t := p.event()
+	switch percent := p.random.IntN(100); {
+	case percent < 10:
+		t.Output.Sends = []app.Send{{To: ident.Actor{Type: "account", Key: strconv.Itoa(i % 100)}, Message: "charge", Body: []byte(`{"cents":50}`)}}
+	case percent < 15:
+		t.Output.Timers = []app.Timer{{Name: "eta", DueMs: t.Record.TimeMs + 3_600_000, Message: "deadline"}}
+	}
+	p.send(p.resident(shipment("active-", i)), t)
+	for _, m := range t.Mail {
+		p.send(p.resident(m.To), &journal.Turn{Number: m.Number, Record: &pb.Record{From: m.From.String(), Message: m.Message, Body: m.Body}})
+		p.trims = append(p.trims, &pb.Trim{From: m.From.String(), To: m.To.String(), Topic: uint32(m.Topic), First: m.Number, Count: 1})
+	}
+}
+
+func (p *parcels) event() *journal.Turn {
+	r := p.random
+	return &journal.Turn{
+		Record: &pb.Record{
+			Id: fmt.Sprintf("%016x", r.Uint64()), Message: "carrier_event", TimeMs: time.Now().UnixMilli(),
+			Body: fmt.Appendf(nil, `{"code":"arrived","note":"%x%x%x%x%x%x"}`, r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()),
+		},
+		Fingerprint: r.Uint64(), Request: r.Uint64(),
+	}
+}
+
+func (p *parcels) activate(address ident.Actor) *journal.Actor {
+	a, err := p.session.Activate(address)
+	check(p.b, err)
+	return a
+}
+
+func (p *parcels) resident(address ident.Actor) *journal.Actor {
+	if p.actors[address] == nil {
+		p.actors[address] = p.activate(address)
+	}
+	return p.actors[address]
+}
+
+func (p *parcels) send(a *journal.Actor, t *journal.Turn) {
+	if t.Record.Id != "" {
+		_, err := a.Receipt(t.Record.Id)
+		check(p.b, err)
+	}
+	t.Output.State = app.State{Version: 1, Data: fmt.Appendf(nil, `{"status":"arrived","events":%d,"fees":0,"paid":0}`, a.Position())}
+	draft, err := a.Prepare(t)
+	check(p.b, err)
+	draft.Append(func(err error) { check(p.b, err) })
+	if p.turns++; p.turns%64 == 0 {
+		p.log.drain()
+	}
+	for p.turns%1024 == 0 && p.log.db.Stats().Compacting {
+		time.Sleep(5 * time.Millisecond) // leave no debt, which would hide the cost
+	}
 }
 
 // soloLog is a log of one replica, which applies its entries when it is told to.
@@ -96,7 +173,6 @@ type soloLog struct {
 	b       *testing.B
 	db      *disk.Store
 	tx      replication.Tx
-	index   uint64
 	pending []heldAppend
 }
 
@@ -111,15 +187,9 @@ func (l *soloLog) Propose(command []byte, done func(any, error)) {
 }
 
 func (l *soloLog) Commit(_ context.Context, command []byte) (any, error) {
-	key := func(index uint64) []byte { return binary.BigEndian.AppendUint64([]byte{disk.KindLog}, index) }
 	desc := l.Descriptor()
-	l.tx.Read, l.tx.Write, l.tx.Descriptor, l.tx.CacheBytes = l.db, l.db.NewBatch(), &desc, 256<<20 / *shrink
+	l.tx.Read, l.tx.Write, l.tx.Descriptor, l.tx.CacheBytes = l.db, l.db.NewBatch(), &desc, 32<<20
 	defer l.tx.Write.Close()
-	l.index++
-	l.tx.Write.Set(key(l.index), command)
-	if l.index%64 == 0 {
-		l.tx.Write.DeleteSpan(disk.Span{Start: key(0), End: key(l.index)})
-	}
 	verdict, err := journal.Machine{}.Apply(&l.tx, command)
 	check(l.b, err)
 	return verdict, l.tx.Write.Commit()
