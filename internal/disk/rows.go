@@ -79,8 +79,8 @@ func (s *Store) Stats() Stats {
 	m := s.db.Metrics()
 	var st Stats
 	for _, level := range m.Levels {
-		st.Flushed += level.TableBytesFlushed + level.BlobBytesFlushed
-		st.Compacted += level.TableBytesCompacted + level.BlobBytesCompacted
+		st.Flushed += level.TableBytesFlushed
+		st.Compacted += level.TableBytesCompacted
 	}
 	st.Size, st.Compacting = m.Table.Local.LiveSize, m.Compact.NumInProgress > 0
 	return st

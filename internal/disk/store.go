@@ -1,12 +1,9 @@
 package disk
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -124,27 +121,6 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o.Levels[0].BlockSizeThreshold = 1
 	o.TargetFileSizes[0] = memTable / 8
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	if try := os.Getenv("KEELHAUL_TRY"); try != "" {
-		o.DisableWAL = true
-		if strings.Contains(try, "blobs") {
-			o.FormatMajorVersion = pebble.FormatValueSeparation
-			o.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-				return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 128, MaxBlobReferenceDepth: 100, TargetGarbageRatio: 1}
-			}
-			o.Experimental.SpanPolicyFunc = pebble.MakeStaticSpanPolicyFunc(bytes.Compare, pebble.KeyRange{Start: []byte{0}, End: []byte{0x27}}, pebble.SpanPolicy{ValueStoragePolicy: pebble.ValueStorageLowReadLatency})
-		}
-		if strings.Contains(try, "apart") { // no table spans two kinds
-			o.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
-				switch {
-				case key[0] < 0x40:
-					return pebble.SpanPolicy{}, []byte{0x40}, nil
-				case key[0] == 0x80:
-					return pebble.SpanPolicy{}, []byte{0x80, key[1] + 1}, nil
-				}
-				return pebble.SpanPolicy{}, []byte{key[0] + 1}, nil
-			}
-		}
-	}
 	o.EnsureDefaults()
 	return o
 }

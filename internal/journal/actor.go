@@ -81,7 +81,7 @@ func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
 		return nil, nil
 	}
 	r := new(pb.Receipt)
-	switch found, err := a.tryReceipt(id, r); {
+	switch found, err := a.lookup(kindReceipt, id, r); {
 	case found && err == nil:
 		return r, nil
 	case err != nil || a.names.all:

@@ -96,8 +96,6 @@ func span(k kind, r ident.Range) replication.Span {
 	return replication.Span{Start: appendSlice(nil, k, r.Start), End: appendSlice(nil, k, r.End)}
 }
 
-func span2(start, end []byte) replication.Span { return replication.Span{Start: start, End: end} }
-
 func sliceSpan(k kind, s ident.Slice) replication.Span {
 	return span(k, ident.Range{Start: s, End: s + 1})
 }

@@ -69,7 +69,6 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 			tx.Cache = a
 		}
 		a.Tx, a.era = tx, be32(e.Era)
-		a.ageMs = e.AgeMs
 		defer a.finish()
 		if err := a.entry(&e, v); err != nil {
 			return nil, err
@@ -81,8 +80,6 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 
 // appender applies a replica's entries, once their token is found good.
 type appender struct {
-	trial
-	ageMs      uint64
 	tips       *tips
 	key, value []byte // scratch
 
@@ -102,7 +99,6 @@ type changedHead struct {
 }
 
 func (a *appender) finish() {
-	a.tryFinish()
 	a.tips.fit(a.CacheBytes)
 	clear(a.heads)
 	clear(a.headAt)
@@ -201,17 +197,13 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 		items := o.all(kindItem)
 		a.Write.DeleteSpan(items)
 	}
-	if a.turns++; tryAnyPast {
-		a.tryHistory(o, t, a.ageMs)
-	} else if !t.Aside {
+	if !t.Aside {
 		a.set(o, kindHistory, a.era, be64(t.Position), t.Record)
 	}
 	for _, w := range t.Writes {
 		switch {
 		case w.Kind <= uint32(kindHead) || w.Kind == uint32(kindHistory) || w.Kind >= uint32(kindEnd):
 			return fmt.Errorf("a turn writes a row of kind %#x, which this version does not know", w.Kind)
-		case tryAnyIDs && kind(w.Kind) == kindReceipt:
-			a.set(o, idKind(uint32(a.era[3])), nil, w.Name, w.Value)
 		case w.Delete:
 			a.delete(o, kind(w.Kind), w.Order, w.Name)
 		default:
@@ -223,14 +215,10 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 
 func (a *appender) set(o owner, k kind, order, name, value []byte) {
 	a.key = o.appendKey(a.key[:0], k, order, name)
-	if !a.gather(k, value) {
-		a.Write.Set(a.key, value)
-	}
+	a.Write.Set(a.key, value)
 }
 
 func (a *appender) delete(o owner, k kind, order, name []byte) {
 	a.key = o.appendKey(a.key[:0], k, order, name)
-	if !a.gather(k, nil) {
-		a.Write.Delete(a.key)
-	}
+	a.Write.Delete(a.key)
 }

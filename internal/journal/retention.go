@@ -89,7 +89,6 @@ func (a *appender) sweep(meta *pb.Meta, before uint32) error {
 		return err
 	}
 	meta.Swept = meta.Sweeping
-	a.tryDrop(meta.Swept)
 	return errors.Join(a.dropEras(kindHistory, meta.Swept), a.dropEras(kindRefused, meta.Swept))
 }
 

@@ -62,19 +62,6 @@ func (a *Actor) learn() error {
 			s.filter.add(id)
 		}
 	}
-	if tryAnyIDs { // all at once, which costs the same in the end
-		for _, k := range a.s.idKinds() {
-			ids := a.all(k)
-			_ = walk(a.s.DB, ids, func(it *disk.Iterator) error {
-				for ok := it.First(); ok; ok = it.Next() {
-					s.filter.add(string(it.Key()[len(ids.Start):]))
-				}
-				return nil
-			})
-		}
-		s.done = true
-		return nil
-	}
 	return a.s.checked(walk(a.s.DB, ids, func(it *disk.Iterator) error {
 		ok := it.SeekGE(append(bytes.Clone(ids.Start), s.upTo...))
 		for n := 0; ok && n < learnRows; ok, n = it.Next(), n+1 {
