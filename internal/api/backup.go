@@ -45,10 +45,7 @@ type Cut struct {
 	End        ident.Slice `json:"end"`
 	Token      ident.Token `json:"token"`
 	Recoveries uint32      `json:"recoveries"`
-	// AgeMs is the shard's age. LeastAgeMs is less only soon after a restore, when
-	// some of its rows have come from a younger shard.
-	AgeMs      uint64 `json:"age_ms"`
-	LeastAgeMs uint64 `json:"least_age_ms"`
+	AgeMs      uint64      `json:"age_ms"`
 }
 
 // CutPage asks for the rows of a cut that follow a key. The last page is empty.
@@ -78,10 +75,10 @@ const (
 
 // Cargo is rows of a backup, for the shard that has Slice.
 type Cargo struct {
-	Backup            string
-	Slice             ident.Slice
-	AgeMs, LeastAgeMs uint64 // over all of the backup's cuts
-	Rows              Rows
+	Backup string
+	Slice  ident.Slice
+	AgeMs  uint64 // the greatest of the backup's cuts
+	Rows   Rows
 }
 
 // Loaded answers a [Cargo].

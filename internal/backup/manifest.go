@@ -31,7 +31,7 @@ import (
 const (
 	manifestName     = "manifest.json"
 	maxManifestBytes = 1 << 30
-	format           = 1
+	format           = 2
 )
 
 // ErrDamaged means that a backup is not as it was written, or was never finished.

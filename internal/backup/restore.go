@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"math"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -78,9 +77,9 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 		return nil, err
 	}
 
-	l := loader{Cluster: t.Cluster, backup: m.ID, leastAgeMs: math.MaxUint64}
+	l := loader{Cluster: t.Cluster, backup: m.ID}
 	for _, s := range m.Shards {
-		l.ageMs, l.leastAgeMs = max(l.ageMs, s.AgeMs), min(l.leastAgeMs, s.LeastAgeMs)
+		l.ageMs = max(l.ageMs, s.AgeMs)
 	}
 	if err := m.everyPart(ctx, store, o, "Loading", l.deal); err != nil {
 		return nil, err
@@ -124,8 +123,8 @@ func (t Target) found(ctx context.Context, m *Manifest) (restoring bool, err err
 // loader gives rows to the new cluster's shards.
 type loader struct {
 	*Cluster
-	backup            string
-	ageMs, leastAgeMs uint64
+	backup string
+	ageMs  uint64
 }
 
 // deal sends each run of rows to the shard that it now belongs in. The rows must be whole.
@@ -159,6 +158,6 @@ func leading(rows api.Rows, r ident.Range) api.Rows {
 
 func (l loader) load(ctx context.Context, url string, at ident.Slice, rows api.Rows) (end ident.Slice, err error) {
 	var loaded api.Loaded
-	err = l.post(ctx, fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d&least_age_ms=%d", url, l.backup, at, l.ageMs, l.leastAgeMs), rows, &loaded)
+	err = l.post(ctx, fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d", url, l.backup, at, l.ageMs), rows, &loaded)
 	return loaded.End, err
 }

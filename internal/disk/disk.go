@@ -141,6 +141,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)
 	d.watching.Go(d.watchDebt)
+	d.watching.Go(d.purgeLoop)
 	return d, nil
 }
 

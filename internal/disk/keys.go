@@ -9,10 +9,15 @@ const (
 	KindReplica   = 0x03 // a replica's Raft state
 	KindLog       = 0x04 // a replica's Raft log
 	KindRemnant   = 0x08 // what a replica that missed a split had of the upper half
+	KindPurge     = 0x0c // a span whose dead rows are to leave the files
 
 	// Rows that are replicated.
 	KindDirectory = 0x10
 	KindJournal   = 0x20 // the first of the journal's kinds, which run up to 0x3f
+	// From this one on, each of those is a partition: it is written for a while, and later
+	// deleted whole. No table holds rows of two, so none is rewritten for the sake of another.
+	KindPartition = 0x30
+	kindsEnd      = 0x40
 
 	// No row is of this kind. It comes last, so that no table of rows spans it.
 	kindNothing = 0xff

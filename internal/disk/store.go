@@ -114,6 +114,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		},
 	}
 	o.Experimental.LevelMultiplier = 3
+	o.Experimental.SpanPolicyFunc = endAtPartitions
 	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10
@@ -123,6 +124,17 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()
 	return o
+}
+
+// endAtPartitions says where a table that starts at a key must end: see [KindPartition].
+func endAtPartitions(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	switch {
+	case len(start) == 0 || start[0] < KindPartition:
+		end = []byte{KindPartition}
+	case start[0] < kindsEnd:
+		end = []byte{start[0] + 1}
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 // storeLogger passes on what Pebble has to say.

@@ -81,9 +81,8 @@ func (g *Gateway) loadRows(x *exchange) error {
 	query := x.r.URL.Query()
 	slice, badSlice := strconv.ParseUint(query.Get("slice"), 10, 14)
 	age, badAge := strconv.ParseUint(query.Get("age_ms"), 10, 42)
-	least, badLeast := strconv.ParseUint(query.Get("least_age_ms"), 10, 42)
-	if errors.Join(badSlice, badAge, badLeast) != nil {
-		return invalid("%s takes ?backup=ID&slice=N&age_ms=N&least_age_ms=N", x.r.URL.Path)
+	if errors.Join(badSlice, badAge) != nil {
+		return invalid("%s takes ?backup=ID&slice=N&age_ms=N", x.r.URL.Path)
 	}
 	rows, bad := x.readBody(limits.Page)
 	if bad != nil {
@@ -91,7 +90,7 @@ func (g *Gateway) loadRows(x *exchange) error {
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()
-	loaded, err := g.Backups.Load(ctx, api.Cargo{Backup: query.Get("backup"), Slice: ident.Slice(slice), AgeMs: age, LeastAgeMs: least, Rows: rows})
+	loaded, err := g.Backups.Load(ctx, api.Cargo{Backup: query.Get("backup"), Slice: ident.Slice(slice), AgeMs: age, Rows: rows})
 	if err != nil {
 		return err
 	}

@@ -197,7 +197,7 @@ func (h *Host) serve(session *journal.Session) {
 	tasks.Go(newFiring(sh.timers).run)
 	tasks.Go(sh.calls.run)
 	tasks.Go(sh.parking.run)
-	tasks.Go(session.Expire)
+	tasks.Go(session.Maintain)
 	h.edit(func(shards []*shard) []*shard { return append(shards, sh) })
 
 	select {

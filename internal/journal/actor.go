@@ -22,7 +22,8 @@ type Actor struct {
 	position   ident.Position
 	state      app.State
 	names      names
-	misses     int // new ids that the session's filter did not cover, since it last learned from this actor
+	erased     *pb.Erasure // nil until it is needed
+	misses     int         // new ids that the session's filter did not cover, since it last learned from this actor
 
 	unsavedItems unsavedItems
 }
@@ -63,10 +64,7 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 		return false, nil
 	}
 	s, key := a.s, a.key(k, nil, []byte(name))
-	s.mu.Lock()
-	w := s.unsaved[string(key)]
-	s.mu.Unlock()
-	switch {
+	switch w := s.unsavedWrite(key); {
 	case w == nil:
 		found, err = s.get(key, m)
 	case !w.Delete:
@@ -84,9 +82,8 @@ func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
 	if !mayHave {
 		return nil, nil
 	}
-	r := new(pb.Receipt)
-	switch found, err := a.lookup(kindReceipt, id, r); {
-	case found && err == nil:
+	switch r, err := a.findReceipt(id); {
+	case r != nil:
 		return r, nil
 	case err != nil || covered:
 		return nil, err

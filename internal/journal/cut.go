@@ -66,6 +66,7 @@ type cut struct {
 	api.Cut
 	// It serves the epochs after from, up to to: a shard may skip some.
 	from, to uint64
+	era      uint32 // the shard's
 	view     *disk.Snapshot
 	expiry   *time.Timer
 	users    int // the list of cuts, and each read
@@ -84,10 +85,9 @@ func NewCuts(db *disk.Store, fail func(error)) *Cuts { return &Cuts{db: db, fail
 
 // take runs on the shard's applier, before e has written anything.
 func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
-	age := max(meta.AgeMs, e.AgeMs)
-	c := &cut{from: meta.BackupEpoch, to: e.BackupEpoch, view: cs.db.NewSnapshot(), users: 1, Cut: api.Cut{
+	c := &cut{from: meta.BackupEpoch, to: e.BackupEpoch, era: meta.Era, view: cs.db.NewSnapshot(), users: 1, Cut: api.Cut{
 		Start: d.Range.Start, End: d.Range.End, Token: ident.Token(meta.Token), Recoveries: d.Epoch,
-		AgeMs: age, LeastAgeMs: leastAge(age, meta.Restored),
+		AgeMs: max(meta.AgeMs, e.AgeMs),
 	}}
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
@@ -131,7 +131,7 @@ func (cs *Cuts) drop(match func(*cut) bool) {
 	})
 }
 
-func (cs *Cuts) open(epoch uint64, want api.Cut) (view disk.Reader, done func()) {
+func (cs *Cuts) open(epoch uint64, want api.Cut) (_ *cut, done func()) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	i := slices.IndexFunc(cs.cuts, func(c *cut) bool { return c.Cut == want && c.serves(epoch) })
@@ -141,7 +141,7 @@ func (cs *Cuts) open(epoch uint64, want api.Cut) (view disk.Reader, done func())
 	c := cs.cuts[i]
 	c.users++
 	cs.reads.Add(1)
-	return c.view, func() {
+	return c, func() {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
 		c.leave()
@@ -149,22 +149,45 @@ func (cs *Cuts) open(epoch uint64, want api.Cut) (view disk.Reader, done func())
 	}
 }
 
-// Read returns a page of a cut's rows, in the order of their keys.
+// storedKind is the kind in the store of the rows that the backup has under k. Shards are
+// in different eras, so a backup has every ring turned as if its shard were in restoredEra.
+func (c *cut) storedKind(k kind) kind {
+	for _, r := range rings {
+		if r.has(k) {
+			return r.at(c.era + uint32(k-r.first)*r.eras)
+		}
+	}
+	return k
+}
+
+// Read returns a page of a cut's rows, in the order of their keys. It leaves out the
+// feed, whose numbers would mean nothing in the shards of another cluster.
 func (cs *Cuts) Read(p api.CutPage) (rows api.Rows, err error) {
-	view, done := cs.open(p.Epoch, p.Cut)
-	if view == nil {
+	c, done := cs.open(p.Epoch, p.Cut)
+	if c == nil {
 		return nil, ErrNoCut
 	}
 	defer done()
 	from := append(slices.Clone(p.After), 0)
-	for k := kindHead; k < kindEnd && len(rows) < limits.PageFull && err == nil; k++ {
-		err = walk(view, span(k, ident.Range{Start: p.Cut.Start, End: p.Cut.End}), func(it *disk.Iterator) error {
-			for ok := it.SeekGE(from); ok && len(rows) < limits.PageFull; ok = it.Next() {
+	for _, k := range kinds {
+		if byte(k) < from[0] || len(rows) >= limits.PageFull || err != nil {
+			continue
+		}
+		stored := span(c.storedKind(k), ident.Range{Start: p.Cut.Start, End: p.Cut.End})
+		start := stored.Start
+		if byte(k) == from[0] {
+			start = slices.Concat(start[:1], from[1:])
+		}
+		err = walk(c.view, stored, func(it *disk.Iterator) error {
+			var key []byte
+			for ok := it.SeekGE(start); ok && len(rows) < limits.PageFull; ok = it.Next() {
 				value, err := it.Value()
 				if err != nil {
 					return err
 				}
-				rows = rows.Append(it.Key(), value)
+				if key = append(append(key[:0], byte(k)), it.Key()[1:]...); !isFeedKey(key) {
+					rows = rows.Append(key, value)
+				}
 			}
 			return nil
 		})

@@ -53,7 +53,7 @@ func (d *Draft) write(k kind, order, name, value []byte, del bool) *pb.Write {
 }
 
 // put adds a row that later turns must see at once; nil deletes it.
-func (d *Draft) put(k kind, name string, m codec.Message) {
+func (d *Draft) put(k kind, name string, m codec.Message) *pb.Write {
 	var value []byte
 	if m != nil {
 		value = codec.Encode(m)
@@ -61,6 +61,7 @@ func (d *Draft) put(k kind, name string, m codec.Message) {
 	}
 	w := d.write(k, nil, []byte(name), value, m == nil)
 	d.rows = append(d.rows, unsavedRow{string(d.actor.key(k, nil, w.Name)), w})
+	return w
 }
 
 // finish measures a draft that has all its rows, unless reading for them failed.

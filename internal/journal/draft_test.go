@@ -104,7 +104,7 @@ func TestLoadTakesNoRowThatAHostCouldNotWrite(t *testing.T) {
 		_, lead := w.Leader(rig.Shard)
 		key := journal.Machine{}.Spans(lead.Descriptor())[0].Start
 		rows := api.Rows(nil).Append(key, make([]byte, limits.Row))
-		if err := journal.Load(t.Context(), lead, api.Cargo{Rows: rows}, week); !errors.Is(err, journal.ErrRows) {
+		if err := journal.Load(t.Context(), lead, api.Cargo{Rows: rows}); !errors.Is(err, journal.ErrRows) {
 			t.Errorf("got %v", err)
 		}
 	})

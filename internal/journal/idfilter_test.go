@@ -145,17 +145,22 @@ func TestANewHostSeldomAsksTheStoreAboutNewIDs(t *testing.T) {
 	}
 }
 
+// countingReader counts searches for new ids, by the kind in which each of them ends.
 type countingReader struct {
 	disk.Reader
 	gets, scans int
 }
 
 func (r *countingReader) Get(key []byte) ([]byte, io.Closer, error) {
-	r.gets++
+	if key[0] == journal.KindReceipt {
+		r.gets++
+	}
 	return r.Reader.Get(key)
 }
 
 func (r *countingReader) NewIter(s disk.Span) (*disk.Iterator, error) {
-	r.scans++
+	if s.Start[0] == journal.KindReceipt {
+		r.scans++
+	}
 	return r.Reader.NewIter(s)
 }

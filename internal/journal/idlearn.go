@@ -1,10 +1,6 @@
 package journal
 
-import (
-	"strings"
-
-	"github.com/keelhaul/keelhaul/internal/disk"
-)
+import "strings"
 
 const (
 	// A range is read after so many of an activation's new ids that were in none. Most
@@ -49,35 +45,25 @@ func (a *Actor) missed(id string) error {
 // up, the lower ends in free space for them, whatever other sources' ids lie beyond.
 func (a *Actor) learn(id string) error {
 	s := a.s
-	gap, rows := s.ids.gap(a.address, id), a.all(kindReceipt)
-	prefix := len(rows.Start)
+	gap := s.ids.gap(a.address, id)
 	// These first: a row leaves unsaved only once a read of the store would find it.
-	unsaved := s.unsavedNames(rows.Start)
+	unsaved := s.unsavedNames(a.all(kindReceipt).Start)
 
-	rows.Start = a.key(kindReceipt, nil, []byte(gap.start))
-	if gap.end != "" {
-		rows.End = a.key(kindReceipt, nil, []byte(gap.end))
-	}
 	lower, upper := gap, gap
 	var below, above idSet
-	err := s.walk(rows, func(it *disk.Iterator) error {
-		at := a.key(kindReceipt, nil, []byte(id))
-		if it.SeekGE(at) {
-			upper.start = string(it.Key()[prefix:])
+	err := a.walkIDs(gap, func(ids *idIterator) {
+		if ids.seek(id, upwards) {
+			upper.start = string(ids.id())
 			lower.end = upper.start
-			if beyond := above.read(it, prefix, it.Next); beyond != "" {
+			if beyond := above.read(ids); beyond != "" {
 				upper.end = beyond
 			}
 		}
-		if it.Error() != nil { // which the next seek would clear
-			return it.Error()
-		}
-		if it.SeekGE(at); it.Error() == nil && it.Prev() {
-			if beyond := below.read(it, prefix, it.Prev); beyond != "" {
+		if ids.seek(id, downwards) {
+			if beyond := below.read(ids); beyond != "" {
 				lower.start = beyond + "\x00"
 			}
 		}
-		return nil
 	})
 	if err != nil {
 		return err
@@ -97,16 +83,15 @@ func (a *Actor) learn(id string) error {
 	return nil
 }
 
-// read takes the iterator's id, and those that step leads to. If it stops before
-// they end, it returns the first that it left out. Ids begin after prefix in the keys.
-func (s *idSet) read(it *disk.Iterator, prefix int, step func() bool) (beyond string) {
-	for ok, size := true, 0; ok; ok = step() {
+// read takes the iterator's id, and those that follow. If it stops before they end, it
+// returns the first that it left out.
+func (s *idSet) read(ids *idIterator) (beyond string) {
+	for ok, size := true, 0; ok; ok = ids.next() {
 		if len(s.hashes) >= learnRows || size >= learnBytes {
-			return string(it.Key()[prefix:])
+			return string(ids.id())
 		}
-		s.add(it.Key()[prefix:])
-		receipt, _ := it.Value() // only its size matters here
-		size += len(receipt)
+		s.add(ids.id())
+		size += ids.receiptSize()
 	}
 	return ""
 }

@@ -21,19 +21,36 @@ type kind byte
 // The values are part of the disk format.
 const (
 	kindHead     kind = disk.KindJournal + iota // → Head
-	kindReceipt                                 // name: id → Receipt
+	kindReceipt                                 // name: id → Receipt, if it is kept for the actor's life
 	kindSent                                    // name: receiver → Count
 	kindReceived                                // name: sender → Count
 	kindOutbox                                  // order: topic; name: receiver, number → Mail
 	kindTimer                                   // name: the timer's → Timer
 	kindDue                                     // order: due time; name: the timer's → agendaValue
-	kindHistory                                 // order: era; name: position → Record
+	kindErasure                                 // → Erasure
 	kindCallDue                                 // order: service, due time; name: the timer's → agendaValue
 	kindParked                                  // name: id → Stuck
 	kindRefused                                 // order: era; name: position → Stuck
 	kindItem                                    // name: an app.Row's → its value
-	kindEnd
+	kindPlainEnd
+
+	// Each of these is the first of a [ring].
+	kindHistory       kind = disk.KindPartition     // name: position → Record; and see [feedKey]
+	kindRecentReceipt      = kindHistory + ringEras // name: id → Receipt
 )
+
+// kinds lists them all, in order.
+var kinds = func() (all []kind) {
+	for k := kindHead; k < kindPlainEnd; k++ {
+		all = append(all, k)
+	}
+	for _, r := range rings {
+		for i := range r.size() {
+			all = append(all, r.first+kind(i))
+		}
+	}
+	return all
+}()
 
 const sliceKeyLen = 3
 
@@ -85,6 +102,13 @@ func be32(n uint32) []byte { return binary.BigEndian.AppendUint32(make([]byte, 0
 
 func be64(n uint64) []byte { return binary.BigEndian.AppendUint64(make([]byte, 0, 8), n) }
 
+// lastNumber reads what be64 put at the end of a key.
+func lastNumber(key []byte) uint64 {
+	var n [8]byte
+	copy(n[:], key[max(len(key)-8, 0):])
+	return binary.BigEndian.Uint64(n[:])
+}
+
 // dueOrder sorts timers. One that was due before 1970 is as due as can be.
 func dueOrder(dueMs int64) []byte { return be64(uint64(max(dueMs, 0))) }
 
@@ -94,6 +118,11 @@ func mailName(to string, number uint64) []byte {
 
 func span(k kind, r ident.Range) replication.Span {
 	return replication.Span{Start: appendSlice(nil, k, r.Start), End: appendSlice(nil, k, r.End)}
+}
+
+// historySpan has some slices' rows in every partition of history, and others' between them.
+func historySpan(r ident.Range) replication.Span {
+	return replication.Span{Start: span(kindHistory, r).Start, End: span(kindHistory+ringEras-1, r).End}
 }
 
 func sliceSpan(k kind, s ident.Slice) replication.Span {

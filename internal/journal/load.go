@@ -3,7 +3,7 @@ package journal
 import (
 	"context"
 	"errors"
-	"time"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/codec"
@@ -21,27 +21,18 @@ var (
 // Load puts rows from a backup into a shard. It may be repeated, since nothing
 // else writes to a shard before its first fence, and no load does after it.
 //
-// The shard takes the age of the backup's oldest shard: then new turns are filed after
-// all old ones, and no pending call is due later than it was.
-func Load(ctx context.Context, log Log, l api.Cargo, retention time.Duration) error {
-	result, err := log.Commit(ctx, codec.Encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs, Restored: &pb.Restored{
-		YoungerByMs: l.AgeMs - min(l.LeastAgeMs, l.AgeMs), UntilAgeMs: l.AgeMs + 2*uint64(retention.Milliseconds()),
-	}}}))
+// The shard takes the age of the backup's oldest shard, so no pending call is due later than it was.
+func Load(ctx context.Context, log Log, l api.Cargo) error {
+	result, err := log.Commit(ctx, codec.Encode(&pb.Entry{Load: &pb.Load{Rows: l.Rows, AgeMs: l.AgeMs}}))
 	if err != nil {
 		return err
 	}
 	return result.(*Verdict).Rejected
 }
 
-// leastAge is the age to expire rows by. Those that a restore took from a younger
-// shard would otherwise go early, by the difference. They are all gone well within
-// twice the retention.
-func leastAge(ageMs uint64, r *pb.Restored) uint64 {
-	if ageMs >= r.GetUntilAgeMs() {
-		return ageMs
-	}
-	return ageMs - min(r.YoungerByMs, ageMs)
-}
+// restoredEra is the era in which a restored shard begins. Each ring is then at the very start
+// of its first partition, so no row of the backup is taken for older than it is.
+const restoredEra = ringEras
 
 // load writes all of the rows, or rejects them all.
 func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
@@ -52,7 +43,7 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 	for rest := api.Rows(l.Rows); len(rest) > 0; {
 		row, after, ok := rest.Next()
 		switch {
-		case !ok || kind(row.Key[0]) < kindHead || kind(row.Key[0]) >= kindEnd || len(row.Key)+len(row.Value) > limits.Row:
+		case !ok || !slices.Contains(kinds, kind(row.Key[0])) || isFeedKey(row.Key) || len(row.Key)+len(row.Value) > limits.Row:
 			return ErrRows
 		case !tx.Descriptor.Range.Contains(row.Slice()):
 			return ErrMoved
@@ -60,8 +51,12 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 		rows, rest = append(rows, row), after
 	}
 	for _, row := range rows {
+		if kind(row.Key[0]) == kindRefused && len(row.Key) > sliceKeyLen+4 { // its era was another shard's
+			row.Key = slices.Concat(row.Key[:sliceKeyLen], be32(restoredEra), row.Key[sliceKeyLen+4:])
+		}
 		tx.Write.Set(row.Key, row.Value)
 	}
-	meta.AgeMs, meta.Restored = l.AgeMs, l.Restored
+	meta.AgeMs, meta.Restored = l.AgeMs, &pb.Restored{AgeMs: l.AgeMs}
+	meta.OldestEra, meta.Era = restoredEra-erasBack, restoredEra
 	return nil
 }

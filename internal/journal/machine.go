@@ -38,7 +38,7 @@ type Verdict struct {
 // Spans implements [replication.Machine].
 func (Machine) Spans(d replication.Descriptor) []replication.Span {
 	var spans []replication.Span
-	for k := kindHead; k < kindEnd; k++ {
+	for _, k := range kinds {
 		spans = append(spans, span(k, d.Range))
 	}
 	return spans
@@ -68,7 +68,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 			a = &appender{tips: newTips(), headAt: map[tipKey]int{}}
 			tx.Cache = a
 		}
-		a.Tx, a.era = tx, be32(e.Era)
+		a.Tx, a.meta = tx, v.Meta
 		defer a.finish()
 		if err := a.entry(&e, v); err != nil {
 			return nil, err
@@ -85,7 +85,7 @@ type appender struct {
 
 	// For one entry.
 	*replication.Tx
-	era    []byte
+	meta   *pb.Meta
 	heads  []*changedHead // as of the turns so far, which Tx.Read does not see
 	headAt map[tipKey]int
 }
@@ -102,17 +102,21 @@ func (a *appender) finish() {
 	a.tips.fit(a.CacheBytes)
 	clear(a.heads)
 	clear(a.headAt)
-	a.Tx, a.heads = nil, a.heads[:0]
+	a.Tx, a.meta, a.heads = nil, nil, a.heads[:0]
 }
 
 func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	v.Meta.AgeMs = max(v.Meta.AgeMs, e.AgeMs)
 	v.Meta.BackupEpoch = max(v.Meta.BackupEpoch, e.BackupEpoch)
-	// The sweep reads what was there before the entry, so it must write first.
-	if e.SweepBefore > v.Meta.Swept {
-		if err := a.sweep(v.Meta, e.SweepBefore); err != nil {
+	// These two read what was there before the entry, so they must write first. And a
+	// redaction must come before the expiry, or it could bring an expired row back.
+	if e.Redaction != nil {
+		if err := a.redaction(e.Redaction); err != nil {
 			return err
 		}
+	}
+	if err := a.expire(v.Meta, e); err != nil {
+		return err
 	}
 	for i, t := range e.Turns {
 		rejection, err := a.turn(t)
@@ -198,12 +202,17 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 		a.Write.DeleteSpan(items)
 	}
 	if !t.Aside {
-		a.set(o, kindHistory, a.era, be64(t.Position), t.Record)
+		a.set(o, historyRing.at(a.meta.Era), nil, be64(t.Position), t.Record)
+		if t.Feed {
+			a.feed(o, t.Position)
+		}
 	}
 	for _, w := range t.Writes {
 		switch {
-		case w.Kind <= uint32(kindHead) || w.Kind == uint32(kindHistory) || w.Kind >= uint32(kindEnd):
+		case w.Kind <= uint32(kindHead) || w.Kind >= uint32(kindPlainEnd):
 			return fmt.Errorf("a turn writes a row of kind %#x, which this version does not know", w.Kind)
+		case w.Expires && kind(w.Kind) == kindReceipt:
+			a.set(o, receiptRing.at(a.meta.Era), nil, w.Name, w.Value)
 		case w.Delete:
 			a.delete(o, kind(w.Kind), w.Order, w.Name)
 		default:

@@ -3,8 +3,8 @@ package journal
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -77,27 +77,43 @@ func Full(page []Past) bool {
 // History returns up to limit of an actor's committed turns, from a position on.
 func (s *Session) History(ctx context.Context, a ident.Actor, from ident.Position, limit int) (turns []Past, err error) {
 	o, size := ownerOf(a), 0
-	all := sliceSpan(kindHistory, o.slice)
+	var erased pb.Erasure
 	page := func(it *disk.Iterator) error {
-		// The actor's turns lie in one run for each era.
-		for ok := it.First(); ok; {
-			era := binary.BigEndian.Uint32(it.Key()[sliceKeyLen:])
-			prefix := o.key(kindHistory, be32(era), nil)
-			for it.SeekGE(o.key(kindHistory, be32(era), be64(uint64(from)))); it.Valid() && bytes.HasPrefix(it.Key(), prefix); it.Next() {
+		// The actor's turns lie in one run for each era. Most readers want the latest.
+		from = max(from, 1)
+		runs := historyRing.live(s.proposedEras().current)
+		for i, k := range runs {
+			if key := o.key(k, nil, be64(uint64(from))); it.SeekGE(key) && bytes.Equal(it.Key(), key) || it.Error() != nil {
+				runs = runs[:i+1]
+				break
+			}
+		}
+		for _, k := range slices.Backward(runs) {
+			if it.Error() != nil {
+				break // a seek would clear it, and pass a hole off as the end of a run
+			}
+			run := o.all(k)
+			for ok := it.SeekGE(o.key(k, nil, be64(uint64(from)))); ok && run.Contains(it.Key()); ok = it.Next() {
 				if len(turns) >= limit || size >= limits.TurnsFull {
 					return nil
 				}
-				p := Past{ident.Position(binary.BigEndian.Uint64(it.Key()[len(prefix):])), new(pb.Record)}
+				p := Past{ident.Position(lastNumber(it.Key())), new(pb.Record)}
 				if err := current(it, p.Record); err != nil {
 					return err
 				}
-				turns, size = append(turns, p), size+p.shownSize()
+				if uint64(p.Position) <= erased.Position {
+					redactRecord(p.Record)
+				}
+				turns, size, from = append(turns, p), size+p.shownSize(), p.Position+1
 			}
-			// A seek would clear an error, and pass a hole off as the end of the run.
-			ok = it.Error() == nil && it.SeekGE(append(bytes.Clone(all.Start), be32(era+1)...))
 		}
 		return nil
 	}
-	err = s.read(ctx, func() error { return walk(s.DB, all, page) })
+	err = s.read(ctx, func() error {
+		if _, err := get(s.DB, o.key(kindErasure, nil, nil), &erased); err != nil {
+			return err
+		}
+		return walk(s.DB, historySpan(ident.Range{Start: o.slice, End: o.slice + 1}), page)
+	})
 	return turns, err
 }

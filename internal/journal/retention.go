@@ -2,28 +2,64 @@ package journal
 
 import (
 	"bytes"
-	"errors"
+	"slices"
 	"time"
 
-	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
-
 	"github.com/keelhaul/keelhaul/internal/disk"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // Ids and history expire by a shard's age, not by the date. The age is the time
 // for which the shard has been hosted, summed from its hosts' monotonic clocks.
 // It can run slow, but no stepped clock can make it forget an id early.
 //
-// Age is divided into eras, and a row is filed under the era of its turn. A
-// sweep deletes whole eras: history by one range deletion a slice, and ids, which
-// must be found without knowing their era, by a slow scan.
+// Age is divided into eras, and the rows that expire are partitioned by them. A partition
+// is a kind of its own, so in the store it is one span for each shard. New rows never fall
+// among those of an older partition, which compaction therefore has no reason to rewrite.
+// And a partition expires by one deletion, with no row read and no tombstone for each.
 const (
 	erasKept = 7 // a day each, by default
 
-	// One entry examines only so many ids, or bytes of their replies, since the
-	// shard's turns wait meanwhile.
-	sweepRows, sweepBytes = 1000, 4 << 20
+	// erasBack is how far before its current era a shard can have rows: one more than it
+	// keeps, since the oldest goes a little late.
+	erasBack = erasKept + 1
 )
+
+// A ring is the kinds that take turns as the partitions of one sort of row.
+type ring struct {
+	first kind
+	eras  uint32 // in one partition
+}
+
+// ringEras is how long a ring takes to come round. A partition is then empty again.
+const ringEras = 12
+
+var (
+	historyRing = ring{kindHistory, 1}
+	// An id must be looked for in every partition, so these are few. It is therefore
+	// remembered for up to four eras longer than it need be.
+	receiptRing = ring{kindRecentReceipt, 4}
+
+	rings = []ring{historyRing, receiptRing}
+)
+
+func (r ring) size() uint32 { return ringEras / r.eras }
+
+func (r ring) has(k kind) bool { return k >= r.first && uint32(k-r.first) < r.size() }
+
+// at is the partition of an era's rows.
+func (r ring) at(era uint32) kind { return r.first + kind(era/r.eras%r.size()) }
+
+// live lists the partitions that may have rows in an era, newest first.
+func (r ring) live(era uint32) []kind {
+	kinds := make([]kind, 0, r.size())
+	for back := range min(erasBack+1, era) {
+		if k := r.at(era - back); back == 0 || k != kinds[len(kinds)-1] {
+			kinds = append(kinds, k)
+		}
+	}
+	return kinds
+}
 
 // age is in whole milliseconds, as the disk has it. Were it finer, this host could
 // enter an era that the next, starting from the stored age, has not yet reached.
@@ -33,70 +69,82 @@ func (s *Session) age() time.Duration {
 
 func (s *Session) eraLength() time.Duration { return max(s.Retention/erasKept, time.Millisecond) }
 
-// eraAt counts from 1.
-func (s *Session) eraAt(age time.Duration) uint32 { return uint32(max(age, 0)/s.eraLength()) + 1 }
+// slack allows for the time between a turn and its acknowledgement.
+func (s *Session) slack() time.Duration { return s.eraLength() / 8 }
 
-// Expire keeps the shard's age on disk and sweeps what has outlived the
-// retention, until the session ends.
-func (s *Session) Expire() {
-	slack := s.eraLength() / 8 // for the time between a turn and its acknowledgement
-	rest := slack
-	for {
+// eraAt counts from 1, or from restoredEra since a restore.
+func (s *Session) eraAt(age time.Duration) uint32 {
+	if s.restored == nil {
+		return uint32(max(age, 0)/s.eraLength()) + 1
+	}
+	since := age - time.Duration(s.restored.AgeMs)*time.Millisecond
+	passed := since / s.eraLength()
+	if since%s.eraLength() < 0 {
+		passed-- // division rounds towards zero
+	}
+	return uint32(max(restoredEra+passed, 1))
+}
+
+// eras are those that a shard may have rows of.
+type eras struct{ oldest, current uint32 }
+
+// advance moves on to a later era, and lets those before oldest go. It lets more go if
+// the rings need the room, which no host that keeps to one retention brings about.
+func (e eras) advance(oldest, current uint32) eras {
+	current = max(e.current, current, 1)
+	return eras{min(max(e.oldest, oldest, current-min(current-1, erasBack)), current), current}
+}
+
+// proposedEras is as of the last entry proposed, so the disk has no later era, and has let no more go.
+func (s *Session) proposedEras() eras {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.eras
+}
+
+// Maintain does a shard's background work until the session ends. It finishes erasures, and
+// commits an entry now and then, since it takes one to save the shard's age and let rows expire.
+func (s *Session) Maintain() {
+	for erased := true; ; {
+		if erased && s.finishErasures() != nil {
+			return
+		}
 		select {
-		case <-time.After(rest):
+		case <-s.erased:
+			erased = true
+		case <-time.After(s.slack()):
+			erased = false
+			s.commit(s.ctx, func(*pb.Entry) {})
 		case <-s.ctx.Done():
 			return
 		}
-		oldest := s.eraAt(time.Duration(leastAge(uint64(s.AgeMs()), s.restored))*time.Millisecond - s.Retention - slack)
-		switch meta := s.commit(s.ctx, func(e *pb.Entry) { e.SweepBefore = oldest }); {
-		case meta == nil:
-			return
-		case meta.Swept >= oldest:
-			rest = slack
-		default:
-			rest = 0
-			s.Queue.Yield() // each step is background work
-		}
 	}
 }
 
-// sweep takes one bounded step. Its progress is kept in meta, so all replicas
-// take the same step.
-func (a *appender) sweep(meta *pb.Meta, before uint32) error {
-	if meta.Sweeping <= meta.Swept {
-		meta.Sweeping, meta.SweepFrom = before, nil
-	}
-	var next []byte
-	err := walk(a.Read, span(kindReceipt, a.Descriptor.Range), func(it *disk.Iterator) error {
-		rows, size := 0, 0
-		for ok := it.SeekGE(meta.SweepFrom); ok; ok = it.Next() {
-			if rows++; rows > sweepRows || size >= sweepBytes {
-				next = bytes.Clone(it.Key())
-				break
-			}
-			var r pb.Receipt
-			if err := current(it, &r); err != nil {
-				return err
-			}
-			size += len(r.Reply)
-			if r.Era != 0 && r.Era < meta.Sweeping {
-				a.Write.Delete(it.Key())
-			}
-		}
+// expire brings the shard's eras up to an entry's, and deletes the rows of those that go.
+func (a *appender) expire(meta *pb.Meta, e *pb.Entry) error {
+	was := eras{max(meta.OldestEra, 1), meta.Era}
+	now := was.advance(e.OldestEra, e.Era)
+	meta.OldestEra, meta.Era = now.oldest, now.current
+	if now.oldest == was.oldest {
 		return nil
-	})
-	if meta.SweepFrom = next; err != nil || next != nil {
-		return err
 	}
-	meta.Swept = meta.Sweeping
-	return errors.Join(a.dropEras(kindHistory, meta.Swept), a.dropEras(kindRefused, meta.Swept))
+	for era := max(was.oldest, now.oldest-min(now.oldest, ringEras)); era < now.oldest; era++ {
+		for _, r := range rings {
+			if k := r.at(era); k != r.at(era+1) { // its last era
+				a.Write.DeleteSpan(span(k, a.Descriptor.Range))
+			}
+		}
+	}
+	meta.FeedEras = slices.DeleteFunc(meta.FeedEras, func(f *pb.FeedEra) bool { return f.Era < now.oldest })
+	return a.expireRefusals(now.oldest)
 }
 
-// dropEras deletes the rows that are filed under the eras before one.
-func (a *appender) dropEras(k kind, before uint32) error {
-	return walk(a.Read, span(k, a.Descriptor.Range), func(it *disk.Iterator) error {
+// expireRefusals deletes those of the eras before one. They are few, and are listed by slice, so they have no ring.
+func (a *appender) expireRefusals(before uint32) error {
+	return walk(a.Read, span(kindRefused, a.Descriptor.Range), func(it *disk.Iterator) error {
 		for ok := it.First(); ok; {
-			slice := sliceSpan(k, sliceOf(it.Key()))
+			slice := sliceSpan(kindRefused, sliceOf(it.Key()))
 			if kept := append(bytes.Clone(slice.Start), be32(before)...); bytes.Compare(it.Key(), kept) < 0 {
 				a.Write.DeleteSpan(disk.Span{Start: slice.Start, End: kept})
 			}

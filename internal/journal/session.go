@@ -37,7 +37,7 @@ type Config struct {
 	DB        disk.Reader // where the log is applied
 	Node      string      // this node's name, for history
 	Retention time.Duration
-	Queue     *admission.Queue // paces the sweep
+	Queue     *admission.Queue // paces erasures
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 	// Reads, unless nil, has a place for each read that may be under way on the node. A row
@@ -61,10 +61,13 @@ type Session struct {
 
 	activations atomic.Uint64
 	backlog     atomic.Int64
+	meta        atomic.Pointer[pb.Meta] // after the last entry that was settled
+	erased      chan struct{}           // wakes Maintain
 	ids         *idFilter
 
 	mu          sync.Mutex
 	backupEpoch uint64
+	eras        eras        // of the last entry proposed
 	waiting     []*batch    // not yet proposed
 	opened      []time.Time // when each batch that is not settled was begun
 	inFlight    int
@@ -95,8 +98,10 @@ func Fence(ctx context.Context, c Config) (*Session, error) {
 	s := &Session{
 		Config: c, desc: desc, token: ident.Token(meta.Token),
 		born: time.Now(), bornAge: time.Duration(meta.AgeMs) * time.Millisecond,
-		restored: meta.Restored, backupEpoch: meta.BackupEpoch, unsaved: map[string]*pb.Write{}, ids: newIDFilter(),
+		restored: meta.Restored, backupEpoch: meta.BackupEpoch, unsaved: map[string]*pb.Write{},
+		eras: eras{meta.OldestEra, meta.Era}, erased: make(chan struct{}, 1), ids: newIDFilter(),
 	}
+	s.meta.Store(meta)
 	s.ctx, s.end = context.WithCancelCause(c.Log.Context())
 	return s, nil
 }
@@ -165,6 +170,13 @@ func (s *Session) get(key []byte, m codec.Message) (found bool, err error) {
 	return found, err
 }
 
+// unsavedWrite is what the last appended turn that wrote a row did to it, or nil if the disk has that.
+func (s *Session) unsavedWrite(key []byte) *pb.Write {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unsaved[string(key)]
+}
+
 // walk is a bounded read of a span.
 func (s *Session) walk(rows replication.Span, f func(*disk.Iterator) error) error {
 	return s.bounded(func() error { return walk(s.DB, rows, f) })
@@ -228,7 +240,9 @@ func (s *Session) propose() {
 		s.inFlight += b.weight()
 		age := s.age()
 		e := &b.entry
-		e.Token, e.AgeMs, e.Era, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.eraAt(age), s.backupEpoch
+		s.eras = s.eras.advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
+		e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
+		e.OldestEra, e.Era = s.eras.oldest, s.eras.current
 		s.Log.Propose(codec.Encode(e), func(result any, err error) { s.settle(b, result, err) })
 	}
 }
@@ -242,6 +256,8 @@ func (s *Session) settle(b *batch, result any, err error) {
 	if v.Rejected != nil {
 		s.end(v.Rejected)
 		v.Meta = nil
+	} else {
+		s.meta.Store(v.Meta)
 	}
 	for _, rejection := range v.Turns {
 		s.end(rejection)

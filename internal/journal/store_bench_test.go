@@ -85,7 +85,7 @@ func (p *parcels) measure(events int) (micros, written float64) {
 		p.next()
 		if i%64 == 0 {
 			p.session.GrowOlder(64 * week / time.Duration(p.retained))
-			p.tidy()
+			p.trim()
 		}
 	}
 	after := p.log.db.Stats()
@@ -93,9 +93,9 @@ func (p *parcels) measure(events int) (micros, written float64) {
 		float64(after.Flushed+after.Compacted-before.Flushed-before.Compacted) / float64(events)
 }
 
-// tidy trims delivered mail, and takes a step of the sweep if one is due.
-func (p *parcels) tidy() {
-	e := &pb.Entry{Token: uint64(p.session.Token()), Trims: p.trims, SweepBefore: p.session.SweepBefore()}
+// trim deletes delivered mail.
+func (p *parcels) trim() {
+	e := &pb.Entry{Token: uint64(p.session.Token()), Trims: p.trims}
 	p.log.drain()
 	_, err := p.log.Commit(p.b.Context(), codec.Encode(e))
 	check(p.b, err)

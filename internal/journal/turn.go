@@ -18,6 +18,8 @@ type Turn struct {
 	// Output is what the handler did. It is ignored unless the outcome is APPLIED.
 	// Prepare adds what is owed whatever the outcome: an answer, or a timer's repeat.
 	Output app.Output
+	// Feed has the turn shown by [Session.Feed].
+	Feed bool
 
 	// For a client's message.
 	Fingerprint, Request uint64
@@ -43,7 +45,7 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 	}
 	d := &Draft{actor: a, turn: &pb.Turn{
 		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
-		Record: codec.Encode(t.Record),
+		Record: codec.Encode(t.Record), Feed: t.Feed,
 	}}
 	if state := t.Output.State; state.Version == a.state.Version && bytes.Equal(state.Data, a.state.Data) {
 		d.turn.KeepsState, t.Output.State = true, a.state // or each unsaved turn would hold a copy that its size does not show
@@ -62,14 +64,11 @@ func (d *Draft) consume(t *Turn) error {
 			Position: uint64(t.Position), Token: r.Token,
 			Fingerprint: t.Fingerprint, Request: t.Request, Reply: t.Output.Reply,
 		}
-		if !t.KeepID {
-			receipt.Era = d.actor.s.eraAt(d.actor.s.age())
-		}
 		if r.Outcome != pb.Outcome_APPLIED {
 			receipt.Refused, receipt.Reply = true, []byte(r.Reason)
 		}
 		t.Receipt = receipt
-		d.put(kindReceipt, r.Id, receipt)
+		d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":

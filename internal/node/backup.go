@@ -100,7 +100,7 @@ func (b *backups) Load(ctx context.Context, l api.Cargo) (api.Loaded, error) {
 		if !r.Contains(l.Slice) || lead.Over() {
 			continue
 		}
-		switch err := journal.Load(ctx, lead, l, t.Retention); {
+		switch err := journal.Load(ctx, lead, l); {
 		case err == nil:
 			return api.Loaded{End: r.End}, nil
 		case errors.Is(err, journal.ErrHosted), errors.Is(err, journal.ErrRows):

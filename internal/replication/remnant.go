@@ -110,7 +110,9 @@ func (s *Store) dropRemnants(within ident.Range) error {
 	b := s.Disk.DB.NewBatch()
 	defer b.Close()
 	for _, r := range remnants {
-		clearSpans(b, s.Actors.Spans(r.cede(b, within))...)
+		spans := s.Actors.Spans(r.cede(b, within))
+		clearSpans(b, spans...)
+		purgeSpans(b, spans...)
 	}
 	return s.Disk.Sync(b)
 }

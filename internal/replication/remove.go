@@ -32,6 +32,7 @@ func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error 
 		own := g.desc
 		own.Range.End = min(own.Range.End, r.End)
 		clearSpans(b, g.machine.Spans(own)...)
+		purgeSpans(b, g.machine.Spans(own)...)
 		if err := g.leaveRemnant(b, r.End); err != nil {
 			return s.fatal(err)
 		}

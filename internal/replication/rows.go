@@ -42,6 +42,14 @@ func clearSpans(b *disk.Batch, spans ...Span) {
 	}
 }
 
+// purgeSpans is for the rows of a replica that is dropped or replaced. Otherwise their bytes
+// could stay in the store's files, out of the reach of whatever the machine purges later.
+func purgeSpans(b *disk.Batch, spans ...Span) {
+	for _, s := range spans {
+		b.Purge(s)
+	}
+}
+
 // get reads a row into m. A missing row gives disk.ErrNotFound.
 func get(r disk.Reader, key []byte, m codec.Message) error {
 	value, closer, err := r.Get(key)

@@ -25,6 +25,10 @@ const soundValues = "none of its actors stores such a value"
 
 const clientManners = "without it answers are late, and not wrong"
 
+const noExpiry = "no run outlasts the retention"
+
+const noRoute = "the API has no route to it yet"
+
 var safeguards = []safeguard{
 	{
 		name: "token check",
@@ -131,14 +135,14 @@ var safeguards = []safeguard{
 	{
 		name: "id filter's upper bound",
 		file: "internal/journal/idlearn.go",
-		find: `it.Next); beyond != ""`, put: `it.Next); !BROKEN && beyond != ""`,
+		find: `above.read(ids); beyond != ""`, put: `above.read(ids); !BROKEN && beyond != ""`,
 		test:   "TestABusyActorKnowsEveryIDWhileItLearnsThem",
 		unseen: "an actor must have more ids than one range of the filter takes",
 	},
 	{
 		name: "id filter's lower bound",
 		file: "internal/journal/idlearn.go",
-		find: `it.Prev); beyond != ""`, put: `it.Prev); !BROKEN && beyond != ""`,
+		find: `below.read(ids); beyond != ""`, put: `below.read(ids); !BROKEN && beyond != ""`,
 		test:   "TestABusyActorKnowsEveryIDWhileItLearnsThem",
 		unseen: "an actor must have more ids than one range of the filter takes",
 	},
@@ -179,7 +183,7 @@ var safeguards = []safeguard{
 	{
 		name: "id record",
 		file: "internal/journal/turn.go",
-		find: "d.put(kindReceipt, r.Id, receipt)", put: "if !BROKEN { d.put(kindReceipt, r.Id, receipt) }",
+		find: "d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID", put: "if !BROKEN { d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID }",
 		pkg: "internal/host", test: "TestRepeatedIdGetsTheFirstAnswer", seed: 1,
 	},
 	{
@@ -782,11 +786,123 @@ var safeguards = []safeguard{
 		unseen: "it takes thousands of failing messages in one shard",
 	},
 	{
-		name: "bytes in a step of the sweep",
+		name: "partition kept to its last era",
 		file: "internal/journal/retention.go",
-		find: "size >= sweepBytes", put: "!BROKEN && size >= sweepBytes",
-		test:   "TestSweepTakesLargeRepliesAFewAtATime",
-		unseen: "reading takes no virtual time",
+		find: `k != r.at(era+1) {`, put: `BROKEN || k != r.at(era+1) {`,
+		test:   "TestPartitionsAreUsedAgainThroughCrashes",
+		unseen: noExpiry,
+	},
+	{
+		name: "partition emptied before it is used again",
+		file: "internal/journal/retention.go",
+		find: `era < now.oldest; era++`, put: `era < now.oldest && (!BROKEN || era == was.oldest); era++`,
+		test:   "TestAnyNumberOfErasMayPassBetweenTwoEntries",
+		unseen: noExpiry,
+	},
+	{
+		name: "partition expired for one shard only",
+		file: "internal/journal/retention.go",
+		find: `a.Write.DeleteSpan(span(k, a.Descriptor.Range))`, put: `if BROKEN { a.Write.DeleteSpan(disk.Span{Start: []byte{byte(k)}, End: []byte{byte(k) + 1}}) }; a.Write.DeleteSpan(span(k, a.Descriptor.Range))`,
+		test:   "TestExpiryLeavesTheOtherHalfOfASplitAlone",
+		unseen: noExpiry,
+	},
+	{
+		name: "partitions searched for an id",
+		file: "internal/journal/retention.go",
+		find: "\treturn kinds\n", put: "\tif BROKEN { return kinds[:min(1, len(kinds))] }; return kinds\n",
+		test:   "TestPartitionsAreUsedAgainThroughCrashes",
+		unseen: "a run stays within one era, unless it sets a retention",
+	},
+	{
+		name: "partitions turned for a backup",
+		file: "internal/journal/cut.go",
+		find: `if r.has(k) {`, put: `if !BROKEN && r.has(k) {`,
+		test:   "TestRestoredRowsLiveOutTheirTimeFromAnyEra",
+		unseen: noExpiry,
+	},
+	{
+		name: "feed sorted by number",
+		file: "internal/journal/feed.go",
+		find: `return cmp.Compare(a.number, b.number)`, put: `if BROKEN { return 0 }; return cmp.Compare(a.number, b.number)`,
+		test:   "TestFeedIsInCommitOrderThroughFailoversMovesAndSplits",
+		unseen: noRoute,
+	},
+	{
+		name: "feed cursor that has expired",
+		file: "internal/journal/feed.go",
+		find: `case expired:`, put: `case !BROKEN && expired:`,
+		test:   "TestFeedNeverSkipsTurnsSilently",
+		unseen: noRoute,
+	},
+	{
+		name: "feed cursor from before a recovery",
+		file: "internal/journal/feed.go",
+		find: `if from.Next != 0 &&`, put: `if !BROKEN && from.Next != 0 &&`,
+		test:   "TestFeedNeverSkipsTurnsSilently",
+		unseen: noRoute,
+	},
+	{
+		name: "erasure shown in history at once",
+		file: "internal/journal/read.go",
+		find: `if uint64(p.Position) <= erased`, put: `if !BROKEN && uint64(p.Position) <= erased`,
+		test:   "TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns",
+		unseen: noRoute,
+	},
+	{
+		name: "erasure shown in the feed at once",
+		file: "internal/journal/feed.go",
+		find: `if row.position <=`, put: `if !BROKEN && row.position <=`,
+		test:   "TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns",
+		unseen: noRoute,
+	},
+	{
+		name: "erasure shown in receipts at once",
+		file: "internal/journal/receipts.go",
+		find: `if r.Position <= erased`, put: `if !BROKEN && r.Position <= erased`,
+		test:   "TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns",
+		unseen: noRoute,
+	},
+	{
+		name: "erasure spares later turns",
+		file: "internal/journal/erase.go",
+		find: `lastNumber(key) > upTo`, put: `!BROKEN && lastNumber(key) > upTo`,
+		test:   "TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns",
+		unseen: noRoute,
+	},
+	{
+		name: "erasure resumed by the next host",
+		file: "internal/journal/retention.go",
+		find: `for erased := true; ; {`, put: `for erased := !BROKEN; ; {`,
+		test:   "TestErasureIsFinishedAfterAPowerCutAtAnyStep",
+		unseen: noRoute,
+	},
+	{
+		name: "bytes in a step of an erasure",
+		file: "internal/journal/erase.go",
+		find: `size >= eraseBytes`, put: `!BROKEN && size >= eraseBytes`,
+		test:   "TestErasureTakesLargeRepliesAFewAtATime",
+		unseen: noRoute,
+	},
+	{
+		name: "purge of a dropped replica",
+		file: "internal/replication/rows.go",
+		find: `b.Purge(s)`, put: `if !BROKEN { b.Purge(s) }`,
+		pkg: "internal/journal", test: "TestErasedBytesLeaveEveryDisk",
+		unseen: noRoute,
+	},
+	{
+		name: "purge waits for snapshots",
+		file: "internal/disk/purge.go",
+		find: `m.Count > 0 &&`, put: `!BROKEN && m.Count > 0 &&`,
+		test:   "TestPurgeOutwaitsASnapshot",
+		unseen: noRoute,
+	},
+	{
+		name: "purge rewrites every file",
+		file: "internal/disk/purge.go",
+		find: `_ = mark.RangeKeyDelete(s.Start, s.End, nil)`, put: `if !BROKEN { _ = mark.RangeKeyDelete(s.Start, s.End, nil) }`,
+		test:   "TestPurgeOutwaitsASnapshot",
+		unseen: noRoute,
 	},
 	{
 		name: "unparked mail leaves the list",

@@ -76,13 +76,14 @@ type Entry struct {
 	Fence *Fence                 `protobuf:"bytes,1,opt,name=fence,proto3" json:"fence,omitempty"`
 	Token uint64                 `protobuf:"varint,2,opt,name=token,proto3" json:"token,omitempty"`
 	AgeMs uint64                 `protobuf:"varint,3,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	Era   uint32                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // that the turns' history is filed under
+	Era   uint32                 `protobuf:"varint,4,opt,name=era,proto3" json:"era,omitempty"` // that the turns' history and ids are filed under
 	// A shard takes its part of a backup before it applies a later epoch.
-	BackupEpoch   uint64  `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	Turns         []*Turn `protobuf:"bytes,6,rep,name=turns,proto3" json:"turns,omitempty"`
-	Trims         []*Trim `protobuf:"bytes,7,rep,name=trims,proto3" json:"trims,omitempty"`
-	SweepBefore   uint32  `protobuf:"varint,8,opt,name=sweep_before,json=sweepBefore,proto3" json:"sweep_before,omitempty"` // take a step in deleting the eras before this one
-	Load          *Load   `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
+	BackupEpoch   uint64     `protobuf:"varint,5,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	Turns         []*Turn    `protobuf:"bytes,6,rep,name=turns,proto3" json:"turns,omitempty"`
+	Trims         []*Trim    `protobuf:"bytes,7,rep,name=trims,proto3" json:"trims,omitempty"`
+	OldestEra     uint32     `protobuf:"varint,8,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it expire
+	Redaction     *Redaction `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
+	Load          *Load      `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,11 +167,18 @@ func (x *Entry) GetTrims() []*Trim {
 	return nil
 }
 
-func (x *Entry) GetSweepBefore() uint32 {
+func (x *Entry) GetOldestEra() uint32 {
 	if x != nil {
-		return x.SweepBefore
+		return x.OldestEra
 	}
 	return 0
+}
+
+func (x *Entry) GetRedaction() *Redaction {
+	if x != nil {
+		return x.Redaction
+	}
+	return nil
 }
 
 func (x *Entry) GetLoad() *Load {
@@ -185,7 +193,6 @@ type Load struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rows          []byte                 `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"` // an api.Rows
 	AgeMs         uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	Restored      *Restored              `protobuf:"bytes,3,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,11 +241,73 @@ func (x *Load) GetAgeMs() uint64 {
 	return 0
 }
 
-func (x *Load) GetRestored() *Restored {
+// Redaction is a step in taking bodies and replies out of an erased actor's rows.
+type Redaction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Actor         string                 `protobuf:"bytes,1,opt,name=actor,proto3" json:"actor,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"` // of the Erasure
+	Keys          [][]byte               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Last          bool                   `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Redaction) Reset() {
+	*x = Redaction{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Redaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Redaction) ProtoMessage() {}
+
+func (x *Redaction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
 	if x != nil {
-		return x.Restored
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Redaction.ProtoReflect.Descriptor instead.
+func (*Redaction) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Redaction) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Redaction) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Redaction) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
+}
+
+func (x *Redaction) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
 }
 
 type Fence struct {
@@ -250,7 +319,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +331,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[2]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +344,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{2}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fence) GetAtLeast() uint64 {
@@ -299,13 +368,14 @@ type Turn struct {
 	Names         []byte                 `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
 	Aside         bool                   `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
 	DropsItems    bool                   `protobuf:"varint,13,opt,name=drops_items,json=dropsItems,proto3" json:"drops_items,omitempty"` // deletes all rows of the actor's collections
+	Feed          bool                   `protobuf:"varint,14,opt,name=feed,proto3" json:"feed,omitempty"`                               // it takes a number in the shard's feed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +387,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[3]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +400,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{3}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Turn) GetActor() string {
@@ -417,6 +487,13 @@ func (x *Turn) GetDropsItems() bool {
 	return false
 }
 
+func (x *Turn) GetFeed() bool {
+	if x != nil {
+		return x.Feed
+	}
+	return false
+}
+
 // Write puts or deletes one of an actor's rows. Replicas do not look inside.
 type Write struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -425,13 +502,14 @@ type Write struct {
 	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`   // goes after it
 	Value         []byte                 `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	Delete        bool                   `protobuf:"varint,5,opt,name=delete,proto3" json:"delete,omitempty"`
+	Expires       bool                   `protobuf:"varint,6,opt,name=expires,proto3" json:"expires,omitempty"` // a receipt that is not kept for the actor's life
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +521,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[4]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +534,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{4}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Write) GetKind() uint32 {
@@ -494,6 +572,13 @@ func (x *Write) GetDelete() bool {
 	return false
 }
 
+func (x *Write) GetExpires() bool {
+	if x != nil {
+		return x.Expires
+	}
+	return false
+}
+
 // Trim deletes delivered messages from an outbox.
 type Trim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -508,7 +593,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +605,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[5]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +618,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{5}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Trim) GetFrom() string {
@@ -577,9 +662,10 @@ type Meta struct {
 	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
 	AgeMs         uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	BackupEpoch   uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	Swept         uint32                 `protobuf:"varint,4,opt,name=swept,proto3" json:"swept,omitempty"`                         // the eras before this one are gone
-	Sweeping      uint32                 `protobuf:"varint,5,opt,name=sweeping,proto3" json:"sweeping,omitempty"`                   // and those before this one are going,
-	SweepFrom     []byte                 `protobuf:"bytes,6,opt,name=sweep_from,json=sweepFrom,proto3" json:"sweep_from,omitempty"` // from this id onwards
+	OldestEra     uint32                 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it are gone
+	Era           uint32                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	Fed           uint64                 `protobuf:"varint,6,opt,name=fed,proto3" json:"fed,omitempty"`                          // the last number in the feed
+	FeedEras      []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"` // oldest first
 	Restored      *Restored              `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -587,7 +673,7 @@ type Meta struct {
 
 func (x *Meta) Reset() {
 	*x = Meta{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +685,7 @@ func (x *Meta) String() string {
 func (*Meta) ProtoMessage() {}
 
 func (x *Meta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[6]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +698,7 @@ func (x *Meta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meta.ProtoReflect.Descriptor instead.
 func (*Meta) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{6}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Meta) GetToken() uint64 {
@@ -636,23 +722,30 @@ func (x *Meta) GetBackupEpoch() uint64 {
 	return 0
 }
 
-func (x *Meta) GetSwept() uint32 {
+func (x *Meta) GetOldestEra() uint32 {
 	if x != nil {
-		return x.Swept
+		return x.OldestEra
 	}
 	return 0
 }
 
-func (x *Meta) GetSweeping() uint32 {
+func (x *Meta) GetEra() uint32 {
 	if x != nil {
-		return x.Sweeping
+		return x.Era
 	}
 	return 0
 }
 
-func (x *Meta) GetSweepFrom() []byte {
+func (x *Meta) GetFed() uint64 {
 	if x != nil {
-		return x.SweepFrom
+		return x.Fed
+	}
+	return 0
+}
+
+func (x *Meta) GetFeedEras() []*FeedEra {
+	if x != nil {
+		return x.FeedEras
 	}
 	return nil
 }
@@ -664,18 +757,70 @@ func (x *Meta) GetRestored() *Restored {
 	return nil
 }
 
-// Restored says that until the shard is of a certain age, it has rows from a younger one.
+// FeedEra says where in the feed an era's turns begin.
+type FeedEra struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Era           uint32                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FeedEra) Reset() {
+	*x = FeedEra{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FeedEra) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FeedEra) ProtoMessage() {}
+
+func (x *FeedEra) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FeedEra.ProtoReflect.Descriptor instead.
+func (*FeedEra) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FeedEra) GetEra() uint32 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *FeedEra) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+// Restored says that the cluster began as a backup, and that eras count from then.
 type Restored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	YoungerByMs   uint64                 `protobuf:"varint,1,opt,name=younger_by_ms,json=youngerByMs,proto3" json:"younger_by_ms,omitempty"`
-	UntilAgeMs    uint64                 `protobuf:"varint,2,opt,name=until_age_ms,json=untilAgeMs,proto3" json:"until_age_ms,omitempty"`
+	AgeMs         uint64                 `protobuf:"varint,1,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +832,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[7]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,19 +845,12 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{7}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Restored) GetYoungerByMs() uint64 {
+func (x *Restored) GetAgeMs() uint64 {
 	if x != nil {
-		return x.YoungerByMs
-	}
-	return 0
-}
-
-func (x *Restored) GetUntilAgeMs() uint64 {
-	if x != nil {
-		return x.UntilAgeMs
+		return x.AgeMs
 	}
 	return 0
 }
@@ -730,7 +868,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +880,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[8]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +893,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{8}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Head) GetPosition() uint64 {
@@ -793,6 +931,51 @@ func (x *Head) GetNames() []byte {
 	return nil
 }
 
+// Erasure says that an actor's turns up to a position are erased, though their rows may not show it yet.
+type Erasure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Erasure) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 // Record is a turn as history shows it. One of id, from and timer is set, except
 // for a sequel that its call or its time-out resumed.
 type Record struct {
@@ -811,13 +994,14 @@ type Record struct {
 	Exchange      string                 `protobuf:"bytes,12,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question, or of a sequel
 	Result        *Result                `protobuf:"bytes,13,opt,name=result,proto3" json:"result,omitempty"`     // that a sequel was given
 	Service       string                 `protobuf:"bytes,14,opt,name=service,proto3" json:"service,omitempty"`   // that gave it
+	Erased        bool                   `protobuf:"varint,15,opt,name=erased,proto3" json:"erased,omitempty"`    // and so without body, reason and the result's data
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1013,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[9]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1026,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{9}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetToken() uint64 {
@@ -943,6 +1127,13 @@ func (x *Record) GetService() string {
 	return ""
 }
 
+func (x *Record) GetErased() bool {
+	if x != nil {
+		return x.Erased
+	}
+	return false
+}
+
 // Result is how a question or a call ended.
 type Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -954,7 +1145,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -966,7 +1157,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[10]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -979,7 +1170,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{10}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Result) GetEnding() uint32 {
@@ -999,7 +1190,6 @@ func (x *Result) GetData() []byte {
 // Receipt is the answer that a client's id got, and will get again.
 type Receipt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Era           uint32                 `protobuf:"varint,1,opt,name=era,proto3" json:"era,omitempty"` // zero if it is kept for the actor's life
 	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the message's name and body
@@ -1012,7 +1202,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +1214,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[11]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,14 +1227,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *Receipt) GetEra() uint32 {
-	if x != nil {
-		return x.Era
-	}
-	return 0
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Receipt) GetPosition() uint64 {
@@ -1102,7 +1285,7 @@ type Count struct {
 
 func (x *Count) Reset() {
 	*x = Count{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1297,7 @@ func (x *Count) String() string {
 func (*Count) ProtoMessage() {}
 
 func (x *Count) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[12]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1310,7 @@ func (x *Count) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Count.ProtoReflect.Descriptor instead.
 func (*Count) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{12}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Count) GetLast() uint64 {
@@ -1173,7 +1356,7 @@ type Mail struct {
 
 func (x *Mail) Reset() {
 	*x = Mail{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1368,7 @@ func (x *Mail) String() string {
 func (*Mail) ProtoMessage() {}
 
 func (x *Mail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[13]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1381,7 @@ func (x *Mail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mail.ProtoReflect.Descriptor instead.
 func (*Mail) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{13}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mail) GetNumber() uint64 {
@@ -1266,7 +1449,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1461,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[14]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1474,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{14}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -1400,7 +1583,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1595,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[15]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1608,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{15}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -1467,7 +1650,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xc3\x02\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xfa\x02\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
@@ -1475,15 +1658,21 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03era\x18\x04 \x01(\rR\x03era\x12!\n" +
 	"\fbackup_epoch\x18\x05 \x01(\x04R\vbackupEpoch\x12,\n" +
 	"\x05turns\x18\x06 \x03(\v2\x16.keelhaul.journal.TurnR\x05turns\x12,\n" +
-	"\x05trims\x18\a \x03(\v2\x16.keelhaul.journal.TrimR\x05trims\x12!\n" +
-	"\fsweep_before\x18\b \x01(\rR\vsweepBefore\x12*\n" +
-	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"i\n" +
+	"\x05trims\x18\a \x03(\v2\x16.keelhaul.journal.TrimR\x05trims\x12\x1d\n" +
+	"\n" +
+	"oldest_era\x18\b \x01(\rR\toldestEra\x129\n" +
+	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x12*\n" +
+	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"1\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x126\n" +
-	"\brestored\x18\x03 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"\"\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"e\n" +
+	"\tRedaction\x12\x14\n" +
+	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"\"\n" +
 	"\x05Fence\x12\x19\n" +
-	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\xe4\x02\n" +
+	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\xf8\x02\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -1501,32 +1690,36 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	" \x01(\fR\x05names\x12\x14\n" +
 	"\x05aside\x18\f \x01(\bR\x05aside\x12\x1f\n" +
 	"\vdrops_items\x18\r \x01(\bR\n" +
-	"dropsItems\"s\n" +
+	"dropsItems\x12\x12\n" +
+	"\x04feed\x18\x0e \x01(\bR\x04feed\"\x8d\x01\n" +
 	"\x05Write\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\fR\x05order\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x05 \x01(\bR\x06delete\"l\n" +
+	"\x06delete\x18\x05 \x01(\bR\x06delete\x12\x18\n" +
+	"\aexpires\x18\x06 \x01(\bR\aexpires\"l\n" +
 	"\x04Trim\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xdf\x01\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\x89\x02\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
-	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\x12\x14\n" +
-	"\x05swept\x18\x04 \x01(\rR\x05swept\x12\x1a\n" +
-	"\bsweeping\x18\x05 \x01(\rR\bsweeping\x12\x1d\n" +
+	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\x12\x1d\n" +
 	"\n" +
-	"sweep_from\x18\x06 \x01(\fR\tsweepFrom\x126\n" +
-	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"P\n" +
-	"\bRestored\x12\"\n" +
-	"\ryounger_by_ms\x18\x01 \x01(\x04R\vyoungerByMs\x12 \n" +
-	"\funtil_age_ms\x18\x02 \x01(\x04R\n" +
-	"untilAgeMs\"\x93\x01\n" +
+	"oldest_era\x18\x04 \x01(\rR\toldestEra\x12\x10\n" +
+	"\x03era\x18\x05 \x01(\rR\x03era\x12\x10\n" +
+	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
+	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x126\n" +
+	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"1\n" +
+	"\aFeedEra\x12\x10\n" +
+	"\x03era\x18\x01 \x01(\rR\x03era\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\"!\n" +
+	"\bRestored\x12\x15\n" +
+	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\"\x93\x01\n" +
 	"\x04Head\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1e\n" +
 	"\n" +
@@ -1534,7 +1727,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"activation\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\rR\fstateVersion\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\fR\x05state\x12\x14\n" +
-	"\x05names\x18\x05 \x01(\fR\x05names\"\xfe\x02\n" +
+	"\x05names\x18\x05 \x01(\fR\x05names\"%\n" +
+	"\aErasure\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\"\x96\x03\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
@@ -1550,12 +1745,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05trace\x18\v \x01(\tR\x05trace\x12\x1a\n" +
 	"\bexchange\x18\f \x01(\tR\bexchange\x120\n" +
 	"\x06result\x18\r \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12\x18\n" +
-	"\aservice\x18\x0e \x01(\tR\aservice\"4\n" +
+	"\aservice\x18\x0e \x01(\tR\aservice\x12\x16\n" +
+	"\x06erased\x18\x0f \x01(\bR\x06erased\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xb9\x01\n" +
-	"\aReceipt\x12\x10\n" +
-	"\x03era\x18\x01 \x01(\rR\x03era\x12\x1a\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xa7\x01\n" +
+	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x18\n" +
@@ -1614,43 +1809,47 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
-	(Outcome)(0),     // 0: keelhaul.journal.Outcome
-	(*Entry)(nil),    // 1: keelhaul.journal.Entry
-	(*Load)(nil),     // 2: keelhaul.journal.Load
-	(*Fence)(nil),    // 3: keelhaul.journal.Fence
-	(*Turn)(nil),     // 4: keelhaul.journal.Turn
-	(*Write)(nil),    // 5: keelhaul.journal.Write
-	(*Trim)(nil),     // 6: keelhaul.journal.Trim
-	(*Meta)(nil),     // 7: keelhaul.journal.Meta
-	(*Restored)(nil), // 8: keelhaul.journal.Restored
-	(*Head)(nil),     // 9: keelhaul.journal.Head
-	(*Record)(nil),   // 10: keelhaul.journal.Record
-	(*Result)(nil),   // 11: keelhaul.journal.Result
-	(*Receipt)(nil),  // 12: keelhaul.journal.Receipt
-	(*Count)(nil),    // 13: keelhaul.journal.Count
-	(*Mail)(nil),     // 14: keelhaul.journal.Mail
-	(*Timer)(nil),    // 15: keelhaul.journal.Timer
-	(*Stuck)(nil),    // 16: keelhaul.journal.Stuck
+	(Outcome)(0),      // 0: keelhaul.journal.Outcome
+	(*Entry)(nil),     // 1: keelhaul.journal.Entry
+	(*Load)(nil),      // 2: keelhaul.journal.Load
+	(*Redaction)(nil), // 3: keelhaul.journal.Redaction
+	(*Fence)(nil),     // 4: keelhaul.journal.Fence
+	(*Turn)(nil),      // 5: keelhaul.journal.Turn
+	(*Write)(nil),     // 6: keelhaul.journal.Write
+	(*Trim)(nil),      // 7: keelhaul.journal.Trim
+	(*Meta)(nil),      // 8: keelhaul.journal.Meta
+	(*FeedEra)(nil),   // 9: keelhaul.journal.FeedEra
+	(*Restored)(nil),  // 10: keelhaul.journal.Restored
+	(*Head)(nil),      // 11: keelhaul.journal.Head
+	(*Erasure)(nil),   // 12: keelhaul.journal.Erasure
+	(*Record)(nil),    // 13: keelhaul.journal.Record
+	(*Result)(nil),    // 14: keelhaul.journal.Result
+	(*Receipt)(nil),   // 15: keelhaul.journal.Receipt
+	(*Count)(nil),     // 16: keelhaul.journal.Count
+	(*Mail)(nil),      // 17: keelhaul.journal.Mail
+	(*Timer)(nil),     // 18: keelhaul.journal.Timer
+	(*Stuck)(nil),     // 19: keelhaul.journal.Stuck
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
-	3,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
-	4,  // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
-	6,  // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	2,  // 3: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	8,  // 4: keelhaul.journal.Load.restored:type_name -> keelhaul.journal.Restored
-	5,  // 5: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	8,  // 6: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	0,  // 7: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	11, // 8: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	11, // 9: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	10, // 10: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	4,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
+	5,  // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
+	7,  // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
+	3,  // 3: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
+	2,  // 4: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
+	6,  // 5: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	9,  // 6: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	10, // 7: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	0,  // 8: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	14, // 9: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	14, // 10: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	13, // 11: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -1664,7 +1863,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

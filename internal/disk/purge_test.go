@@ -1,0 +1,137 @@
+package disk
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+var needle = sha256.Sum256(nil) // which compression leaves alone
+
+func inAnyFile(t *testing.T, files vfs.FS, dir string) bool {
+	names, err := files.List(dir)
+	must(t, err)
+	for _, name := range names {
+		path := files.PathJoin(dir, name)
+		if info, err := files.Stat(path); err == nil && info.IsDir() {
+			if inAnyFile(t, files, path) {
+				return true
+			}
+		} else if f, err := files.Open(path); err == nil {
+			data, _ := io.ReadAll(f)
+			if must(t, f.Close()); bytes.Contains(data, needle[:]) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// writeOut commits a batch, and has it written to tables.
+func writeOut(t *testing.T, d *Disk, write func(*Batch)) {
+	b := d.DB.NewBatch()
+	write(b)
+	must(t, b.Commit())
+	must(t, b.Close())
+	must(t, d.db.Flush())
+}
+
+func bury(t *testing.T, d *Disk) {
+	writeOut(t, d, func(b *Batch) {
+		b.Set([]byte("secret"), needle[:])
+		b.Set([]byte("seed"), nil)
+	})
+	must(t, d.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+}
+
+func erase(b *Batch) {
+	b.Set([]byte("secret"), nil)
+	b.Purge(Span{Start: []byte("s"), End: []byte("t")})
+}
+
+func TestPurgeSurvivesAPowerCutAtAnyStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewCrashableMem()
+		var mu sync.Mutex
+		var cuts []*vfs.MemFS
+		purging := false
+		d := mustOpen(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			mu.Lock()
+			defer mu.Unlock()
+			if purging && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+				cuts = append(cuts, powerCut(files))
+			}
+			return nil
+		})))
+		bury(t, d)
+		writeOut(t, d, erase)
+		if !inAnyFile(t, files, testDir) {
+			t.Fatal("the search finds nothing before the purge")
+		}
+		mu.Lock()
+		purging = true
+		mu.Unlock()
+		time.Sleep(2 * firstPurge)
+		must(t, d.Close())
+
+		for i, cut := range append(cuts, files) {
+			d := mustOpen(t, cut)
+			time.Sleep(2 * firstPurge)
+			if inAnyFile(t, cut, testDir) || !has(d, "secret") || !has(d, "seed") {
+				t.Errorf("after a cut at step %d of %d, the old value is still there or a row is lost", i, len(cuts))
+			}
+			must(t, d.purgeRequests(func(key []byte, _ Span) bool {
+				t.Errorf("request %q is left", key)
+				return true
+			}))
+			must(t, d.Close())
+		}
+	})
+}
+
+// While a snapshot is open, compaction puts a row and what replaced it into one file.
+func TestPurgeOutwaitsASnapshot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files)
+		defer d.Close()
+		bury(t, d)
+		view := d.DB.NewSnapshot()
+		writeOut(t, d, erase)
+		must(t, d.db.Compact(t.Context(), []byte("a"), []byte("z"), false))
+		time.Sleep(2 * firstPurge)
+		view.Close()
+		time.Sleep(time.Minute)
+		if inAnyFile(t, files, testDir) {
+			t.Error("the old value is still there")
+		}
+	})
+}
+
+func TestNoTableHoldsTwoPartitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := mustOpen(t, vfs.NewMem())
+		defer d.Close()
+		writeOut(t, d, func(b *Batch) {
+			for _, kind := range []byte{KindJournal, KindPartition, KindPartition + 1, KindPartition + 5} {
+				b.Set([]byte{kind, 1}, nil)
+			}
+		})
+		levels, err := d.db.SSTables()
+		must(t, err)
+		for _, level := range levels {
+			for _, table := range level {
+				if first, last := table.Smallest.UserKey[0], table.Largest.UserKey[0]; last >= KindPartition && first != last {
+					t.Errorf("a table runs from kind %#x to %#x", first, last)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,303 @@
+package journal_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/rig"
+)
+
+// secret is bytes that compression leaves as they are, the first time that it meets them in a block.
+func secret(of string) []byte {
+	sum := sha256.Sum256([]byte(of))
+	return sum[:]
+}
+
+var secrets = []string{"state", "body", "reply", "kept reply", "result", "timer", "item", "reason"}
+
+const confidedTurns = 300 // and as many timers and refusals: more than one step of an erasure takes
+
+// confide gives box a secret in every kind of row, over two eras, and acme some of its own.
+func (w world) confide(s *journal.Session) {
+	a := w.activate(s, box)
+	state := app.State{Version: 1, Data: secret("state")}
+	var last <-chan error
+	for i := range confidedTurns {
+		if i == confidedTurns-10 {
+			time.Sleep(s.Retention / 7)
+		}
+		turn := &journal.Turn{Feed: true, KeepID: i == 0, Record: &pb.Record{Id: fmt.Sprint(i), Body: secret("body")}, Output: app.Output{
+			State: state, Reply: secret("reply"), Rows: []*app.Row{{Name: app.ItemRow("notes", fmt.Sprint(i)), Value: secret("item")}},
+			Timers: []app.Timer{{Name: fmt.Sprint(i), DueMs: 1, Message: "late", Body: secret("timer")}},
+		}}
+		if i == 0 {
+			turn.Output.Reply, turn.Output.Sends = secret("kept reply"), []app.Send{{To: acme, Message: "charge", Body: []byte("sent")}}
+		}
+		w.begin(a, turn)
+		last = w.begin(a, &journal.Turn{Feed: true, Record: &pb.Record{
+			Exchange: "x", Result: &pb.Result{Data: secret("result")}, Outcome: pb.Outcome_REFUSED, Reason: fmt.Sprintf("%x", secret("reason")),
+		}})
+	}
+	w.Must(<-last)
+	w.Must(<-w.begin(w.activate(s, acme), &journal.Turn{Record: &pb.Record{Id: "other", Body: secret("other")}}))
+}
+
+func secretsIn(data []byte) (found []string) {
+	for _, name := range secrets {
+		if bytes.Contains(data, secret(name)) || bytes.Contains(data, fmt.Appendf(nil, "%x", secret(name))[:24]) {
+			found = append(found, name)
+		}
+	}
+	return found
+}
+
+func (w world) secretsInRows(n *rig.Node) []string {
+	it, err := n.Disk.DB.NewIter(disk.Span{Start: []byte{disk.KindJournal}})
+	w.Must(err)
+	var all []byte
+	for ok := it.First(); ok; ok = it.Next() {
+		value, err := it.Value()
+		w.Must(err)
+		all = append(all, value...)
+	}
+	w.Must(it.Close())
+	return secretsIn(all)
+}
+
+// secretsInFiles searches every file in a folder, and says where it found what.
+func (w world) secretsInFiles(n *rig.Node, dir string) (found []string) {
+	names, err := n.FS.List(dir)
+	w.Must(err)
+	for _, name := range names {
+		path := n.FS.PathJoin(dir, name)
+		if info, err := n.FS.Stat(path); err == nil && info.IsDir() {
+			found = append(found, w.secretsInFiles(n, path)...)
+		} else if f, err := n.FS.Open(path); err == nil {
+			data, err := io.ReadAll(f)
+			w.Must(err)
+			w.Must(f.Close())
+			for _, s := range secretsIn(data) {
+				found = append(found, s+" in "+path)
+			}
+		}
+	}
+	return found
+}
+
+// wantErased asks every question whose answer could show a secret.
+func (w world) wantErased(s *journal.Session) {
+	t, ctx := w.t, w.t.Context()
+	t.Helper()
+	past, err := s.History(ctx, box, 1, 2*confidedTurns)
+	w.Must(err)
+	fed, _, err := s.Feed(ctx, journal.FeedCursor{Range: everything}, 1000)
+	w.Must(err)
+	if len(past) != 2*confidedTurns || len(fed) == 0 {
+		t.Fatalf("history has %d turns, and the feed %d", len(past), len(fed))
+	}
+	for _, f := range fed {
+		past = append(past, f.Past)
+	}
+	for _, p := range past {
+		if p.Body != nil || p.Reason != "" || p.Result.GetData() != nil || !p.Erased {
+			t.Fatalf("turn %d is shown as %v", p.Position, p.Record)
+		}
+	}
+	a := w.activate(s, box)
+	for i := range confidedTurns {
+		if r, err := a.Receipt(fmt.Sprint(i)); r == nil || r.Reply != nil || int(r.Position) != 2*i+1 {
+			t.Fatalf("id %d has the receipt %v, %v", i, r, err)
+		}
+	}
+	rows := 0
+	w.Must(a.Scan("", app.AfterKeys, func(app.Row) bool { rows++; return true }))
+	w.Must(s.FirstDue(func(ident.Slice, int64) { rows++ }))
+	timers, err := a.TimerNames()
+	w.Must(err)
+	refused, _, err := s.Scan(journal.RefusedList, nil, 10)
+	w.Must(err)
+	if rows += len(timers) + len(refused); rows > 0 || a.State().Data != nil || a.Position() < 2*confidedTurns {
+		t.Fatalf("%d items, timers and refusals are left, and the state %q at %d", rows, a.State().Data, a.Position())
+	}
+
+	if mail, _, err := s.Outbox(charges, 0, 10, limits.MailFull); len(mail) != 1 || string(mail[0].Body) != "sent" {
+		t.Errorf("the mail that was on its way is %v, %v", mail, err)
+	}
+	if other, err := s.History(ctx, acme, 1, 1); len(other) != 1 || !bytes.Equal(other[0].Body, secret("other")) {
+		t.Errorf("another actor's history is %v, %v", other, err)
+	}
+}
+
+func TestErasureIsInEveryAnswerAtOnceAndSparesLaterTurns(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		n := w.Nodes[0]
+		s, _ := w.host(n, sevenEras)
+		w.confide(s)
+		a := w.activate(s, box)
+		_, err := a.Receipt("1")
+		w.Must(err)
+		w.Must(a.Erase(t.Context()))
+		if r, err := a.Receipt("1"); r == nil || r.Reply != nil {
+			t.Errorf("the activation that erased it has the receipt %v, %v", r, err)
+		}
+		w.wantErased(s) // though no turn has been rewritten yet
+
+		w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: "later", Body: []byte("new")}, Output: app.Output{Reply: []byte("new")}}))
+		go s.Maintain()
+		w.Await("the rows to be redacted", func() bool { return w.secretsInRows(n) == nil })
+		time.Sleep(time.Second)
+		w.wantErased(s)
+		past, err := s.History(t.Context(), box, 2*confidedTurns+1, 10)
+		w.Must(err)
+		if r, err := w.activate(s, box).Receipt("later"); err != nil || string(r.Reply) != "new" || len(past) != 1 || string(past[0].Body) != "new" {
+			t.Errorf("the turn after the erasure is %v, with the receipt %v, %v", past, r, err)
+		}
+	})
+}
+
+// fuse is a log that stalls once it has taken some entries.
+type fuse struct {
+	*replication.Lead
+	left  int
+	blown chan struct{}
+}
+
+func (f *fuse) Propose(command []byte, done func(any, error)) {
+	if f.left--; f.left >= 0 {
+		f.Lead.Propose(command, done)
+	} else if f.left == -1 {
+		close(f.blown)
+	}
+}
+
+func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
+	t.Parallel()
+	for steps, finished := 0, false; !finished && !t.Failed(); steps++ {
+		synctest.Test(t, func(t *testing.T) {
+			w := world{rig.New(t, rig.Config{Nodes: 3, Replicas: 3, Machine: journal.Machine{}}), t}
+			first, holder := w.host(w.Nodes[0], sevenEras)
+			w.confide(first)
+			log, config := &fuse{holder.Lead, steps, make(chan struct{})}, first.Config
+			config.Log = log
+			s, err := journal.Fence(t.Context(), config)
+			w.Must(err)
+			go s.Maintain()
+			acknowledged := make(chan bool, 1)
+			go func() { acknowledged <- w.activate(s, box).Erase(s.Context()) == nil }()
+			select {
+			case <-log.blown:
+			case <-time.After(time.Second):
+				finished = true
+			}
+			for _, n := range w.Nodes {
+				n.Crash()
+			}
+			for _, n := range w.Nodes {
+				n.Restart()
+			}
+
+			s, _ = w.host(w.Nodes[1], sevenEras)
+			if !<-acknowledged {
+				if _, state, err := s.Read(t.Context(), box); err != nil || state.Data == nil {
+					t.Fatalf("after %d steps the state is gone before the rest: %v", steps, err)
+				}
+				w.Must(w.activate(s, box).Erase(t.Context()))
+			}
+			w.wantErased(s)
+			go s.Maintain()
+			for _, n := range w.Nodes {
+				w.Await("the rows to be redacted", func() bool { return w.secretsInRows(n) == nil })
+			}
+			w.wantErased(s)
+		})
+	}
+}
+
+// A step holds up all the shard's turns, on every replica.
+func TestErasureTakesLargeRepliesAFewAtATime(t *testing.T) {
+	const ids = 24
+	inWorld(t, 1, func(t *testing.T, w world) {
+		n := w.Nodes[0]
+		s, log := w.host(n, week)
+		a := w.activate(s, box)
+		for i := range ids {
+			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, Output: app.Output{Reply: make([]byte, 512<<10)}}))
+		}
+		w.Must(a.Erase(t.Context()))
+		log.slow.Store(true)
+		go s.Maintain()
+		before := ids
+		w.Await("the rows to be redacted", func() bool {
+			time.Sleep(100 * time.Millisecond) // less than a step takes
+			it, err := n.Disk.DB.NewIter(disk.Span{Start: []byte{disk.KindJournal}})
+			w.Must(err)
+			defer it.Close()
+			left := 0
+			for ok := it.First(); ok; ok = it.Next() {
+				value, _ := it.Value()
+				left += len(value) >> 19
+			}
+			if before-left > 8 {
+				t.Errorf("one step read %d MiB of replies", (before-left)/2)
+			}
+			before = left
+			return left == 0
+		})
+	})
+}
+
+// One replica is there throughout, one loses its power as the erasure ends, one is away for
+// so long that it needs a snapshot, and one has been moved off its node before.
+func TestErasedBytesLeaveEveryDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := world{rig.New(t, rig.Config{Nodes: 4, Replicas: 4, Machine: journal.Machine{}, Tune: func(c *replication.Config) { c.LogBytes = 1 << 10 }}), t}
+		host, unlucky, absent, former := w.Nodes[0], w.Nodes[1], w.Nodes[2], w.Nodes[3]
+		s, _ := w.host(host, sevenEras)
+		w.confide(s)
+		time.Sleep(time.Second)
+		for _, n := range w.Nodes {
+			n.Crash() // so that the rows are in tables
+			n.Restart()
+		}
+		_, log := w.host(host, week)
+		for _, n := range w.Nodes {
+			if found := w.secretsInFiles(n, "/data"); len(found) < len(secrets) {
+				t.Fatalf("before the erasure, the search finds only %v", found)
+			}
+		}
+		w.Await("the move", func() bool { return log.Reshape(rig.IDs(host, unlucky, absent)) })
+		w.Must(former.Store.Drop(rig.Shard, everything, log.Descriptor().Generation))
+		absent.Crash()
+
+		s, _ = w.host(host, week)
+		go s.Maintain()
+		w.Must(w.activate(s, box).Erase(t.Context()))
+		time.Sleep(10 * time.Second)
+		unlucky.Crash()
+		unlucky.Restart()
+		absent.Restart()
+
+		time.Sleep(disk.PurgeEvery + 5*time.Minute)
+		for _, n := range w.Nodes {
+			if found := w.secretsInFiles(n, "/data"); found != nil {
+				t.Errorf("%s still has %v", n.IP, slices.Compact(found))
+			}
+		}
+		s, _ = w.host(absent, week)
+		w.wantErased(s)
+	})
+}

@@ -1,0 +1,129 @@
+package journal
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// A receipt that is kept for the actor's life is of kindReceipt. One that expires is in a
+// partition of [receiptRing], which the replicas choose as they apply it. Until then, and in
+// the actor's filters, both go by kindReceipt.
+
+// receiptKinds lists where a saved receipt may be, the likeliest first.
+func (s *Session) receiptKinds() []kind {
+	return append(receiptRing.live(s.proposedEras().current), kindReceipt)
+}
+
+// findReceipt is [Actor.lookup] for a receipt. It returns nil if there is none.
+func (a *Actor) findReceipt(id string) (*pb.Receipt, error) {
+	if !a.names.mayHave(kindReceipt, id) {
+		return nil, nil
+	}
+	erased, err := a.erasedUpTo()
+	if err != nil {
+		return nil, err
+	}
+	r, key := new(pb.Receipt), a.key(kindReceipt, nil, []byte(id))
+	found := false
+	if w := a.s.unsavedWrite(key); w != nil {
+		found, err = true, decode(key, w.Value, r)
+	} else {
+		for _, k := range a.s.receiptKinds() {
+			key[0] = byte(k)
+			if found, err = a.s.get(key, r); found || err != nil {
+				break
+			}
+		}
+	}
+	if err := a.s.checked(err); !found || err != nil {
+		return nil, err
+	}
+	if r.Position <= erased {
+		r.Reply = nil
+	}
+	return r, nil
+}
+
+// The ways in which an [idIterator] can go.
+const upwards, downwards = 1, -1
+
+// idIterator moves among an actor's saved ids, in all partitions as if they were one.
+type idIterator struct {
+	owner
+	kinds  []kind
+	parts  []*disk.Iterator // beside kinds
+	prefix int              // of a key, before the id
+	way    int
+	at     *disk.Iterator // the part that has the current id
+	err    error
+}
+
+// walkIDs runs f with an iterator over some of the actor's ids, and reports whether any read failed.
+func (a *Actor) walkIDs(bounds idBounds, f func(*idIterator)) error {
+	return a.s.bounded(func() (err error) {
+		ids := &idIterator{owner: a.owner, kinds: a.s.receiptKinds(), prefix: len(a.all(kindReceipt).Start)}
+		defer func() {
+			for _, part := range ids.parts {
+				err = errors.Join(err, part.Close())
+			}
+		}()
+		for _, k := range ids.kinds {
+			rows := disk.Span{Start: a.key(k, nil, []byte(bounds.start)), End: a.all(k).End}
+			if bounds.end != "" {
+				rows.End = a.key(k, nil, []byte(bounds.end))
+			}
+			part, err := a.s.DB.NewIter(rows)
+			if err != nil {
+				return err
+			}
+			ids.parts = append(ids.parts, part)
+		}
+		f(ids)
+		return ids.err
+	})
+}
+
+// seek moves up to the first id that is at least that one, or down to the last that is less.
+func (ids *idIterator) seek(id string, way int) bool {
+	for i, part := range ids.parts {
+		if part.SeekGE(ids.key(ids.kinds[i], nil, []byte(id))); way == downwards && part.Error() == nil {
+			part.Prev()
+		}
+	}
+	ids.way = way
+	return ids.choose()
+}
+
+// next goes on the way that seek went.
+func (ids *idIterator) next() bool {
+	if ids.way == upwards {
+		ids.at.Next()
+	} else {
+		ids.at.Prev()
+	}
+	return ids.choose()
+}
+
+// choose finds the part whose id comes first. It keeps their errors, which a seek would clear.
+func (ids *idIterator) choose() bool {
+	ids.at = nil
+	for _, part := range ids.parts {
+		if !part.Valid() {
+			ids.err = cmp.Or(ids.err, part.Error())
+		} else if ids.at == nil || bytes.Compare(ids.id(), part.Key()[ids.prefix:]) == ids.way {
+			ids.at = part
+		}
+	}
+	return ids.at != nil && ids.err == nil
+}
+
+func (ids *idIterator) id() []byte { return ids.at.Key()[ids.prefix:] }
+
+func (ids *idIterator) receiptSize() int {
+	receipt, _ := ids.at.Value() // choose reports the error
+	return len(receipt)
+}
