@@ -68,7 +68,7 @@ func TestCutIsRestoredWithIdsThatLiveOutTheirTime(t *testing.T) {
 		w := world{rig.New(t, rig.Config{Nodes: 1, Replicas: 1, Machine: journal.Machine{}}), t}
 		lead := w.Prefer(w.Nodes[0], rig.Shard)
 		load := func(rows api.Rows) error { // as if another shard of the backup were far older
-			return journal.Load(t.Context(), lead, api.Cargo{Rows: rows, AgeMs: uint64(time.Hour.Milliseconds())}, retention)
+			return journal.Load(t.Context(), lead, api.Cargo{Rows: rows, AgeMs: uint64(time.Hour.Milliseconds())})
 		}
 		if err := load(api.Rows(nil).Append([]byte{0x03, 0, 0}, nil)); !errors.Is(err, journal.ErrRows) {
 			t.Fatalf("a row of Raft's was loaded: %v", err)
@@ -78,7 +78,7 @@ func TestCutIsRestoredWithIdsThatLiveOutTheirTime(t *testing.T) {
 		}
 		s, _ := w.host(w.Nodes[0], retention)
 		defer s.Close()
-		go s.Expire()
+		go s.Maintain()
 		if err := load(pages[0]); !errors.Is(err, journal.ErrHosted) {
 			t.Fatalf("a late load was taken: %v", err)
 		}

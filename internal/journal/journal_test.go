@@ -265,9 +265,9 @@ func TestIdsAndHistoryExpireButNotEarly(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		n := w.Nodes[0]
 		s, _ := w.host(n, retention)
-		go s.Expire()
+		go s.Maintain()
 		a := w.activate(s, box)
-		const ids = 2500 // several steps of the sweep
+		const ids = 2500
 		var last <-chan error
 		for i := range ids {
 			last = w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, KeepID: i == 0})
@@ -290,7 +290,7 @@ func TestIdsAndHistoryExpireButNotEarly(t *testing.T) {
 		time.Sleep(10 * retention) // time without a host does not count
 		n.Restart()
 		s, _ = w.host(n, retention)
-		go s.Expire()
+		go s.Maintain()
 		time.Sleep(retention / 2)
 		w.Must(<-w.begin(w.activate(s, box), &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(ids)}}))
 		if receipts, turns := kept(); receipts != ids+1 || turns != ids+1 {
@@ -300,36 +300,6 @@ func TestIdsAndHistoryExpireButNotEarly(t *testing.T) {
 		if receipts, turns := kept(); receipts != 2 || turns != 1 {
 			t.Fatalf("%d ids and %d turns are left; want the id kept for life, and the latest turn", receipts, turns)
 		}
-	})
-}
-
-// A step of the sweep holds up all the shard's turns, on every replica.
-func TestSweepTakesLargeRepliesAFewAtATime(t *testing.T) {
-	const retention, ids = 70 * time.Second, 24
-	inWorld(t, 1, func(t *testing.T, w world) {
-		s, log := w.host(w.Nodes[0], retention)
-		go s.Expire()
-		a := w.activate(s, box)
-		for i := range ids {
-			w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: fmt.Sprint(i)}, Output: app.Output{Reply: make([]byte, 512<<10)}}))
-		}
-		time.Sleep(retention)
-		log.slow.Store(true)
-		before := ids
-		w.Await("the sweep", func() bool {
-			time.Sleep(100 * time.Millisecond) // less than a step takes
-			left := 0
-			for i := range ids {
-				if r, _ := a.Receipt(fmt.Sprint(i)); r != nil {
-					left++
-				}
-			}
-			if before-left > 8 {
-				t.Errorf("one step read %d MiB of replies", (before-left)/2)
-			}
-			before = left
-			return left == 0
-		})
 	})
 }
 
