@@ -31,7 +31,7 @@ func (s *simulation) found() error {
 		m.start()
 	}
 	time.Sleep(time.Second) // for the nodes to listen
-	init := api.Init{Nodes: s.Founders, Shards: s.Shards, Replicas: s.Replicas}
+	init := api.Init{Nodes: s.Founders, Shards: s.Shards, Replicas: s.Replicas, RetentionMs: s.Retention.Milliseconds()}
 	return s.request(http.MethodPost, s.machines[0].url()+"/v1/cluster/init", wholeWithin, init, nil)
 }
 

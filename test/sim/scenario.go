@@ -25,7 +25,10 @@ type Scenario struct {
 	// progress is owed until the heal.
 	NoLease, Lies bool
 	Crowded       bool // the machines are short of processor time, so the nodes pace their writes
-	Rounds        []Round
+	// Retention, unless zero, must outlast the load, since the checker needs whole histories.
+	// The cluster is left alone for Idle before the load begins, to grow old.
+	Retention, Idle time.Duration
+	Rounds          []Round
 	Hostility
 }
 

@@ -111,6 +111,7 @@ func (s *simulation) play() error {
 	if err := s.found(); err != nil {
 		return err
 	}
+	time.Sleep(s.Idle)
 
 	load := workload.New(workload.Config{
 		Nodes: nodes, Recorder: s.recorder, Dial: s.net.Host(clientIP).Dial,

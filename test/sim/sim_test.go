@@ -82,6 +82,19 @@ func TestHugeTurnsUnderFaults(t *testing.T) {
 	play(t, scenario)
 }
 
+// Ids and history are partitioned by era, and the partitions are used in turn. Here they come
+// round to the first again during the faults, while old ones are being deleted in every era.
+func TestErasPassUnderFaults(t *testing.T) {
+	const era = 40 * time.Second
+	for seed := uint64(1); seed <= 4; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			scenario := Draw(seed)
+			scenario.Retention, scenario.Idle = 7*era, 11*era-10*time.Second
+			play(t, scenario)
+		})
+	}
+}
+
 // TestOne is how command sweep runs a seed.
 func TestOne(t *testing.T) {
 	if *outFlag == "" {
