@@ -156,7 +156,7 @@ func (im *importer) bringIn(row *placement.Shard) error {
 	return d.store.Import(rows, best.Salvageable, row.Range)
 }
 
-func (im *importer) rows(store disk.Condemned) (disk.Reader, error) {
+func (im *importer) rows(store disk.Condemned) (*disk.Store, error) {
 	if im.open[store.Path] == nil {
 		remains, err := store.Open()
 		if err != nil {

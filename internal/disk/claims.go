@@ -83,7 +83,7 @@ func (d *Disk) saveClaims() {
 		b, saving := d.DB.NewBatch(), cs.due()
 		for peer, c := range saving {
 			key := binary.BigEndian.AppendUint64(slices.Clone(claimPrefix), uint64(peer))
-			d.Fail(b.raw().Set(key, encodePair(c.Syncs, c.Page), nil))
+			b.Set(key, encodePair(c.Syncs, c.Page))
 		}
 		if errors.Join(d.sync(b, d.Trusted() && d.Cluster() != 0), b.Close()) != nil {
 			return // the disk has failed

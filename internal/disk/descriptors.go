@@ -65,15 +65,6 @@ func (r *retryingFS) OpenDir(path string) (vfs.File, error) {
 	return retry(r, func() (vfs.File, error) { return r.FS.OpenDir(path) })
 }
 
-// ReuseForWrite is a rename and then an open, and only the second may be repeated.
-func (r *retryingFS) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := r.FS.ReuseForWrite(old, path, c)
-	if outOfDescriptors(err) {
-		return r.OpenReadWrite(path, c)
-	}
-	return file, err
-}
-
 func (r *retryingFS) List(dir string) ([]string, error) {
 	return retry(r, func() ([]string, error) { return r.FS.List(dir) })
 }

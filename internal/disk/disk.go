@@ -1,5 +1,8 @@
-// Package disk is a node's data folder: one Pebble store that holds every Raft
+// Package disk is a node's data folder: one store that holds every Raft
 // log and every actor, and the few rows that say whose disk it is.
+//
+// The store is a write-ahead log, which is all that a commit fsyncs, and a Pebble tree,
+// which is its checkpoint. Read commit.go, entries.go, checkpoint.go and recover.go in that order.
 //
 // A node's identity belongs to its disk. An empty disk draws a new one, so it
 // cannot contradict a vote that the lost disk cast. An old copy of a disk keeps
@@ -12,6 +15,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -30,10 +34,15 @@ import (
 // The rows of [KindDisk].
 var (
 	identityKey = []byte{KindDisk, 'i'}
-	tallyKey    = []byte{KindDisk, 's'}
+	syncsKey    = []byte{KindDisk, 's'}
 	lineageKey  = []byte{KindDisk, 'l'}
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
+
+	replayKey       = []byte{KindDisk, 'p'} // see [replayStart]
+	reachKey        = []byte{KindDisk, 'r'} // the position of the last record that the tree has
+	ingestedKey     = []byte{KindDisk, 'g'} // see [Disk.Ingest]
+	ingestLoggedKey = []byte{KindDisk, 'h'}
 )
 
 // Disk is an open data folder.
@@ -51,16 +60,18 @@ type Disk struct {
 	scratch atomic.Uint64 // names scratch tables
 	metrics *metrics
 
+	checkpoints checkpointer
+	growing     atomic.Bool // see [Disk.growBuffers]
+
 	name    string
 	node    ident.Node
 	cluster atomic.Uint64
 
-	order    chan struct{} // held while a sync takes its number and its place in the WAL
+	order    chan struct{} // held while a sync takes its number and its place in the log
 	numbered uint64        // the last number taken; guarded by order
 	durable  atomic.Uint64
 	trusted  atomic.Bool
 	marks    marks
-	markers  syncMarkers
 	claims   claims
 	lineage  lineage
 
@@ -117,13 +128,10 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
-	key, err := folder.logKey()
-	if d.Fail(err); d.Err() == nil {
-		d.failStore(checkLogTail(e.FS, folder.store))
-	}
 	files := &retainer{FS: e.FS}
-	if d.Err() == nil {
-		d.guard, d.markers.tag = newGuard(key.wrap(files), d.Fail, d.failed, syncs), key.tag
+	d.guard = newGuard(files, d.Fail, d.failed, syncs)
+	d.checkpoints = checkpointer{disk: d, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
+	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
 		d.openStore(s)
 	}
 	if d.Err() == nil {
@@ -141,6 +149,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)
 	d.watching.Go(d.watchDebt)
+	d.watching.Go(d.checkpoints.run)
 	return d, nil
 }
 
@@ -152,19 +161,23 @@ type Identity struct {
 	Syncs   uint64
 }
 
-// loadIdentity fails if the store lacks any sync but its last few, which only peers can notice.
 func loadIdentity(r pebble.Reader) (Identity, error) {
-	var syncs tally
-	if err := get(r, tallyKey, syncs.decode); err != nil {
+	var syncs uint64
+	if err := get(r, syncsKey, func(row []byte) error {
+		if len(row) != 8 {
+			return errors.New("it is no number")
+		}
+		syncs = binary.BigEndian.Uint64(row)
+		return nil
+	}); err != nil {
 		return Identity{}, err
-	}
-	if syncs.count != syncs.highest {
-		return Identity{}, fmt.Errorf("%w: it holds only %d of its %d synced writes", ErrCorrupt, syncs.count, syncs.highest)
 	}
 	var id diskpb.Identity
 	err := get(r, identityKey, id.UnmarshalVT)
-	return Identity{id.Name, ident.Node(id.Node), ident.Cluster(id.Cluster), syncs.highest}, err
+	return Identity{id.Name, ident.Node(id.Node), ident.Cluster(id.Cluster), syncs}, err
 }
+
+var errNoIdentity = fmt.Errorf("%w: it held a cluster, and now has no identity", ErrCorrupt)
 
 // load reads the disk's own rows.
 func (d *Disk) load() error {
@@ -173,7 +186,7 @@ func (d *Disk) load() error {
 	case err != nil:
 		return err
 	case id.Node == 0 && d.folder.storeEnrolled():
-		return fmt.Errorf("%w: it held a cluster, and now has no identity", ErrCorrupt)
+		return errNoIdentity
 	case id.Node != 0 && id.Name != d.name:
 		return fmt.Errorf("it belongs to node %q, not %q; use --name %s, or another --data", id.Name, d.name, id.Name)
 	case id.Node != 0: // a crash may have come between its enrolment and the record of that
@@ -227,9 +240,7 @@ func (d *Disk) Enrol(b *Batch, c ident.Cluster) error {
 	if err != nil {
 		return err
 	}
-	if err := b.raw().Set(identityKey, id, nil); err != nil {
-		return err
-	}
+	b.Set(identityKey, id)
 	if err := d.Sync(b); err != nil {
 		return err
 	}
@@ -256,7 +267,7 @@ func (d *Disk) SetAlone(alone bool) { d.Fail(d.folder.setAlone(alone)) }
 // Stalled reports whether a write has been stuck for two seconds or so.
 func (d *Disk) Stalled() bool { return d.guard.stalled() }
 
-// NewTable starts a scratch table for [Store.Ingest]. Open clears any that are left.
+// NewTable starts a scratch table for [Disk.Ingest]. Open clears any that are left.
 func (d *Disk) NewTable() (path string, t *Table, err error) {
 	path = d.env.FS.PathJoin(d.folder.scratch, fmt.Sprintf("%06d.sst", d.scratch.Add(1)))
 	f, err := d.guard.Create(path, vfs.WriteCategoryUnspecified)
@@ -283,6 +294,9 @@ func (d *Disk) Close() error {
 		if d.db != nil {
 			err = d.db.Close()
 		}
+	}
+	if log := d.guard.log.Load(); log != nil {
+		err = errors.Join(err, log.Close())
 	}
 	return errors.Join(err, d.folder.close())
 }

@@ -21,7 +21,7 @@ const (
 	smallBuffer = 32 << 20
 	// maxDoublings is more than the largest buffer needs.
 	maxDoublings = 12
-	// growthTime ends the growth on a slow disk, as each doubling takes some ten syncs.
+	// growthTime ends the growth on a slow disk, as each doubling takes several syncs.
 	// Actors may be waiting for this node, and there a stall of 100 ms is nothing much.
 	growthTime = 500 * time.Millisecond
 )
@@ -38,6 +38,8 @@ func WithCollector(collect func()) Option {
 func (d *Disk) growBuffers(db *pebble.DB, full uint64, collect func()) {
 	nothing := pebble.KeyRange{Start: []byte{kindNothing}, End: []byte{kindNothing, 0}}
 	began := time.Now()
+	d.growing.Store(true)
+	defer d.growing.Store(false)
 	for range maxDoublings {
 		if d.Err() != nil || time.Since(began) > growthTime || db.Metrics().MemTable.Size >= full {
 			return

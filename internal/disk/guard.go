@@ -13,14 +13,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/disk/wal"
 )
 
 // stallAfter is how long a write may take before the node gives up its shards.
 const stallAfter = 2 * time.Second
 
-// guard stands between Pebble and the file system, and sees every write.
+// guard stands between the store and the file system, and sees every write.
 //
-// Pebble has no way to stop on a write error. If its log or manifest fails it
+// Pebble has no way to stop on a write error. If its manifest fails it
 // panics or exits, with locks held; if a flush fails it retries for ever, even
 // inside Open. So the guard never shows it one. It reports the error to the
 // disk, and from then on drops all changes and calls them done. Pebble runs on
@@ -33,6 +34,7 @@ type guard struct {
 	failed   <-chan struct{}
 	logSyncs prometheus.Observer
 	queue    atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
+	log      atomic.Pointer[wal.Log]         // nil during replay
 
 	mu      sync.Mutex
 	writes  uint64
@@ -108,8 +110,14 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 		dir, _ := g.OpenDir(g.PathDir(path)) // errors go to g.fail
 		_, _ = dir.Sync(), dir.Close()
 	}
-	if strings.HasSuffix(path, ".log") {
-		return g.open("create", path, func() (vfs.File, error) { return asLog(g.FS.Create(path, c)) })
+	// Pebble creates a log of its own even if it is told to write none.
+	if c == "pebble-wal" {
+		return discardedFile{vfs.NewMemFile(nil)}, nil
+	}
+	// A flush creates its tables once its write buffers are closed, and every batch in those was
+	// logged first. So after this fsync it holds nothing that a crash could take from the log.
+	if log := g.log.Load(); log != nil && c == "pebble-memtable-flush" {
+		g.fail(log.SyncAll())
 	}
 	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
 	if c == "pebble-compaction" || c == "pebble-memtable-flush" {
@@ -118,8 +126,8 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	return file, err
 }
 
-func (g *guard) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.open("reuse", path, func() (vfs.File, error) { return asLog(g.FS.ReuseForWrite(old, path, c)) })
+func (g *guard) OpenReadWrite(path string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return g.open("open", path, func() (vfs.File, error) { return g.FS.OpenReadWrite(path, c, options...) })
 }
 
 func (g *guard) OpenDir(path string) (vfs.File, error) {
@@ -190,11 +198,6 @@ func (f *guardedFile) Close() error {
 	return nil
 }
 
-// maxReserve bounds the space that a file is given before it needs it.
-const maxReserve = 4 << 20
+type discardedFile struct{ vfs.File }
 
-// Preallocate reserves less than Pebble asks for, which is a full write buffer for
-// each log. A new store has several logs, and would take hundreds of megabytes.
-func (f *guardedFile) Preallocate(offset, length int64) error {
-	return f.File.Preallocate(offset, min(length, maxReserve))
-}
+func (discardedFile) Write(p []byte) (int, error) { return len(p), nil }

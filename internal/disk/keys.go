@@ -7,7 +7,7 @@ const (
 	KindDisk      = 0x01 // identity, sync number, and what it saw of its peers'
 	KindTableCopy = 0x02 // this node's copy of the directory's tables
 	KindReplica   = 0x03 // a replica's Raft state
-	KindLog       = 0x04 // a replica's Raft log
+	KindLog       = 0x04 // the entries of a replica's Raft log that have been spilled; see entries.go
 	KindRemnant   = 0x08 // what a replica that missed a split had of the upper half
 
 	// Rows that are replicated.

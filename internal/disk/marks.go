@@ -87,17 +87,16 @@ func (m *marks) due(all bool) bool {
 }
 
 // drain adds the urgent marks to b.
-func (m *marks) drain(b *Batch) (err error) {
+func (m *marks) drain(b *Batch) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	var key, value [16]byte
 	for peer := range m.urgent {
-		err = errors.Join(err, b.raw().Set(
+		b.Set(
 			binary.BigEndian.AppendUint64(append(key[:0], markPrefix...), uint64(peer)),
-			binary.BigEndian.AppendUint64(value[:0], m.highest[peer]), nil))
+			binary.BigEndian.AppendUint64(value[:0], m.highest[peer]))
 	}
 	clear(m.urgent)
-	return err
 }
 
 func (m *marks) load(db *pebble.DB) error {

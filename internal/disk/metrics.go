@@ -71,7 +71,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	defer m.mu.Unlock()
 	if m.db != nil {
 		store := m.db.Metrics()
-		gauge(usedDesc, store.DiskSpaceUsage())
+		gauge(usedDesc, store.DiskSpaceUsage()+uint64(m.disk.DB.log.Size()))
 		gauge(debtDesc, store.Compact.EstimatedDebt)
 		gauge(readAmpDesc, uint64(store.ReadAmp()))
 	}

@@ -106,16 +106,16 @@ func (l *lineage) mapPage(e env.Env, path string) {
 }
 
 // drain adds the row to a batch that is about to take a number.
-func (l *lineage) drain(b *Batch) error {
+func (l *lineage) drain(b *Batch) {
 	row := l.unsaved
 	if row == nil {
-		return nil
+		return
 	}
 	l.unsaved = nil
 	if l.origin.Verdict == PageAhead { // trusted in spite of it, so the count goes on from here
 		l.page.syncs.Store(min(l.page.syncs.Load(), l.origin.Claim.Syncs))
 	}
-	return b.raw().Set(lineageKey, row, nil)
+	b.Set(lineageKey, row)
 }
 
 // close saves the designation, if there is one, as the last sync of this life.

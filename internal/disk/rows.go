@@ -2,18 +2,20 @@ package disk
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"iter"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/disk/wal"
 )
 
 // This file is all that other packages see of the store: an ordered map of rows. Only this
-// package knows that it is Pebble, and imports_test.go keeps it so. Batch and Iterator are
-// Pebble's own values under another name, so they cost no allocation and no indirect call.
+// package knows that it is Pebble, and imports_test.go keeps it so. An Iterator is
+// Pebble's own value under another name, so it costs no allocation and no indirect call.
 
 // ErrNotFound is what [Reader.Get] says of a row that does not exist.
 var ErrNotFound = pebble.ErrNotFound
@@ -44,31 +46,39 @@ func (r reader) NewIter(s Span) (*Iterator, error) {
 	return (*Iterator)(it), err
 }
 
-// Store is a [Reader] of the latest rows, and the way to write them.
+// Store is a [Reader] of the latest rows, and the way to write them. It also holds the
+// entries of Raft's logs, which are no rows: see entries.go.
 type Store struct {
 	reader
-	db *pebble.DB
+	db       *pebble.DB
+	segments wal.Folder
+	log      *wal.Log // nil if writes need not last
+	entries  *entryIndex
+	commits  underWay
 }
 
-func newStore(db *pebble.DB) *Store { return &Store{reader{db}, db} }
+func newStore(db *pebble.DB, segments wal.Folder) *Store {
+	return &Store{
+		reader: reader{db}, db: db, segments: segments,
+		entries: newEntryIndex(), commits: underWay{current: new(sync.WaitGroup)},
+	}
+}
 
 // NewMemoryStore makes a store that belongs to no disk, for a test of rows alone. The caller closes it.
 func NewMemoryStore() (*Store, io.Closer, error) {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{}})
-	return newStore(db), db, err
+	return newStore(db, wal.Folder{}), db, err
 }
 
 // NewBatch returns an empty batch, which the caller closes.
-func (s *Store) NewBatch() *Batch { return (*Batch)(s.db.NewBatch()) }
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, rows: s.db.NewBatch()} }
 
 // NewSnapshot returns the rows as they are now. The store keeps them all until it is closed.
 func (s *Store) NewSnapshot() *Snapshot { return &Snapshot{reader{s.db.NewSnapshot()}} }
 
-// Ingest adds tables from [Disk.NewTable] to the store, all or none, and durably.
-func (s *Store) Ingest(paths []string) error { return s.db.Ingest(context.Background(), paths) }
-
 // Stats is what a store has cost since it was opened.
 type Stats struct {
+	Logged             uint64 // bytes written to the log
 	Flushed, Compacted uint64 // bytes written to tables
 	Size               uint64 // bytes in tables
 	Compacting         bool
@@ -82,6 +92,9 @@ func (s *Store) Stats() Stats {
 		st.Flushed += level.TableBytesFlushed
 		st.Compacted += level.TableBytesCompacted
 	}
+	if s.log != nil {
+		st.Logged = s.log.Written()
+	}
 	st.Size, st.Compacting = m.Table.Local.LiveSize, m.Compact.NumInProgress > 0
 	return st
 }
@@ -93,31 +106,33 @@ type Snapshot struct{ reader }
 func (s *Snapshot) Close() { _ = s.rows.Close() } // always nil
 
 // Batch is writes that land together or not at all, in their order. It copies what it is given.
-type Batch pebble.Batch
-
-func (b *Batch) raw() *pebble.Batch { return (*pebble.Batch)(b) }
+type Batch struct {
+	store   *Store
+	rows    *pebble.Batch
+	entries []entryWrite
+}
 
 // Only a batch with an index returns errors for its writes, and these have none.
 
 // Set adds or replaces a row.
-func (b *Batch) Set(key, value []byte) { _ = b.raw().Set(key, value, nil) }
+func (b *Batch) Set(key, value []byte) { _ = b.rows.Set(key, value, nil) }
 
 // Delete removes a row, if it exists.
-func (b *Batch) Delete(key []byte) { _ = b.raw().Delete(key, nil) }
+func (b *Batch) Delete(key []byte) { _ = b.rows.Delete(key, nil) }
 
 // DeleteSpan removes all rows of a span, at a cost that does not depend on their number.
-func (b *Batch) DeleteSpan(s Span) { _ = b.raw().DeleteRange(s.Start, s.End, nil) }
+func (b *Batch) DeleteSpan(s Span) { _ = b.rows.DeleteRange(s.Start, s.End, nil) }
 
-// Len is the batch's size in bytes.
-func (b *Batch) Len() int { return b.raw().Len() }
+// Len is the size of the batch's rows in bytes.
+func (b *Batch) Len() int { return b.rows.Len() }
 
 // Empty reports whether the batch has no writes.
-func (b *Batch) Empty() bool { return b.raw().Empty() }
+func (b *Batch) Empty() bool { return b.rows.Empty() && len(b.entries) == 0 }
 
 // Keys yields the key of each write, and the start of each span.
 func (b *Batch) Keys() iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for r := b.raw().Reader(); ; {
+		for r := b.rows.Reader(); ; {
 			if _, key, _, ok, _ := r.Next(); !ok || !yield(key) {
 				return
 			}
@@ -126,13 +141,22 @@ func (b *Batch) Keys() iter.Seq[[]byte] {
 }
 
 // Reset makes the batch empty again.
-func (b *Batch) Reset() { b.raw().Reset() }
+func (b *Batch) Reset() {
+	b.rows.Reset()
+	b.entries = nil
+}
 
 // Commit shows the writes to readers. It does not make them durable: see [Disk.Sync].
-func (b *Batch) Commit() error { return b.raw().Commit(pebble.NoSync) }
+func (b *Batch) Commit() error {
+	if b.Empty() {
+		return nil
+	}
+	_, err := b.store.commit(b)
+	return err
+}
 
 // Close releases the batch, committed or not.
-func (b *Batch) Close() error { return b.raw().Close() }
+func (b *Batch) Close() error { return b.rows.Close() }
 
 // Iterator moves among the rows of a span, in the order of their keys. Each move reports
 // whether it ended on a row. If not, there is none or a read failed, which Close tells apart.
@@ -173,7 +197,7 @@ func (it *Iterator) Error() error { return it.raw().Error() }
 // Close releases the iterator, and returns [Iterator.Error].
 func (it *Iterator) Close() error { return it.raw().Close() }
 
-// Table is a file of rows that is being written, for [Store.Ingest].
+// Table is a file of rows that is being written, for [Disk.Ingest].
 type Table struct{ w *sstable.Writer }
 
 // Set adds a row. Keys must rise.

@@ -9,15 +9,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
-func openPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
+// openPebble opens a tree that compacts nothing until compact is called.
+func openPebble(dir string, options *pebble.Options) (db *pebble.DB, compact func(), err error) {
 	options = options.Clone()
 	s := newScheduler()
+	s.held.Store(true)
 	options.Experimental.CompactionScheduler = s
-	db, err := pebble.Open(dir, options)
-	if err != nil {
+	if db, err = pebble.Open(dir, options); err != nil {
 		s.Unregister() // Pebble does not
 	}
-	return db, err
+	return db, func() {
+		s.held.Store(false)
+		wake.Up(s.wake)
+	}, err
 }
 
 // scheduler lets as many compactions run as the store says it needs. So does Pebble's
@@ -26,6 +30,7 @@ func openPebble(dir string, options *pebble.Options) (*pebble.DB, error) {
 // compaction only ever waits behind another, so one of those always comes.
 type scheduler struct {
 	db         pebble.DBForCompaction
+	held       atomic.Bool
 	running    atomic.Int64
 	wake, stop chan struct{}
 	granting   sync.WaitGroup
@@ -79,7 +84,7 @@ func (s *scheduler) reserve() bool {
 	}
 	for {
 		n := s.running.Load()
-		if n >= int64(s.db.GetAllowedWithoutPermission()) {
+		if s.held.Load() || n >= int64(s.db.GetAllowedWithoutPermission()) {
 			return false
 		}
 		if s.running.CompareAndSwap(n, n+1) {

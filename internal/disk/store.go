@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"runtime"
@@ -9,14 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/keelhaul/keelhaul/internal/disk/wal"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
 	defaultMemory = 64 << 20
 
-	// storeFormat is the first that covers all of a table with checksums. Its
-	// log records how far it was synced, which tells damage from a torn tail.
+	// storeFormat is the first that covers all of a table with checksums.
 	// Raising it calls for a new disk format.
 	storeFormat = pebble.FormatTableFormatV6
 
@@ -26,6 +27,9 @@ const (
 	// compactionMemory is how much the store must have for each compaction that runs at once.
 	// One holds about six copies of the largest row that it meets, outside the cache.
 	compactionMemory = 48 << 20
+
+	// longLog is the size from which a replay leaves much memory behind.
+	longLog = 8 << 20
 )
 
 // openStore sets d.db, or fails the disk.
@@ -35,13 +39,8 @@ func (d *Disk) openStore(s settings) {
 	options := d.storeOptions(s.memory)
 	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
 
-	// A new store begins in Pebble's oldest format, and so does its first log, which
-	// then does not say how far it was synced.
-	raised := false
-	options.EventListener.FormatUpgrade = func(pebble.FormatMajorVersion) { raised = true }
-
 	// Pebble may panic on damaged files, or call Fatalf, which never returns.
-	opened := make(chan *pebble.DB, 1)
+	opened := make(chan struct{})
 	go func() {
 		defer close(opened)
 		defer func() {
@@ -49,33 +48,91 @@ func (d *Disk) openStore(s settings) {
 				d.Fail(fmt.Errorf("%w: the store cannot be opened: %v", ErrCorrupt, p))
 			}
 		}()
-		if d.failStore(d.replayApart(options)); d.Err() != nil {
-			return
+		if d.failStore(d.startStore(options)); s.collect != nil && options.MemTableSize > smallBuffer {
+			d.growBuffers(d.db, options.MemTableSize, s.collect)
 		}
-		db, err := openPebble(d.folder.store, options)
-		if err == nil && raised {
-			err = db.Flush() // for a new log
-		}
-		if d.failStore(err); s.collect != nil && options.MemTableSize > smallBuffer {
-			d.growBuffers(db, options.MemTableSize, s.collect)
-		}
-		opened <- db
 	}()
 	select {
-	case d.db = <-opened:
-		d.DB = newStore(d.db)
+	case <-opened:
 	case <-d.wedged:
 	}
 }
 
-// failStore fails the disk for an error that Pebble met by itself. Pebble labels
-// only some damage as corruption, so everything counts as such but the system's
-// own errors, which say nothing against the files unless one is missing.
-func (d *Disk) failStore(err error) {
-	if errno, ok := errors.AsType[syscall.Errno](err); err != nil && (!ok || errno == syscall.ENOENT) {
-		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+// startStore opens the tree, replays the log into it, and makes a checkpoint. Compactions wait until then.
+func (d *Disk) startStore(options *pebble.Options) error {
+	db, compact, err := openPebble(d.folder.store, options)
+	if err != nil {
+		return err
 	}
-	d.Fail(err)
+	d.db, d.DB = db, newStore(db, wal.Folder{FS: d.guard, Dir: d.folder.store})
+	replayed, err := d.replayLog()
+	if err != nil {
+		return err
+	}
+	log, err := wal.Open(d.DB.segments, wal.Options{
+		SegmentBytes: int64(options.MemTableSize) / segmentsPerBuffer, Segments: maxSegments, Rolled: d.checkpoints.wake,
+	}, d.checkpoints.start.from.Segment)
+	if err != nil {
+		return err
+	}
+	d.DB.log = log
+	d.guard.log.Store(log)
+	if _, err := d.checkpoints.checkpoint(); err != nil {
+		return err
+	}
+
+	// Pebble's write buffers grow during a replay, and never shrink. This way the tree
+	// that stays open starts with unused ones, however busy its last life was.
+	if replayed >= longLog {
+		d.db = nil
+		if err := db.Close(); err != nil {
+			return err
+		}
+		if db, compact, err = openPebble(d.folder.store, options); err != nil {
+			return err
+		}
+		d.db, d.DB.db, d.DB.reader = db, db, reader{db}
+	}
+	compact()
+	return nil
+}
+
+// replayLog returns how many bytes it replayed. A new store has no log, and draws the secret for one.
+func (d *Disk) replayLog() (int, error) {
+	s := d.DB
+	r, err := newRecovery(s)
+	switch {
+	case err != nil:
+		return 0, err
+	case r.start.from.Segment == 0 && d.folder.storeEnrolled():
+		return 0, errNoIdentity // before a flush could overwrite a table that the manifest has forgotten
+	case r.start.from.Segment == 0:
+		binary.BigEndian.PutUint64(s.segments.Secret[:], d.env.Rand.Uint64())
+		binary.BigEndian.PutUint64(s.segments.Secret[8:], d.env.Rand.Uint64())
+		d.checkpoints.start.secret = s.segments.Secret
+		return 0, nil
+	}
+	d.checkpoints.start = r.start
+	if err := errors.Join(s.entries.load(s), wal.SyncFiles(s.segments, r.start.from)); err != nil {
+		return 0, err
+	}
+	if err := r.run(); err != nil {
+		return 0, err
+	}
+	return r.bytes, checkIngested(s.db)
+}
+
+// failStore fails the disk for an error that the store met by itself.
+func (d *Disk) failStore(err error) { d.Fail(classify(err)) }
+
+// classify says which errors of the store mean corruption. Pebble labels only some
+// damage as such, so everything counts but the system's own errors, which say
+// nothing against the files unless one is missing.
+func classify(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); err != nil && (!ok || errno == syscall.ENOENT) && !errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 func (d *Disk) storeOptions(memory int64) *pebble.Options {
@@ -85,10 +142,10 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		FS:                 d.guard,
 		FormatMajorVersion: storeFormat,
 		MaxOpenFiles:       d.env.Files.Store(),
-		Merger:             tallyMerger,
+		Merger:             keepGreatest,
+		DisableWAL:         true,
 		Logger:             storeLogger{d},
-		// Write buffers are charged to the cache, and start small. Large ones let
-		// most Raft entries be truncated before they ever reach a table.
+		// Write buffers are charged to the cache, and start small.
 		Cache:                       d.cache,
 		MemTableSize:                uint64(memTable),
 		MemTableStopWritesThreshold: memTables,
@@ -102,8 +159,11 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.failStore,
-			FlushEnd:        func(pebble.FlushInfo) { wake.Up(d.reshaped) },
-			CompactionEnd:   func(pebble.CompactionInfo) { wake.Up(d.reshaped) },
+			FlushEnd: func(pebble.FlushInfo) {
+				wake.Up(d.reshaped)
+				wake.Up(d.checkpoints.wake)
+			},
+			CompactionEnd: func(pebble.CompactionInfo) { wake.Up(d.reshaped) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				d.Fail(fmt.Errorf("%w: %s: %w", ErrCorrupt, d.env.FS.PathBase(info.Path), info.Details))
 			},
@@ -114,6 +174,8 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		},
 	}
 	o.Experimental.LevelMultiplier = 3
+	// Pebble would rather queue ingested tables like a write buffer, but only its own log makes that durable.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return !d.growing.Load() }
 	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10

@@ -36,7 +36,7 @@ type sized struct {
 // That is safe because Raft keeps an entry itself until told that the store has it,
 // and only then asks for it here.
 type raftLog struct {
-	db    disk.Reader
+	db    *disk.Store
 	shard ident.Shard
 
 	// terms holds the first entry of each term. terms[0] is the last entry
@@ -53,22 +53,23 @@ type raftLog struct {
 	unstored  int           // entries that the writer has yet to put in the store, which the tail keeps
 }
 
-func openLog(db disk.Reader, shard ident.Shard, truncated *pb.Mark, tails *atomic.Int64) (*raftLog, error) {
+func openLog(db *disk.Store, shard ident.Shard, truncated *pb.Mark, tails *atomic.Int64) (*raftLog, error) {
 	l := &raftLog{db: db, shard: shard, tails: tails, terms: []entryID{{truncated.Index, truncated.Term}}, last: truncated.Index}
-	err := l.read(l.last+1, 1<<64-1, func(e *raftpb.Entry) bool {
+	err := l.read(l.last+1, func(e *raftpb.Entry) bool {
 		l.note(e)
 		return true
 	})
 	return l, err
 }
 
-// read visits the entries on disk from lo up to hi, and insists on no gaps but at the end.
-// It needs no lock.
-func (l *raftLog) read(lo, hi uint64, visit func(*raftpb.Entry) bool) error {
+// read visits the entries on disk from lo on, and insists on no gaps. The replica must not be running.
+func (l *raftLog) read(lo uint64, visit func(*raftpb.Entry) bool) error {
 	var bad error
-	err := scan(l.db, []Span{{Start: logKey(l.shard, lo), End: logKey(l.shard, hi)}}, nil, func(_, value []byte) bool {
+	r := l.db.Entries(l.shard)
+	defer r.Close()
+	err := r.Scan(lo, func(value []byte) bool {
 		var e pb.Entry
-		if e.UnmarshalVT(value) != nil || e.Index != lo {
+		if e.UnmarshalVTUnsafe(value) != nil || e.Index != lo {
 			bad = l.lacks(lo)
 			return false
 		}
@@ -99,9 +100,12 @@ func (l *raftLog) piece(lo uint64) (hi uint64, bytes int) {
 // It looks each entry up. An iterator would read and hold a block of every level, and a block
 // is as large as its largest row, so it would take many times the memory that was set aside.
 func (l *raftLog) load(lo, hi uint64, bytes int) (entries []*raftpb.Entry, err error) {
+	r := l.db.Entries(l.shard)
+	defer r.Close()
 	for ; lo < hi && bytes > 0; lo++ {
 		var stored pb.Entry
-		if err := get(l.db, logKey(l.shard, lo), &stored); errors.Is(err, disk.ErrNotFound) || err == nil && stored.Index != lo {
+		value, err := r.Get(lo)
+		if errors.Is(err, disk.ErrNotFound) || err == nil && (stored.UnmarshalVTUnsafe(value) != nil || stored.Index != lo) {
 			return nil, l.lacks(lo)
 		} else if err != nil {
 			return nil, err

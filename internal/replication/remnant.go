@@ -32,7 +32,7 @@ func (g *group) leaveRemnant(b *disk.Batch, start ident.Slice) error {
 		return nil
 	}
 	r := remnant{&pb.Remnant{Desc: g.desc.proto(), Applied: g.applied}}
-	err := g.entries.read(g.applied.Index+1, g.entries.last+1, func(e *raftpb.Entry) bool {
+	err := g.entries.read(g.applied.Index+1, func(e *raftpb.Entry) bool {
 		r.Unapplied = append(r.Unapplied, wireEntry(e))
 		return true
 	})
@@ -63,7 +63,7 @@ func (r remnant) lastEntry() entryID {
 // other rows. The log has entries for the other half too, which the machine skips.
 func (r remnant) revive(b *disk.Batch, d Descriptor) saved {
 	for _, e := range r.Unapplied {
-		put(b, logKey(d.Shard, e.Index), e)
+		putEntry(b, d.Shard, e)
 	}
 	rows := at(d, r.Applied)
 	rows.hard.Term = r.lastEntry().term

@@ -28,7 +28,8 @@ func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error 
 		s.shut(g)
 		b := s.Disk.DB.NewBatch()
 		defer b.Close()
-		clearSpans(b, Span{Start: rowKey(shard, 0), End: rowKey(shard, rowTombstone)}, logSpan(shard))
+		clearSpans(b, Span{Start: rowKey(shard, 0), End: rowKey(shard, rowTombstone)})
+		clearLog(b, shard)
 		own := g.desc
 		own.Range.End = min(own.Range.End, r.End)
 		clearSpans(b, g.machine.Spans(own)...)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -11,7 +12,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
-// A replica's own rows, in key order. Its log lies apart, under disk.KindLog.
+// A replica's own rows, in key order. Its log lies apart: see [disk.Batch.SetEntry].
 const (
 	rowApplied    = 'a'
 	rowDescriptor = 'd'
@@ -24,17 +25,14 @@ func rowKey(shard ident.Shard, row byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{disk.KindReplica}, uint32(shard)), row)
 }
 
-func logKey(shard ident.Shard, index uint64) []byte {
-	key := binary.BigEndian.AppendUint32(append(make([]byte, 0, 13), disk.KindLog), uint32(shard))
-	return binary.BigEndian.AppendUint64(key, index)
-}
-
-func logSpan(shard ident.Shard) Span {
-	return Span{Start: logKey(shard, 0), End: logKey(shard, 1<<64-1)}
-}
-
 // put adds a row to a batch.
 func put(b *disk.Batch, key []byte, m codec.Message) { b.Set(key, codec.Encode(m)) }
+
+func putEntry(b *disk.Batch, shard ident.Shard, e *pb.Entry) {
+	b.SetEntry(shard, e.Index, codec.Encode(e))
+}
+
+func clearLog(b *disk.Batch, shard ident.Shard) { b.DeleteEntries(shard, 0, math.MaxUint64) }
 
 func clearSpans(b *disk.Batch, spans ...Span) {
 	for _, s := range spans {

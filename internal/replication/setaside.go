@@ -33,7 +33,7 @@ type Salvageable struct {
 
 // Survey reads all of a store that was set aside, and lists the replicas that it finds.
 // One whose own few rows are damaged is left out, as there is no telling what it held.
-func Survey(ctx context.Context, r disk.Reader, actors Machine) (found []Salvageable, err error) {
+func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvageable, err error) {
 	shards, err := legibleShards(r)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func legibleShards(r disk.Reader) (shards []ident.Shard, err error) {
 }
 
 // readRemnant reads a replica's own rows, and its log up to any damage.
-func readRemnant(r disk.Reader, shard ident.Shard) (remnant, error) {
+func readRemnant(r *disk.Store, shard ident.Shard) (remnant, error) {
 	var desc pb.Descriptor
 	remains := remnant{&pb.Remnant{Desc: &desc, Applied: new(pb.Mark)}}
 	if err := get(r, rowKey(shard, rowDescriptor), &desc); err != nil {
@@ -92,7 +92,7 @@ func readRemnant(r disk.Reader, shard ident.Shard) (remnant, error) {
 	if !remains.descriptor().hasSoundRange() {
 		return remains, fmt.Errorf("%w: shard %d has no sound range", disk.ErrCorrupt, shard)
 	}
-	err := (&raftLog{db: r, shard: shard}).read(remains.Applied.Index+1, 1<<64-1, func(e *raftpb.Entry) bool {
+	err := (&raftLog{db: r, shard: shard}).read(remains.Applied.Index+1, func(e *raftpb.Entry) bool {
 		remains.Unapplied = append(remains.Unapplied, wireEntry(e))
 		return true
 	})
@@ -150,7 +150,7 @@ func (s Salvageable) readable(within ident.Range) (parts []ident.Range) {
 
 // Import copies some slices of a replica that was set aside to this disk, as a remnant for
 // [Store.Recover]. The row that makes it one comes last, so a part is never taken for the whole.
-func (s *Store) Import(from disk.Reader, source Salvageable, part ident.Range) error {
+func (s *Store) Import(from *disk.Store, source Salvageable, part ident.Range) error {
 	return s.rebuild(func() error {
 		d := source.Descriptor
 		d.Range = part

@@ -123,7 +123,7 @@ func (st *staging) endSpan() error {
 func (st *staging) commit(rows saved, b *disk.Batch) error {
 	shard := rows.desc.Shard
 	if st.heldBytes <= smallSnapshot {
-		clearSpans(b, logSpan(shard))
+		clearLog(b, shard)
 		clearSpans(b, st.spans...)
 		for _, c := range st.held {
 			for i, key := range c.Keys {
@@ -140,11 +140,11 @@ func (st *staging) commit(rows saved, b *disk.Batch) error {
 	}
 	if err := errors.Join(
 		rows.write(st.set), st.endTable(Span{Start: rowKey(shard, 0), End: rowKey(shard, rowTombstone)}),
-		st.endTable(logSpan(shard)),
+		st.endTable(disk.EntrySpan(shard)),
 	); err != nil {
 		return err
 	}
-	if err := st.disk.DB.Ingest(st.paths); err != nil {
+	if err := st.disk.Ingest(st.paths); err != nil {
 		return err
 	}
 	st.paths = nil

@@ -7,8 +7,9 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
 
-// truncateAt is how much log must be spare before it is worth a range deletion.
-const truncateAt = 256 << 10
+// truncateAt is how much log must be spare before it is worth a write. Entries that
+// are left for long are copied to the tree, which costs more.
+const truncateAt = 32 << 10
 
 // catchUpTime is how long the log is kept for a replica that has had a snapshot.
 const catchUpTime tick = 100
@@ -36,7 +37,7 @@ func (g *group) truncate(maxBytes int) {
 	if g.entries.bytesUpTo(index) < min(truncateAt, maxBytes/4+1) {
 		return
 	}
-	// The applied rows precede this write in Pebble's log, so no crash can keep
+	// The applied rows precede this write in the write-ahead log, so no crash can keep
 	// the truncation and lose them.
 	last := g.entries.truncate(index)
 	g.writing++

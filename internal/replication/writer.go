@@ -41,7 +41,7 @@ const maxUnsynced = 64
 //
 // Between the two, an entry that others have committed may already be applied. A
 // leader thus answers when any majority has synced, even one without its own disk.
-// No crash can keep the rows and lose the entry, which precedes them in Pebble's log.
+// No crash can keep the rows and lose the entry, which precedes them in the write-ahead log.
 type writer struct {
 	disk *disk.Disk
 	wake chan struct{}
@@ -182,18 +182,16 @@ func (wr write) stage(b *disk.Batch) {
 	}
 	shard := wr.g.shard
 	for _, e := range wr.entries {
-		put(b, logKey(shard, e.GetIndex()), wireEntry(e))
+		putEntry(b, shard, wireEntry(e))
 	}
 	if n := len(wr.entries); n > 0 {
-		if last := wr.entries[n-1].GetIndex(); last < wr.oldLast {
-			clearSpans(b, Span{Start: logKey(shard, last+1), End: logKey(shard, wr.oldLast+1)})
-		}
+		b.DeleteEntries(shard, wr.entries[n-1].GetIndex()+1, wr.oldLast+1)
 	}
 	if wr.hard != nil {
 		put(b, rowKey(shard, rowHardState), wr.hard)
 	}
 	if wr.truncate != nil {
-		clearSpans(b, Span{Start: logKey(shard, 0), End: logKey(shard, wr.truncate.Index+1)})
+		b.DeleteEntries(shard, 0, wr.truncate.Index+1)
 		put(b, rowKey(shard, rowTruncated), wr.truncate)
 	}
 }

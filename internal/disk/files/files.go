@@ -10,3 +10,9 @@ type FS interface{ vfs.FS }
 
 // System is the machine's own file system.
 func System() FS { return realFS }
+
+// File is an open file or folder.
+type File = vfs.File
+
+// Log is the category of the writes to a write-ahead log.
+const Log vfs.DiskWriteCategory = "keelhaul-log"

@@ -1,0 +1,207 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/disk/files"
+)
+
+// ErrDamaged says that the log has lost something that had been fsynced.
+var ErrDamaged = errors.New("the log is damaged")
+
+const readBuffer = 256 << 10
+
+// A Record is one that was read back. Its data is valid until the next is read.
+type Record struct {
+	At   Position
+	Data []byte
+}
+
+// Replay calls visit for each record from a position that [Log.Durable] gave, until that returns
+// false or the log ends. It changes no file.
+//
+// The log ends at its first bad frame. If that is the last that was written, a crash may have
+// torn it, and nobody was told that it was durable. Otherwise the error is [ErrDamaged].
+// Damage to the very last frame cannot be told from a crash.
+func Replay(f Folder, from Position, visit func(Record) bool) error {
+	r := replayer{Folder: f, signer: newSigner(f.Secret), at: from}
+	for {
+		switch outcome, err := r.readSegment(visit); {
+		case err != nil || outcome == stopped:
+			return err
+		case outcome == badFrame:
+			return r.checkEnd()
+		}
+		r.at = Position{Segment: r.at.Segment + 1}
+	}
+}
+
+type replayer struct {
+	Folder
+	signer signer
+	at     Position // of the next frame
+	frame  []byte
+}
+
+// outcome is why the reading of a segment ended.
+type outcome int
+
+const (
+	stopped outcome = iota
+	segmentEnded
+	badFrame
+)
+
+func (r *replayer) damaged(segment uint64, how string, args ...any) error {
+	return fmt.Errorf("%w: %s %s", ErrDamaged, r.FS.PathBase(r.path(segment)), fmt.Sprintf(how, args...))
+}
+
+func (r *replayer) readSegment(visit func(Record) bool) (outcome, error) {
+	file, err := r.FS.Open(r.path(r.at.Segment))
+	if errors.Is(err, fs.ErrNotExist) {
+		return stopped, r.damaged(r.at.Segment, "is missing")
+	} else if err != nil {
+		return stopped, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return stopped, err
+	}
+	size := info.Size()
+	if size == 0 || size < r.at.Offset {
+		return stopped, r.damaged(r.at.Segment, "has been cut short")
+	}
+	in := bufio.NewReaderSize(io.NewSectionReader(file, r.at.Offset, size-r.at.Offset), int(min(size, readBuffer)))
+	ours := r.signer.marker(r.at.Segment)
+	for size-r.at.Offset >= headerSize {
+		header, err := in.Peek(headerSize)
+		if err != nil {
+			return stopped, err
+		}
+		marker, length, last := parseHeader(header)
+		if !bytes.Equal(marker, ours) || length > size-r.at.Offset-headerSize {
+			break
+		}
+		r.frame = slices.Grow(r.frame[:0], headerSize+int(length))[:headerSize+length]
+		if _, err := io.ReadFull(in, r.frame); err != nil {
+			return stopped, err
+		}
+		if !r.signer.genuine(r.frame, r.at) {
+			break
+		}
+		for i := headerSize; i < len(r.frame); {
+			size, n := binary.Uvarint(r.frame[i:]) // sound, since the frame is genuine
+			start := i + n
+			i = start + int(size)
+			if !visit(Record{r.at.Add(start), r.frame[start:i:i]}) {
+				return stopped, nil
+			}
+		}
+		if r.at = r.at.Add(len(r.frame)); last {
+			return segmentEnded, nil
+		}
+	}
+	return badFrame, nil
+}
+
+// checkEnd fails if any frame was begun after the bad one, which had then been fsynced.
+func (r *replayer) checkEnd() error {
+	numbers, err := r.segments()
+	if err != nil {
+		return err
+	}
+	for _, n := range numbers {
+		from := Position{Segment: n}
+		if n < r.at.Segment {
+			continue
+		} else if n == r.at.Segment {
+			from = r.at.Add(1)
+		}
+		if found, err := r.findMarker(from); err != nil {
+			return err
+		} else if found {
+			return r.damaged(r.at.Segment, "cannot be read from byte %d, though it had been fsynced further", r.at.Offset)
+		}
+	}
+	return nil
+}
+
+// findMarker reports whether a segment has its marker anywhere from a position on.
+func (r *replayer) findMarker(from Position) (bool, error) {
+	file, err := r.FS.Open(r.path(from.Segment))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	marker := r.signer.marker(from.Segment)
+	in := bufio.NewReaderSize(io.NewSectionReader(file, from.Offset, math.MaxInt64-from.Offset), readBuffer)
+	for {
+		window, err := in.Peek(in.Size())
+		switch {
+		case bytes.Contains(window, marker):
+			return true, nil
+		case err == io.EOF:
+			return false, nil
+		case err != nil:
+			return false, err
+		}
+		_, _ = in.Discard(len(window) - markerSize) // one may lie across the window's end
+	}
+}
+
+// SyncFiles fsyncs the segments from a position on. A process that was killed may have written a
+// frame and not fsynced it. Whoever saves what a [Replay] gives must first make sure that it stays.
+func SyncFiles(f Folder, from Position) error {
+	numbers, err := f.segments()
+	for _, n := range numbers {
+		if n >= from.Segment && err == nil {
+			var file files.File
+			if file, err = f.FS.OpenReadWrite(f.path(n), files.Log); err == nil {
+				err = errors.Join(file.Sync(), file.Close())
+			}
+		}
+	}
+	return err
+}
+
+// Reader reads parts of records that are on the disk, by their positions. It keeps one file open.
+// It checks nothing, and a segment that is released may be overwritten under it, so the caller
+// needs a checksum of its own.
+type Reader struct {
+	Folder
+	segment uint64
+	file    files.File
+}
+
+// ReadAt fills p from that position.
+func (r *Reader) ReadAt(p []byte, at Position) error {
+	if r.file == nil || r.segment != at.Segment {
+		r.Close()
+		file, err := r.FS.Open(r.path(at.Segment))
+		if err != nil {
+			return err
+		}
+		r.segment, r.file = at.Segment, file
+	}
+	if n, err := r.file.ReadAt(p, at.Offset); n < len(p) {
+		return err
+	}
+	return nil
+}
+
+// Close releases the file. The reader may be used again.
+func (r *Reader) Close() {
+	if r.file != nil {
+		_ = r.file.Close() // nothing was written
+		r.file = nil
+	}
+}
