@@ -40,8 +40,8 @@ func (f yieldingFS) Create(path string, c vfs.DiskWriteCategory) (vfs.File, erro
 	return yielding(f.FS.Create(path, c))
 }
 
-func (f yieldingFS) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	return yielding(f.FS.ReuseForWrite(old, path, c))
+func (f yieldingFS) OpenReadWrite(path string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return yielding(f.FS.OpenReadWrite(path, c, options...))
 }
 
 func (f yieldingFS) Unwrap() vfs.FS { return f.FS }
