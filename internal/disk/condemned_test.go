@@ -28,7 +28,7 @@ func filled(t *testing.T) *vfs.MemFS {
 	for i := range storedRows {
 		must(t, put(d, fmt.Sprintf("row %02d", i), noise(3000)))
 		if i == 19 || i == 39 {
-			must(t, d.db.Flush())
+			checkpoint(t, d)
 		}
 	}
 	synctest.Wait()
@@ -116,7 +116,11 @@ func TestSoundDiskIsTakenBackUntrustedWhereverThatIsInterrupted(t *testing.T) {
 func TestDiskThatMayHaveForgottenAVoteIsNotTakenBack(t *testing.T) {
 	damage := func(suffix string) func(*testing.T, vfs.FS) {
 		return func(t *testing.T, files vfs.FS) {
-			flip(t, files, testStore+slices.Max(slices.Collect(maps.Keys(contents(t, files, testStore, suffix)))), 0.5)
+			path := testStore + slices.Max(slices.Collect(maps.Keys(contents(t, files, testStore, suffix))))
+			if suffix == ".log" {
+				path = newestLog(t, files) // and not the empty one that is ready to follow it
+			}
+			flip(t, files, path, 0.5)
 			must(t, (&folder{env: env.Env{FS: files}}).createFile(testStore, condemnedName, ErrCorrupt.Error()))
 		}
 	}
@@ -161,7 +165,7 @@ func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
 			failed := 0
 			for i := range storedRows {
 				found := false
-				if err := get(remains.db, fmt.Appendf(nil, "row %02d", i), func([]byte) error { found = true; return nil }); err != nil {
+				if err := get(remains.rows.db, fmt.Appendf(nil, "row %02d", i), func([]byte) error { found = true; return nil }); err != nil {
 					failed++
 				} else if synced := uint64(i+2) <= remains.Syncs; found != synced {
 					t.Errorf("%s: at sync %d, row %d is there: %v", what, remains.Syncs, i, found)
@@ -200,21 +204,17 @@ func TestRemainsAreAPrefixOfTheWritesOrSaySo(t *testing.T) {
 
 func TestDamagedLogHidesTheLogsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		files, flushing := vfs.NewCrashableMem(), make(chan struct{})
-		d := mustOpen(t, inject(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, ".sst") {
-				<-flushing
-			}
-			return nil
-		})))
+		files := vfs.NewCrashableMem()
+		d := mustOpen(t, files)
 		defer d.Close()
-		defer close(flushing)
 		enrol(t, d)
 		must(t, put(d, "first", nil))
-		must(t, d.db.Set([]byte("damaged"), noise(5000), nil)) // takes no number, so the tally cannot miss it
 		older := newestLog(t, files)
-		_, err := d.db.AsyncFlush()
-		must(t, err)
+		for newestLog(t, files) == older {
+			commit(t, d, "damaged", noise(50_000)) // takes no number, so the count of syncs cannot miss it
+			must(t, d.DB.log.SyncAll())
+			synctest.Wait()
+		}
 		must(t, put(d, "later", nil))
 
 		image := powerCut(files)

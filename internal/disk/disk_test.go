@@ -55,7 +55,24 @@ func enrol(t *testing.T, d *Disk) {
 func put(d *Disk, key string, value []byte) error {
 	b := d.DB.NewBatch()
 	defer b.Close()
-	return errors.Join(b.raw().Set([]byte(key), value, nil), d.Sync(b))
+	b.Set([]byte(key), value)
+	return d.Sync(b)
+}
+
+// commit is put without the sync.
+func commit(t *testing.T, d *Disk, key string, value []byte) {
+	t.Helper()
+	b := d.DB.NewBatch()
+	defer b.Close()
+	b.Set([]byte(key), value)
+	must(t, b.Commit())
+}
+
+// checkpoint leaves the tables as the only copy of all that has been written.
+func checkpoint(t *testing.T, d *Disk) {
+	t.Helper()
+	_, err := d.checkpoints.checkpoint()
+	must(t, err)
 }
 
 func has(d *Disk, key string) bool {
@@ -221,7 +238,7 @@ func TestScratchTableIsIngested(t *testing.T) {
 		defer d.Close()
 		path, w, err := d.NewTable()
 		must(t, err)
-		must(t, errors.Join(w.Set([]byte("a"), nil), w.Close(), d.db.Ingest(t.Context(), []string{path})))
+		must(t, errors.Join(w.Set([]byte("a"), nil), w.Close(), d.Ingest([]string{path})))
 		if !has(d, "a") {
 			t.Fatal("the ingested row is missing")
 		}

@@ -3,59 +3,70 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/keelhaul/keelhaul/internal/disk/wal"
 )
 
-// These tests play a user who knows Pebble's log, every file's number and every
-// offset, and who can put any bytes in a row.
+// These tests play a user who knows the log's format, every segment's number and every
+// offset, and who can put any bytes in a row. Only the secret is unknown.
 
-const (
-	logBlock, sector = 32 << 10, 512
-)
+const sector = 512
 
-var crc32c = crc32.MakeTable(crc32.Castagnoli)
+func segmentPath(number uint64) string { return fmt.Sprintf("%swal-%012d.log", testStore, number) }
 
-// chunk adds a checksum and a length to the rest of a header and a payload.
-func chunk(header, payload []byte) []byte {
-	body := append(bytes.Clone(header), payload...)
-	sum := crc32.Checksum(body, crc32c)
-	start := binary.LittleEndian.AppendUint32(nil, (sum>>15|sum<<17)+0xa282ead8)
-	return append(binary.LittleEndian.AppendUint16(start, uint16(len(payload))), body...)
-}
-
-// syncedChunks are empty chunks of each early log, which say that it was synced far ahead.
-func syncedChunks() (chunks []byte) {
-	for log := range uint32(200) {
-		header := binary.LittleEndian.AppendUint32([]byte{9}, log)
-		chunks = append(chunks, chunk(binary.LittleEndian.AppendUint64(header, 1<<40), nil)...)
+// forgedFrames are what the store would write from that position on to set a row, were its secret
+// all zeros. The position must be the start of a segment, or the end of a frame of filler.
+func forgedFrames(t *testing.T, at wal.Position, key string, frames int) []byte {
+	store, closer, err := NewMemoryStore()
+	must(t, err)
+	defer closer.Close()
+	folder := wal.Folder{FS: vfs.NewMem(), Dir: testStore}
+	must(t, folder.FS.MkdirAll(testStore, 0o700))
+	store.log, err = wal.Open(folder, wal.Options{SegmentBytes: 1 << 20}, at.Segment-1)
+	must(t, err)
+	if at.Offset > 0 {
+		const overhead = 32 + 2 // a header, and the size of a record of that many bytes
+		must(t, store.log.Sync(store.log.Append(int(at.Offset)-overhead, func([]byte) {})))
 	}
-	return chunks
+	if store.log.Durable() != at {
+		t.Fatalf("the forgery begins at %v, not at %v", store.log.Durable(), at)
+	}
+	for range frames {
+		b := store.NewBatch()
+		b.Set([]byte(key), nil)
+		must(t, errors.Join(b.Commit(), b.Close(), store.log.SyncAll()))
+	}
+	must(t, store.log.Close())
+	return readFile(t, folder.FS, segmentPath(at.Segment))[at.Offset:store.log.Durable().Offset]
 }
 
-// forgedWrite is a chunk of the oldest kind, which fits any log, with a batch that sets a row.
-func forgedWrite(t *testing.T, key string) []byte {
-	var b pebble.Batch
-	must(t, b.Set([]byte(key), nil, nil))
-	binary.LittleEndian.PutUint64(b.Repr(), 1<<30) // its sequence number
-	return chunk([]byte{1}, b.Repr())
-}
-
-// recycleLogs leaves the store writing to a log whose file is full of old rows with that value.
-func recycleLogs(t *testing.T, d *Disk, value []byte) {
-	for range 4 {
-		must(t, put(d, "old", bytes.Repeat(value, 4*logBlock/len(value))))
-		must(t, d.db.Flush())
+// recycleLogs leaves the store at the start of a segment whose file is full of old rows with
+// the value for that segment, and returns the file's path.
+func recycleLogs(t *testing.T, d *Disk, value func(segment uint64) []byte) string {
+	last := d.DB.log.Durable().Segment + 6
+	old := value(last)
+	for i := 0; d.DB.log.Durable().Segment < last; i++ {
+		must(t, put(d, "old", bytes.Repeat(old, 32<<10/len(old))))
+		if i%4 == 0 {
+			must(t, d.db.Flush())
+		}
 		synctest.Wait()
 	}
+	path := segmentPath(last)
+	if !bytes.Contains(readFile(t, d.env.FS, path), old) {
+		t.Fatal("the segment is not a recycled one")
+	}
+	return path
 }
 
 func readFile(t *testing.T, files vfs.FS, path string) []byte {
@@ -80,7 +91,7 @@ func TestOldRowsInARecycledLogAreNoSignOfDamage(t *testing.T) {
 		files := vfs.NewMem()
 		d := mustOpen(t, files)
 		enrol(t, d)
-		recycleLogs(t, d, syncedChunks())
+		recycleLogs(t, d, func(segment uint64) []byte { return forgedFrames(t, wal.Position{Segment: segment}, "forged", 10) })
 		must(t, put(d, "last", nil))
 		must(t, d.Close())
 		d = mustOpen(t, files)
@@ -91,19 +102,19 @@ func TestOldRowsInARecycledLogAreNoSignOfDamage(t *testing.T) {
 	})
 }
 
-// After a crash, Pebble reads on where the last write ended. That is made to be each
-// byte of the forgery in turn.
+// After a crash, replay reads on where the last write ended. A forgery for that very place is put there.
 func TestOldRowsInARecycledLogAreNotReplayed(t *testing.T) {
-	forgery := forgedWrite(t, "forged")
-	for size := range len(forgery) {
+	for size := range 16 {
 		synctest.Test(t, func(t *testing.T) {
 			files := vfs.NewCrashableMem()
 			d := mustOpen(t, files)
 			defer d.Close()
 			enrol(t, d)
-			recycleLogs(t, d, forgery)
+			path := recycleLogs(t, d, func(uint64) []byte { return noise(100) })
 			must(t, put(d, "last", make([]byte, 200+size)))
-			crashed := mustOpen(t, powerCut(files))
+			end, image := d.DB.log.Durable(), powerCut(files)
+			overwrite(t, image, path, int(end.Offset), forgedFrames(t, end, "forged", 1))
+			crashed := mustOpen(t, image)
 			defer crashed.Close()
 			if !has(crashed, "last") || has(crashed, "forged") {
 				t.Fatalf("has the last write: %v; has a row that nobody wrote: %v", has(crashed, "last"), has(crashed, "forged"))
@@ -112,10 +123,26 @@ func TestOldRowsInARecycledLogAreNotReplayed(t *testing.T) {
 	}
 }
 
+// A segment that has just been recycled begins with a frame that the store itself wrote.
+func TestOldFramesInARecycledLogAreNotReplayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewCrashableMem()
+		d := mustOpen(t, files)
+		defer d.Close()
+		enrol(t, d)
+		recycleLogs(t, d, func(uint64) []byte { return noise(100) })
+		crashed := mustOpen(t, powerCut(files))
+		defer crashed.Close()
+		if crashed.Syncs() != d.Syncs() {
+			t.Fatalf("it went from sync %d to %d", d.Syncs(), crashed.Syncs())
+		}
+	})
+}
+
 // tear writes a row, and returns the disk as it would be had the power failed during the
 // sync, and that sector of the write, counted from its first, not been written.
 func tear(t *testing.T, d *Disk, files *vfs.MemFS, value []byte, lost int) *vfs.MemFS {
-	log := newestLog(t, files)
+	log := segmentPath(d.DB.log.Durable().Segment)
 	before := readFile(t, files, log)
 	must(t, put(d, "torn", value))
 	torn := powerCut(files)
@@ -131,28 +158,18 @@ func tear(t *testing.T, d *Disk, files *vfs.MemFS, value []byte, lost int) *vfs.
 }
 
 func TestRowInATornWriteIsNoSignOfDamage(t *testing.T) {
-	// Markers as the store writes them, but for the secret.
-	guessed, markers := syncMarkers{tag: make([]byte, tagSize)}, []byte(nil)
-	for range 100 {
-		marker, serial := guessed.next()
-		guessed.synced(serial)
-		markers = append(markers, marker...)
-	}
-	for name, value := range map[string][]byte{"chunks": syncedChunks(), "markers": markers} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				files := vfs.NewCrashableMem()
-				d := mustOpen(t, files)
-				defer d.Close()
-				enrol(t, d)
-				crashed := mustOpen(t, tear(t, d, files, bytes.Repeat(value, 20), 0))
-				defer crashed.Close()
-				if crashed.Node() != d.Node() || has(crashed, "torn") {
-					t.Fatal("it is not as it was before the torn write")
-				}
-			})
-		})
-	}
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewCrashableMem()
+		d := mustOpen(t, files)
+		defer d.Close()
+		enrol(t, d)
+		forgery := forgedFrames(t, wal.Position{Segment: d.DB.log.Durable().Segment}, "forged", 500)
+		crashed := mustOpen(t, tear(t, d, files, forgery, 0))
+		defer crashed.Close()
+		if crashed.Node() != d.Node() || has(crashed, "torn") {
+			t.Fatal("it is not as it was before the torn write")
+		}
+	})
 }
 
 // A CRC is linear, so a row can be made of sectors that have the same one as zeros.
@@ -174,7 +191,7 @@ func TestTornWriteCannotBeMadeToPassItsChecksum(t *testing.T) {
 	}
 }
 
-// Pebble forgives a torn end only in the newest log, and begins a new one at every start.
+// A torn end is forgiven only in the newest segment, and every start begins a new one.
 func TestLogWhoseFirstWriteIsTornIsNoDamageLater(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := vfs.NewCrashableMem()
@@ -203,38 +220,15 @@ func TestLogWhoseFirstWriteIsTornIsNoDamageLater(t *testing.T) {
 	})
 }
 
-func TestLostLogKeyIsDamage(t *testing.T) {
+// The log's secret is in a table. Without that no frame is genuine, which must not pass for an empty log.
+func TestLostSecretIsDamage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		files := vfs.NewMem()
 		d := mustOpen(t, files)
 		enrol(t, d)
-		must(t, d.Close())
-		names, err := files.List(testStore)
-		must(t, err)
-		for _, name := range names {
-			if strings.HasPrefix(name, logKeyPrefix) {
-				must(t, files.Remove(testStore+name))
-			}
-		}
-		_, err = tryOpen(files, "n1")
+		must(t, d.db.Delete(replayKey, pebble.NoSync))
+		must(t, errors.Join(d.db.Flush(), d.Close()))
+		_, err := tryOpen(files, "n1")
 		wantError(t, err, ErrCorrupt.Error())
-	})
-}
-
-func TestStoreFromBeforeLogsHadKeysIsOpened(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		files := vfs.NewMem()
-		db, err := openPebble(testStore, &pebble.Options{FS: files, Merger: tallyMerger, FormatMajorVersion: storeFormat})
-		must(t, err)
-		must(t, db.Set([]byte("0"), nil, pebble.Sync))
-		must(t, db.Close())
-		for i := range 3 {
-			d := mustOpen(t, files)
-			if !has(d, fmt.Sprint(i)) {
-				t.Fatalf("start %d lost the write before it", i)
-			}
-			must(t, put(d, fmt.Sprint(i+1), nil))
-			must(t, d.Close())
-		}
 	})
 }

@@ -18,18 +18,24 @@ import (
 
 const testStore = testDir + "/store-v1/"
 
+// newestLog is the last segment that has been written to.
 func newestLog(t *testing.T, files vfs.FS) string {
 	names, err := files.List(testStore)
 	must(t, err)
-	return testStore + slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") }))
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	slices.Sort(names)
+	if last := len(names) - 1; last > 0 && len(bytes.Trim(readFile(t, files, testStore+names[last]), "\x00")) == 0 {
+		names = names[:last]
+	}
+	return testStore + slices.Max(names)
 }
 
-// Small rows all lie in the log's last block. Large ones leave Pebble's own count far behind.
+// Only damage to the very last write can pass for a crash.
 func TestDamageToTheNewestLogIsNoTornWrite(t *testing.T) {
 	for _, size := range []int{100, 5000, 50_000} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				const rows, undecidable = 40, 3
+				const rows, undecidable = 40, 1
 				sound := vfs.NewCrashableMem()
 				d := mustOpen(t, sound)
 				defer d.Close()
@@ -56,19 +62,17 @@ func TestDamageToTheNewestLogIsNoTornWrite(t *testing.T) {
 	}
 }
 
-// With several writers, chunks are written while a sync is under way, and a power cut
-// may keep later ones without the earlier.
+// With several writers, more is appended while a sync is under way, and a power cut
+// may keep the later parts of a write without the earlier.
 func TestTornConcurrentWritesAreNoDamage(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		files, random, images := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2)), 0
+		files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
+		var torn []*vfs.MemFS
 		d := mustOpen(t, inject(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
 				time.Sleep(time.Millisecond)
-				images++
-				if err := checkLogTail(files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 70, RNG: random}), testStore); err != nil {
-					t.Error(err)
-				}
+				torn = append(torn, files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 70, RNG: random}))
 			}
 			return nil
 		})))
@@ -84,8 +88,11 @@ func TestTornConcurrentWritesAreNoDamage(t *testing.T) {
 				}
 			})
 		}
-		if writers.Wait(); images < 60 {
-			t.Errorf("only %d syncs were torn", images)
+		if writers.Wait(); len(torn) < 60 {
+			t.Errorf("only %d syncs were torn", len(torn))
+		}
+		for _, image := range torn {
+			must(t, mustOpen(t, image).Close())
 		}
 	})
 }
@@ -100,20 +107,5 @@ func TestClusterOfOneNeverStartsEmptyByItself(t *testing.T) {
 		must(t, files.Remove(newestLog(t, files)))
 		_, err := tryOpen(files, "n1")
 		wantError(t, err, restoreAdvice)
-	})
-}
-
-func FuzzLogTail(f *testing.F) {
-	markers := syncMarkers{tag: noise(tagSize)}
-	first, serial := markers.next()
-	markers.synced(serial)
-	second, _ := markers.next()
-	f.Add(make([]byte, 64))
-	f.Add(slices.Concat(first, second[:markerSize-1]))
-	f.Add(slices.Concat(first, second))
-	f.Fuzz(func(t *testing.T, tail []byte) {
-		if lost, _ := holdsSyncedWrite(bytes.NewReader(tail), markers.tag); lost && !bytes.Contains(tail, markers.tag) {
-			t.Fatal("bytes without the tag were believed")
-		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/env"
@@ -25,9 +24,7 @@ func TestMemoryDoesNotFollowWhatIsStored(t *testing.T) {
 	key := func(i int) []byte { return binary.BigEndian.AppendUint32([]byte{0xf0}, uint32(i)) }
 	d := open()
 	for i := range rows {
-		if err := d.db.Set(key(i), make([]byte, rowBytes), pebble.NoSync); err != nil {
-			t.Fatal(err)
-		}
+		commit(t, d, string(key(i)), make([]byte, rowBytes))
 	}
 	if err := d.Close(); err != nil {
 		t.Fatal(err)

@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestSmallSyncsSeldomGrowTheLogAndSurviveBeingTorn(t *testing.T) {
+func TestSmallSyncsDoNotGrowTheLogAndSurviveBeingTorn(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const rows = 5 * blankAfter
+		const rows = 500
 		files, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
 		var torn *vfs.MemFS
 		d := mustOpen(t, inject(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -29,22 +29,19 @@ func TestSmallSyncsSeldomGrowTheLogAndSurviveBeingTorn(t *testing.T) {
 		sizes := map[int64]bool{}
 		for i := range rows {
 			must(t, put(d, fmt.Sprint(i), noise(200)))
-			if i <= blankAfter {
-				continue
-			}
 			info, err := files.Stat(newestLog(t, files))
 			must(t, err)
 			grew := !sizes[info.Size()]
 			if sizes[info.Size()] = true; grew || i%20 == 0 {
 				crashed := mustOpen(t, torn)
-				if !has(crashed, fmt.Sprint(i-1)) {
+				if i > 0 && !has(crashed, fmt.Sprint(i-1)) {
 					t.Errorf("a power cut during write %d lost the one before", i)
 				}
 				must(t, crashed.Close())
 			}
 		}
-		if len(sizes) > 3 {
-			t.Errorf("the log had %d sizes in %d syncs", len(sizes), rows-blankAfter)
+		if len(sizes) > 1 {
+			t.Errorf("the log had %d sizes in %d syncs", len(sizes), rows)
 		}
 	})
 }
