@@ -116,11 +116,11 @@ func TestSoundDiskIsTakenBackUntrustedWhereverThatIsInterrupted(t *testing.T) {
 func TestDiskThatMayHaveForgottenAVoteIsNotTakenBack(t *testing.T) {
 	damage := func(suffix string) func(*testing.T, vfs.FS) {
 		return func(t *testing.T, files vfs.FS) {
-			path := testStore + slices.Max(slices.Collect(maps.Keys(contents(t, files, testStore, suffix))))
-			if suffix == ".log" {
-				path = newestLog(t, files) // and not the empty one that is ready to follow it
+			if suffix == ".log" { // of which only the last third comes after the checkpoint
+				flip(t, files, newestLog(t, files), 5.0/6)
+			} else {
+				flip(t, files, testStore+slices.Max(slices.Collect(maps.Keys(contents(t, files, testStore, suffix)))), 0.5)
 			}
-			flip(t, files, path, 0.5)
 			must(t, (&folder{env: env.Env{FS: files}}).createFile(testStore, condemnedName, ErrCorrupt.Error()))
 		}
 	}
