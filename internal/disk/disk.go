@@ -94,12 +94,17 @@ type Option func(*settings)
 
 type settings struct {
 	memory  int64
+	segment int64
 	collect func()
 	page    string
 }
 
 // WithMemory bounds the store's caches and write buffers, in bytes.
 func WithMemory(bytes int64) Option { return func(s *settings) { s.memory = bytes } }
+
+// WithSegments sets the size of the log's segments, unless that is zero. By default it follows
+// the memory. Small ones let a short test recycle segments and make checkpoints.
+func WithSegments(bytes int64) Option { return func(s *settings) { s.segment = bytes } }
 
 // Open opens the data folder dir for the node of that name, and creates it if
 // need be. A store that an earlier run found corrupt or stale is set aside first.

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -39,6 +40,8 @@ func (d *Disk) openStore(s settings) {
 	options := d.storeOptions(s.memory)
 	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
 
+	segment := cmp.Or(s.segment, int64(options.MemTableSize)/segmentsPerBuffer)
+
 	// Pebble may panic on damaged files, or call Fatalf, which never returns.
 	opened := make(chan struct{})
 	go func() {
@@ -48,7 +51,7 @@ func (d *Disk) openStore(s settings) {
 				d.Fail(fmt.Errorf("%w: the store cannot be opened: %v", ErrCorrupt, p))
 			}
 		}()
-		if d.failStore(d.startStore(options)); s.collect != nil && options.MemTableSize > smallBuffer {
+		if d.failStore(d.startStore(options, segment)); s.collect != nil && options.MemTableSize > smallBuffer {
 			d.growBuffers(d.db, options.MemTableSize, s.collect)
 		}
 	}()
@@ -59,7 +62,7 @@ func (d *Disk) openStore(s settings) {
 }
 
 // startStore opens the tree, replays the log into it, and makes a checkpoint. Compactions wait until then.
-func (d *Disk) startStore(options *pebble.Options) error {
+func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	db, compact, err := openPebble(d.folder.store, options)
 	if err != nil {
 		return err
@@ -70,7 +73,7 @@ func (d *Disk) startStore(options *pebble.Options) error {
 		return err
 	}
 	log, err := wal.Open(d.DB.segments, wal.Options{
-		SegmentBytes: int64(options.MemTableSize) / segmentsPerBuffer, Segments: maxSegments, Rolled: d.checkpoints.wake,
+		SegmentBytes: segmentBytes, Segments: maxSegments, Rolled: d.checkpoints.wake,
 	}, d.checkpoints.start.from.Segment)
 	if err != nil {
 		return err

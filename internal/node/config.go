@@ -72,6 +72,8 @@ type Config struct {
 	LogBytes   int
 	CheckEvery time.Duration
 	Crowded    bool
+	// And SegmentBytes, with which it recycles the write-ahead log: see [disk.WithSegments].
+	SegmentBytes int64
 	// And ParkAfter, with which messages get parked between one fault and the next.
 	ParkAfter time.Duration
 }
