@@ -104,14 +104,5 @@ func (m *mount) before(op errorfs.Op) error {
 	return nil
 }
 
-// ReuseForWrite makes up for errorfs, which lets a recycled file escape it.
-func (m *mount) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := m.FS.ReuseForWrite(old, path, c)
-	if err != nil {
-		return nil, err
-	}
-	return errorfs.WrapFile(f, errorfs.InjectorFunc(m.before)), nil
-}
-
 // Lock takes no lock, because a kernel would have released a killed process's.
 func (m *mount) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

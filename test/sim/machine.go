@@ -100,6 +100,7 @@ func (m *machine) start() {
 		},
 		Name: m.name, Data: dataFolder, Page: "/run/page", Listen: m.ip + ":7000", HTTP: m.ip + ":7700",
 		Memory: node.MinMemory, RepairAfter: repairAfter,
+		SegmentBytes: int64(min(4*s.LogBytes, 64<<10)), // zero in the runs whose Raft logs are of the usual size
 		NoLease: s.NoLease, Crowded: s.Crowded, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
 	}
 	for _, other := range s.machines {
