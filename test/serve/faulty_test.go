@@ -51,8 +51,8 @@ func (f faultyFS) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error)
 	return faultyFile{file, f.data}, err
 }
 
-func (f faultyFS) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.ReuseForWrite(old, path, c)
+func (f faultyFS) OpenReadWrite(path string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.OpenReadWrite(path, c, options...)
 	return faultyFile{file, f.data}, err
 }
 
