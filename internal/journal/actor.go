@@ -22,7 +22,8 @@ type Actor struct {
 	position   ident.Position
 	state      app.State
 	names      names
-	seen       *seen // nil while names has them all
+	erased     *pb.Erasure // nil until it is needed
+	misses     int         // new ids that the session's filter did not cover, since it last learned from this actor
 
 	unsavedItems unsavedItems
 }
@@ -53,7 +54,7 @@ func (a *Actor) State() app.State { return a.state }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
 func (a *Actor) Bytes() int {
-	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.seen.bytes()
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes)
 }
 
 // lookup reads one of the actor's rows. Only this Actor adds them to unsaved,
@@ -63,10 +64,7 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 		return false, nil
 	}
 	s, key := a.s, a.key(k, nil, []byte(name))
-	s.mu.Lock()
-	w := s.unsaved[string(key)]
-	s.mu.Unlock()
-	switch {
+	switch w := s.unsavedWrite(key); {
 	case w == nil:
 		found, err = s.get(key, m)
 	case !w.Delete:
@@ -77,17 +75,20 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 
 // Receipt is the answer that a client's id got, or nil if it has had no turn.
 func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
-	if !a.seen.mayHave(id) {
+	covered, mayHave := true, true
+	if !a.names.all { // which lookup would consult
+		covered, mayHave = a.s.ids.check(a.address, id)
+	}
+	if !mayHave {
 		return nil, nil
 	}
-	r := new(pb.Receipt)
-	switch found, err := a.lookup(kindReceipt, id, r); {
-	case found && err == nil:
+	switch r, err := a.findReceipt(id); {
+	case r != nil:
 		return r, nil
-	case err != nil || a.names.all:
+	case err != nil || covered:
 		return nil, err
 	}
-	return nil, a.learn()
+	return nil, a.missed(id)
 }
 
 // Answer is what a receipt says to its client.
