@@ -66,6 +66,7 @@ func (d *Disk) purgeLoop() {
 // purge meets some requests, and reports whether there may be more.
 func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 	var spans []Span
+	// These batches are not logged. A crash that loses them only has the purge repeated.
 	begin, mark, finish := d.db.NewBatch(), d.db.NewBatch(), d.db.NewBatch()
 	defer func() { _ = errors.Join(begin.Close(), mark.Close(), finish.Close()) }()
 	err = d.purgeRequests(func(key []byte, s Span) bool {
@@ -97,6 +98,13 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 		if err := d.db.Compact(ctx, s.Start, s.End, false); err != nil {
 			return false, err
 		}
+	}
+	// The log has the rows too, as they were written.
+	if err := d.DB.log.Renew(); err != nil {
+		return false, err
+	}
+	if _, err := d.checkpoints.checkpoint(); err != nil {
+		return false, err
 	}
 	return len(spans) == purgeSpans, finish.Commit(pebble.NoSync)
 }

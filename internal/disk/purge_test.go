@@ -96,6 +96,24 @@ func TestPurgeSurvivesAPowerCutAtAnyStep(t *testing.T) {
 	})
 }
 
+// Every segment is left full of the old value, the one in use and the next too.
+func TestPurgeLeavesNothingInRecycledSegments(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files)
+		defer d.Close()
+		for range 300 {
+			must(t, put(d, "secret", bytes.Repeat(needle[:], 1000)))
+			synctest.Wait()
+		}
+		writeOut(t, d, erase)
+		time.Sleep(2 * firstPurge)
+		if inAnyFile(t, files, testDir) {
+			t.Error("the old value is still there")
+		}
+	})
+}
+
 // While a snapshot is open, compaction puts a row and what replaced it into one file.
 func TestPurgeOutwaitsASnapshot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -26,7 +26,7 @@ type Record struct {
 }
 
 // Replay calls visit for each record from a position that [Log.Durable] gave, until that returns
-// false or the log ends. It changes no file.
+// false or the log ends. It changes no file, and leaves out empty records.
 //
 // The log ends at its first bad frame. If that is the last that was written, a crash may have
 // torn it, and nobody was told that it was durable. Otherwise the error is [ErrDamaged].
@@ -102,7 +102,7 @@ func (r *replayer) readSegment(visit func(Record) bool) (outcome, error) {
 			size, n := binary.Uvarint(r.frame[i:]) // sound, since the frame is genuine
 			start := i + n
 			i = start + int(size)
-			if !visit(Record{r.at.Add(start), r.frame[start:i:i]}) {
+			if size > 0 && !visit(Record{r.at.Add(start), r.frame[start:i:i]}) {
 				return stopped, nil
 			}
 		}

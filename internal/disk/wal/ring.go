@@ -57,13 +57,13 @@ func (s *segment) write(frame []byte) error {
 type ring struct {
 	Folder
 	Options
-	preparing sync.WaitGroup
 
 	mu       sync.Mutex
-	ended    []segment // oldest first
-	released uint64    // those before this number are free
-	inUse    int64     // the size of the present segment and the next
-	asked    bool      // the next is ready, or on its way
+	ended    []segment     // oldest first
+	released uint64        // those before this number are free
+	inUse    int64         // the size of the present segment and the next
+	renewAt  uint64        // segments before this number end at once, and their files are not used again
+	prepared chan struct{} // closed once the next is ready; nil until it is asked for
 	next     *segment
 	err      error
 }
@@ -91,24 +91,43 @@ func openRing(f Folder, o Options, after uint64) (*ring, *segment, error) {
 func (r *ring) successor(present *segment, filled int64) (*segment, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.asked && filled >= present.size/2 {
+	hurry := present.number < r.renewAt
+	if r.prepared == nil && (hurry || filled >= present.size/2) {
 		number, size := present.number+1, min(2*present.size, r.SegmentBytes)
-		r.asked, r.inUse = true, r.inUse+size
-		r.preparing.Go(func() {
+		prepared := make(chan struct{})
+		r.prepared, r.inUse = prepared, r.inUse+size
+		go func() {
+			defer close(prepared)
 			next, err := r.prepare(number, size)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.next, r.err = next, err
-		})
+		}()
 	}
 	// It ends a little early, so that its last frame seldom makes the file grow.
 	next := r.next
-	if next == nil || filled < present.size-present.size/16 {
+	if next == nil || !hurry && filled < present.size-present.size/16 {
 		return nil, r.err
 	}
 	r.ended = append(r.ended, segment{number: present.number, size: max(present.size, filled)})
-	r.next, r.asked, r.inUse = nil, false, next.size
+	r.next, r.prepared, r.inUse = nil, nil, next.size
 	return next, nil
+}
+
+// awaitNext returns once no segment is being prepared.
+func (r *ring) awaitNext() {
+	r.mu.Lock()
+	prepared := r.prepared
+	r.mu.Unlock()
+	if prepared != nil {
+		<-prepared
+	}
+}
+
+func (r *ring) renew(at uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.renewAt = at
 }
 
 // prepare returns a segment whose name and blocks are durable. So a segment that the last
@@ -157,7 +176,7 @@ func (r *ring) createZeroed(path string, size int64) error {
 func (r *ring) takeFree(size int64) (number uint64, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	i := slices.IndexFunc(r.ended, func(s segment) bool { return s.number < r.released && s.size >= size })
+	i := slices.IndexFunc(r.ended, func(s segment) bool { return r.renewAt <= s.number && s.number < r.released && s.size >= size })
 	if i < 0 {
 		return 0, false
 	}
@@ -174,7 +193,8 @@ func (r *ring) release(before uint64) {
 	r.released = max(r.released, before)
 	surplus := len(r.ended) - r.Segments
 	r.ended = slices.DeleteFunc(r.ended, func(s segment) bool {
-		if s.number >= r.released || surplus <= 0 && s.size >= r.SegmentBytes && s.size <= 2*r.SegmentBytes {
+		reusable := s.number >= r.renewAt && s.size >= r.SegmentBytes && s.size <= 2*r.SegmentBytes
+		if s.number >= r.released || reusable && surplus <= 0 {
 			return false
 		}
 		doomed, surplus = append(doomed, s.number), surplus-1
@@ -197,7 +217,7 @@ func (r *ring) size() int64 {
 }
 
 func (r *ring) close() error {
-	r.preparing.Wait()
+	r.awaitNext()
 	if r.next == nil {
 		return nil
 	}

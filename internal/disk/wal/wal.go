@@ -199,6 +199,22 @@ func (l *Log) Written() uint64 {
 // Release says that nothing before that segment will be replayed again, so its files may be reused.
 func (l *Log) Release(segment uint64) { l.ring.release(segment) }
 
+// Renew moves the log on to a segment whose file is new. All earlier files are deleted as they
+// are released. That is the only way to be rid of a record: recycling may leave any part of one.
+func (l *Log) Renew() error {
+	l.mu.Lock()
+	fresh := l.start.Segment + 2 // the next may be a recycled one already
+	l.ring.renew(fresh)
+	l.mu.Unlock()
+	for l.Durable().Segment < fresh {
+		l.ring.awaitNext()
+		if err := l.Sync(l.Append(0, func([]byte) {})); err != nil { // only a frame can end a segment
+			return err
+		}
+	}
+	return nil
+}
+
 // Size is about how much room the segments take, released ones included.
 func (l *Log) Size() int64 { return l.ring.size() }
 
