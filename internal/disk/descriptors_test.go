@@ -16,28 +16,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// scarce is a file system whose opens fail when lack says so.
-type scarce struct {
-	vfs.FS
-	lack func() error
-}
-
+// withScarceDescriptors is a file system whose opens fail when lack says so.
 func withScarceDescriptors(files vfs.FS, lack func() error) vfs.FS {
 	opens := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpOpen, errorfs.OpOpenDir, errorfs.OpList, errorfs.OpLock}
-	return scarce{errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	return errorfs.Wrap(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if slices.Contains(opens, op.Kind) {
 			return lack()
 		}
 		return nil
-	})), lack}
-}
-
-// ReuseForWrite fails as the real one does, with the file already renamed.
-func (s scarce) ReuseForWrite(old, path string, c vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := s.lack(); err != nil {
-		return nil, errors.Join(s.Rename(old, path), err)
-	}
-	return s.FS.ReuseForWrite(old, path, c)
+	}))
 }
 
 // Each open of a run that flushes, compacts, reads and reopens is made to fail in turn.
