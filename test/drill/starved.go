@@ -46,17 +46,20 @@ func splitStarved(s *stage) {
 // splitUnderPlainLoad has the backlog come by plain HTTP through every node, so that no one
 // gateway sees much of it. The load is in events a second, and each comes with a read.
 func (s *stage) splitUnderPlainLoad(load int) {
-	// With no overload at all a stranded shard may change four times: the victims take it over, one passes it to
-	// the other as its lease lapses, the heal brings a host, and then the preferred one. Overload is allowed one more.
-	const hostChanges = 4 + 1
 	s.Load, s.plainLoad = cmp.Or(s.Load, load), true
 	split(s)
 	bystanders := probes(s.stream.probes).of(bystander)
 	before, during := bystanders.between(s.faulted.Add(-calm/2), s.faulted).wait(0.99), bystanders.between(s.faulted, s.ended).wait(0.99)
 	s.note("bystanders' p99 under the load, before the cut", before)
 	s.note("and from the cut to the end", during)
-	most, _ := s.stream.hostChanges()
-	s.count(Target, "changes of host beyond the split's own and one more", float64(max(0, most-hostChanges)), 0)
+	hostChanges := func(of fate, name string, limit float64) {
+		most, _ := s.stream.hostChanges(of)
+		s.count(Target, "changes of host, most of "+name, float64(most), limit)
+	}
+	hostChanges(bystander, "a bystander", 1)         // for overload
+	hostChanges(displaced, "a displaced shard", 2+1) // away, back, and for overload
+	// The victims take it over, one passes it to the other as its lease lapses, the heal brings a host, and then the preferred one.
+	hostChanges(stranded, "a stranded shard", 4)
 }
 
 var allowedCores = regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)-(\d+)\n`)

@@ -114,10 +114,12 @@ func (s *sender) drain(ctx context.Context) error {
 	return nil
 }
 
-// hostChanges counts those between each shard's first answer and its last.
-func (s *sender) hostChanges() (most, all int) {
-	for _, seen := range s.tokens {
-		most, all = max(most, int(seen.most-seen.least)), all+int(seen.most-seen.least)
+// hostChanges counts those between each shard's first answer and its last, for shards of these fates or for all.
+func (s *sender) hostChanges(fates ...fate) (most, all int) {
+	for shard, seen := range s.tokens {
+		if len(fates) == 0 || slices.Contains(fates, s.fates[shard]) {
+			most, all = max(most, int(seen.most-seen.least)), all+int(seen.most-seen.least)
+		}
 	}
 	return most, all
 }
