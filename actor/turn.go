@@ -174,6 +174,8 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 		return app.Output{}, t.failure
 	case t.refusal != nil:
 		return app.Output{}, &app.Refusal{Reason: t.refusal.Error()}
+	case in.MayEncode != nil && !in.MayEncode():
+		return app.Output{}, nil
 	}
 
 	out := app.Output{Sends: t.sends, Timers: t.timers, Rows: t.rows.Changes()}

@@ -60,6 +60,9 @@ type Input struct {
 	Rows   Rows       // of the actor's collections
 	Result Result     // for a sequel
 	Rand   *rand.Rand // for the ids of exchanges
+	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
+	// If it says no, the output will be ignored, and so is not worth its memory.
+	MayEncode func() bool
 }
 
 // Output is everything that a turn does.

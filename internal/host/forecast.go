@@ -31,11 +31,14 @@ const (
 //
 // That costs a quick handler nothing. But no actor may wait for a slow one, so once a run has
 // been slow or had to wait long, the handler counts as slow: its forecast is trusted, and any number may run.
-// Until a first run has ended there is nothing to trust, so that one is waited for.
+// Until a first run has ended there is nothing to trust, so that one is waited for. And only a few
+// of those runs may encode their output at once: see [encoder].
 type forecast struct {
 	bytes  atomic.Int64
 	cost   atomic.Int64 // see [Host.CostOfHandler]
 	places chan struct{}
+	// encoders has as many places again, for the last part of the runs that have none.
+	encoders chan struct{}
 
 	tried     chan struct{} // closed when a run has ended
 	markTried func()
@@ -47,7 +50,7 @@ type forecast struct {
 func newForecast(places int) *forecast {
 	tried := make(chan struct{})
 	return &forecast{
-		places: make(chan struct{}, places), born: time.Now(),
+		places: make(chan struct{}, places), encoders: make(chan struct{}, places), born: time.Now(),
 		tried: tried, markTried: sync.OnceFunc(func() { close(tried) }),
 	}
 }
@@ -146,5 +149,36 @@ func (r run) cancel() {
 	if r.placed {
 		r.forecast.markTried()
 		<-r.forecast.places
+	}
+}
+
+// encoder is the last part of a slow handler's run, in which the runtime makes bytes of what the
+// handler has done. That is where a wrong forecast costs memory, and it waits for nothing but a
+// processor. So a few go at a time, and those behind them learn of a surprise before they repeat it.
+//
+// It belongs to the run's goroutine, even once that has been abandoned.
+type encoder struct {
+	forecast *forecast
+	expected int // what the run has reserved for
+	placed   bool
+	dropped  bool // the forecast has outgrown that, and the run has no output
+}
+
+// begin is an [app.Input]'s MayEncode.
+func (e *encoder) begin() bool {
+	select {
+	case e.forecast.encoders <- struct{}{}:
+		e.placed = true
+	case <-time.After(maxPlaceWait): // an application's MarshalJSON may hang
+	}
+	e.dropped = int(e.forecast.bytes.Load()) > 2*e.expected+largeWork
+	return !e.dropped
+}
+
+// end must follow [run.end], so that the next sees the new forecast.
+func (e *encoder) end() {
+	if e.placed {
+		e.placed = false
+		<-e.forecast.encoders
 	}
 }

@@ -2,6 +2,7 @@ package host
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -25,5 +26,28 @@ func TestNoRunGoesUnforecastHoweverLongTheFirstTakes(t *testing.T) {
 		time.Sleep(4 * maxPlaceWait)
 		first.end(written)
 		others.Wait()
+	})
+}
+
+func TestFewOfASlowHandlersRunsEncodeASurprise(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const places = 2
+		f := newForecast(places)
+		var encoded atomic.Int32
+		var runs sync.WaitGroup
+		for range 100 {
+			runs.Go(func() {
+				e := &encoder{forecast: f}
+				defer e.end()
+				if e.begin() {
+					encoded.Add(1)
+					time.Sleep(20 * time.Millisecond)
+					run{forecast: f}.end(4 << 20)
+				}
+			})
+		}
+		if runs.Wait(); encoded.Load() != places {
+			t.Errorf("%d runs encoded 4 MiB that nobody had reserved", encoded.Load())
+		}
 	})
 }

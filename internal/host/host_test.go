@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,10 +39,11 @@ type note struct {
 	Cancel              bool
 	SlowUntil           time.Time
 	Errand              *errand
+	Repeat              int // writes the line so many times more
 }
 
 func (n note) Apply(t *actor.Turn[diary]) error {
-	t.State.Lines = append(t.State.Lines, n.Line)
+	t.State.Lines = append(t.State.Lines, strings.Repeat(n.Line, 1+n.Repeat))
 	switch {
 	case n.Tell != "":
 		actor.Send(t, n.Tell, *n.Then)

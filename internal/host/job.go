@@ -55,6 +55,7 @@ type job struct {
 	held  admission.Claim // what it was admitted at
 	to    *activation     // once it is admitted
 	work  admission.Claim // on the workspace
+	wrote int             // by a run whose output had no room, beyond what it was given
 	run   run             // of its handler
 	done  func(api.Ack, error)
 }

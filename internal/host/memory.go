@@ -7,6 +7,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // A host's memory is in three places. A job is charged to [Config.Memory] from its
@@ -118,7 +119,7 @@ func (j *job) class() admission.Class {
 	return admission.Promised
 }
 
-// shortage means that a job has done nothing, and needs room for data of this size.
+// shortage means that a job has had no effect, and needs room for data of this size.
 type shortage int
 
 func (shortage) Error() string { return "no room in the workspace" }
@@ -128,6 +129,21 @@ func (a *activation) reserve(j *job, beside int) error {
 	size := len(a.journal.State().Data) + beside
 	if !a.shard.workspace.reserve(&j.work, &a.working, size) {
 		return shortage(size)
+	}
+	return nil
+}
+
+// countOutput has a job claim room for what its handler has written. A run that had a place may
+// overdraw the workspace, since there are few places. Any other is short of room if there is
+// none, and the job's next run then keeps as much reserved as this one wrote.
+func (a *activation) countOutput(j *job, written, given int) error {
+	workspace, added := a.shard.workspace, written-given
+	if !j.run.placed && added > covered && written <= limits.Output && !workspace.reserve(&j.work, &a.working, written) {
+		j.wrote = added
+		return shortage(written)
+	}
+	if written > largeWork {
+		workspace.settle(&j.work, &a.working, written)
 	}
 	return nil
 }

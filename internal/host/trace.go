@@ -25,6 +25,14 @@ func (a *activation) traceTurn(j *job) {
 	j.span, j.trace = span, span.Traceparent()
 }
 
+// dropSpan ends the span of a run whose output had no room. That of the next run is its child.
+func (j *job) dropSpan() {
+	if j.span != nil {
+		j.span.End(string(api.CodeOverloaded))
+		j.span = nil
+	}
+}
+
 // failureOf gives an error's code alone, since its words may quote a message.
 func failureOf(err error) string {
 	if e, ok := errors.AsType[*api.Error](err); ok {

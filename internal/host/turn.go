@@ -40,6 +40,7 @@ func (w *worker) try(a *activation, j *job) error {
 			return err
 		}
 		if j.work.Release(); j.id == "" {
+			unscreened.wrote = j.wrote
 			*j = unscreened // and so without the timer or the parked message that was read for it
 		}
 		if err := a.awaitRoom(j, short); err != nil {
@@ -56,31 +57,10 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		a.traceTurn(j)
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	}
-	forecast, given := a.shard.forecasts[handler], len(j.body)+len(j.result.GetData())
-	a.shard.pace(forecast)
-	j.run = forecast.begin(a.shard.TurnTimeout)
-	if err := a.reserve(j, given+int(forecast.bytes.Load())); err != nil {
-		j.run.cancel()
+	out, err := w.runWithRoom(a, j, a.shard.forecasts[handler], now)
+	if _, short := err.(shortage); short || err == errOverran {
 		return err
 	}
-	a.traceTurn(j)
-	given += len(a.journal.State().Data)
-	if forecast.bytes.Load() < largeWork && j.work.Bytes() > 0 {
-		// That there was room is enough. Slow actors must not hold it for what they may never write.
-		a.shard.workspace.settle(&j.work, &a.working, given)
-	}
-	out, err := w.run(a, j, app.Input{
-		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
-		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: a.shard.Env.Rand,
-	})
-	if err == errOverran {
-		return err // the job and the activation are another goroutine's by now
-	}
-	written := out.Size()
-	if written > largeWork { // counted before the run gives up its place, or the next would find the workspace empty
-		a.shard.workspace.settle(&j.work, &a.working, written)
-	}
-	j.run.end(written - given)
 	if out.Ends {
 		err = a.cancelTimers(&out)
 	}
@@ -94,6 +74,50 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		return err
 	}
 	return a.append(j, t)
+}
+
+// runWithRoom runs the handler, and leaves the job with a claim on the workspace for its output.
+// A [shortage] may come before the run or after it. The output is then dropped, as a crash would drop it.
+func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, now time.Time) (app.Output, error) {
+	sh := a.shard
+	sh.pace(forecast)
+	j.run = forecast.begin(sh.TurnTimeout)
+	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
+	if err := a.reserve(j, given+expected); err != nil {
+		j.run.cancel()
+		return app.Output{}, err
+	}
+	a.traceTurn(j)
+	given += len(a.journal.State().Data)
+	if expected < largeWork && j.wrote == 0 && j.work.Bytes() > 0 {
+		// That there was room is enough. Slow actors must not hold it for what they may never write.
+		sh.workspace.settle(&j.work, &a.working, given)
+	}
+	in := app.Input{
+		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
+		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand,
+	}
+	var last *encoder
+	if !j.run.placed {
+		last = &encoder{forecast: forecast, expected: expected}
+		in.MayEncode = last.begin
+		defer last.end()
+	}
+	out, err := w.run(a, j, in)
+	switch {
+	case err == errOverran:
+		return out, err // the job and the activation are another goroutine's by now
+	case last != nil && last.dropped:
+		j.dropSpan()
+		return out, shortage(given + int(forecast.bytes.Load()))
+	}
+	// Counted before the run gives up its place, or the next would find the workspace empty.
+	short := a.countOutput(j, out.Size(), given)
+	if j.run.end(out.Size() - given); short != nil {
+		j.dropSpan()
+		return app.Output{}, short
+	}
+	return out, err
 }
 
 // objection says why a handler's run, which ended with err, cannot be a turn.

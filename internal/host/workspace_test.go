@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 // Together their states are several times the workspace, and each turn takes a while.
@@ -35,4 +38,49 @@ func TestLargeActorsTakeTurnsInTheWorkspaceAndSmallOnesDoNotWait(t *testing.T) {
 			t.Errorf("%v bytes were not given back", left)
 		}
 	})
+}
+
+// Any number of a slow handler's runs may be under way, and they reserve little for what they may write.
+func TestASlowHandlerThatWritesMuchKeepsToTheWorkspace(t *testing.T) {
+	for name, story := range map[string]struct {
+		byMail      bool
+		actors      int
+		before, now int // what it writes
+	}{
+		"for clients":            {actors: 60, now: 512 << 10},
+		"for mail":               {byMail: true, actors: 60, now: 512 << 10},
+		"a little for very many": {actors: 600, now: 40 << 10},
+		"as forecast":            {actors: 600, before: 40 << 10, now: 40 << 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				const workspace, slow = 64 << 20, 50 * time.Millisecond
+				w.Must(w.send("first", note{Line: "x", Repeat: story.before, Hang: 10 * slow}).err)
+				w.Net.SetConditions(memnet.Conditions{Delay: 5 * time.Millisecond})
+				much := note{Line: "x", Repeat: story.now, Hang: slow}
+				var answers []<-chan answer
+				for i := range story.actors {
+					if key := fmt.Sprint(i); story.byMail {
+						answers = append(answers, w.begin("sender "+key, "tell", "", note{Tell: actor.Key[diary](key), Then: &much}))
+					} else {
+						answers = append(answers, w.begin(key, "much", "", much))
+					}
+				}
+				most := 0.
+				for range 1000 {
+					time.Sleep(5 * time.Millisecond)
+					most = max(most, w.node.Metric("keelhaul_host_working_bytes"))
+				}
+				if most > workspace {
+					t.Errorf("the turns had %.0f MiB of a workspace of %d", most/(1<<20), workspace>>20)
+				}
+				for i, answered := range answers {
+					w.Must((<-answered).err)
+					if next := w.send(fmt.Sprint(i), note{Line: "next"}); next.Position != 2 {
+						t.Errorf("the turn after actor %d's large one: %+v", i, next)
+					}
+				}
+			})
+		})
+	}
 }

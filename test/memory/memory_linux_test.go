@@ -160,6 +160,14 @@ func TestRepliesThatAreSuddenlyLarge(t *testing.T) {
 	})
 }
 
+// And it is slow, so that any number of its runs may be under way.
+func TestSlowRepliesThatAreSuddenlyLarge(t *testing.T) {
+	within(t, func(w *world) {
+		w.insist(many(1000, func(i int) api.Send { return message(i, "recite", "small", recite{}) })...)
+		w.insist(many(120, func(i int) api.Send { return message(i, "recite", "large", recite{4 * mib}) })...)
+	})
+}
+
 func TestEverythingAtOnce(t *testing.T) {
 	for _, limit := range []int{256, 768} {
 		t.Run(fmt.Sprint(limit, "MiB"), func(t *testing.T) {

@@ -5,6 +5,7 @@ package memory_test
 import (
 	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ func TestMain(m *testing.M) {
 		keelhaul.App{Types: []actor.Definition{actor.Define("crate",
 			actor.On[fill]("fill"), actor.OnQuestion[export]("export"), actor.On[touch]("touch"),
 			actor.OnQuestion[touches]("touches"), actor.On[arm]("arm"), actor.On[scatter]("scatter"),
+			actor.OnQuestion[recite]("recite"),
 		)}}.Main()
 	}
 	os.Exit(m.Run())
@@ -50,6 +52,16 @@ func (m fill) Apply(t *actor.Turn[crate]) error {
 type export struct{ Bytes, Seed int }
 
 func (m export) Answer(*actor.Turn[crate]) (string, error) { return noise(m.Bytes, m.Seed), nil }
+
+// recite takes its time, and then replies with a text that the program has anyway.
+type recite struct{ Bytes int }
+
+var epic = sync.OnceValue(func() string { return noise(4<<20, 0) })
+
+func (m recite) Answer(*actor.Turn[crate]) (string, error) {
+	time.Sleep(100 * time.Millisecond)
+	return epic()[:m.Bytes], nil
+}
 
 type touch struct{ Note string }
 

@@ -434,6 +434,20 @@ var safeguards = []safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "room for an output",
+		file: "internal/host/memory.go",
+		find: "added > covered &&", put: "!BROKEN && added > covered &&",
+		test:   "TestASlowHandlerThatWritesMuchKeepsToTheWorkspace",
+		unseen: "it costs memory, and no answer",
+	},
+	{
+		name: "few encoders",
+		file: "internal/host/forecast.go",
+		find: "e.dropped = int(", put: "e.dropped = !BROKEN && int(",
+		test:   "TestFewOfASlowHandlersRunsEncodeASurprise",
+		unseen: "it costs memory, and no answer",
+	},
+	{
 		name: "lease between ticks",
 		file: "internal/replication/lead.go",
 		find: "leased != nil && !leased()", put: "!BROKEN && leased != nil && !leased()",
