@@ -103,7 +103,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, now time
 		in.MayEncode = last.begin
 		defer last.end()
 	}
-	out, err := w.run(a, j, in)
+	out, err := w.handle(a, j, in)
 	switch {
 	case err == errOverran:
 		return out, err // the job and the activation are another goroutine's by now
