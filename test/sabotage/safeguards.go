@@ -496,6 +496,20 @@ var safeguards = []safeguard{
 		unseen: "it costs memory, and no answer",
 	},
 	{
+		name: "the router's circuit breaker",
+		file: "internal/router/search.go",
+		find: "time.Since(s.since) <= openAfter", put: "BROKEN || time.Since(s.since) <= openAfter",
+		test:   "TestRequestsForStrandedShardsCrowdOutNoOthers",
+		unseen: clientManners,
+	},
+	{
+		name: "the lobby's grace",
+		file: "internal/sealed/lobby.go",
+		find: "time.Since(oldest.since) < l.grace", put: "!BROKEN && time.Since(oldest.since) < l.grace",
+		pkg: "test/security", test: "TestABurstOfHonestCallersDoNotCloseEachOthersConnections",
+		unseen: clientManners,
+	},
+	{
 		name: "lease between ticks",
 		file: "internal/replication/lead.go",
 		find: "leased != nil && !leased()", put: "!BROKEN && leased != nil && !leased()",

@@ -8,11 +8,13 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 func (w *world) dialTLS(addr string) net.Conn {
@@ -112,5 +114,25 @@ func TestAClientsConnectionsAreBounded(t *testing.T) {
 		open[0].Close()
 		time.Sleep(time.Second)
 		w.pay(w.admin, 200)
+	})
+}
+
+// More callers than the lobby holds connect at once, as after a heal. Each needs two round trips to show its token.
+func TestABurstOfHonestCallersDoNotCloseEachOthersConnections(t *testing.T) {
+	const crowd = env.MaxLobby + 200
+	run(t, true, func(w *world) {
+		w.net.Degrade([]string{operatorIP}, []string{w.nodes[0].ip}, memnet.Conditions{Delay: 50 * time.Millisecond})
+		var failed atomic.Int32
+		var callers sync.WaitGroup
+		for range crowd {
+			callers.Go(func() {
+				if status, _ := w.request(w.admin, "GET "+w.nodes[0].url+"/v1/actors/shipment/a", ""); status != http.StatusOK {
+					failed.Add(1)
+				}
+			})
+		}
+		if callers.Wait(); failed.Load() > 0 {
+			t.Errorf("%d of %d callers were not served", failed.Load(), crowd)
+		}
 	})
 }
