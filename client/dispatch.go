@@ -97,7 +97,7 @@ func (c *Client) request(s *sender, b *batch, n *node) {
 		c.land(b.calls[i], o, &out)
 		switch problem, _ := o.err.(*api.Error); {
 		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:
-			f.worked, n.worked = true, now
+			f.worked = true
 			c.succeeded(sh, now)
 		case problem != nil && problem.Code == api.CodeOverloaded:
 			f.refused = true

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// lineWindow is the most messages that one actor has in flight. It is a
-	// quarter of a host's mailbox.
+	// lineWindow is the most messages that one actor has in flight. The smallest
+	// node's mailbox has room for them, and the window cannot see a queue there.
 	lineWindow = 1024
 	// maxHandlerFailures keeps a message that always fails from being sent for ever.
 	maxHandlerFailures = 3

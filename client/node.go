@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +16,8 @@ import (
 type node struct {
 	url     string
 	up      bool
-	sender  *sender   // for the shards that it hosts
-	worked  time.Time // when a message last took its turn through it
-	latency delay     // of requests that succeeded, less their wait in its queues
+	sender  *sender // for the shards that it hosts
+	latency delay   // of requests that succeeded, less their wait in its queues
 
 	probing   bool
 	failures  int // probes in a row
@@ -142,10 +140,7 @@ func (c *Client) blame(n *node, err error) bool {
 	if answered && !problem.Code.Uncertain() {
 		return false
 	}
-	// A node that is slow for some requests still answers others. To leave it would
-	// only have more nodes forward to it.
-	slow := errors.Is(err, errSilent) && time.Since(n.worked) < c.attemptTimeout/2
-	if !answered && !slow || answered && problem.Code == api.CodeMinority {
+	if !answered || problem.Code == api.CodeMinority {
 		n.up = false
 	}
 	c.routing.doubt()

@@ -16,7 +16,7 @@ const (
 	// each message, and would starve a client beside callers that keep no window.
 	leastBatch = 16
 
-	// A window counts messages. A new one lets a batch through. After a failure, when
+	// A window counts messages. A new one lets a batch through. After a heal, when
 	// every client comes back at once, it starts again from restartWindow.
 	firstWindow, restartWindow = batchSends, 2 * leastBatch
 	// reservedActors of each shard may have a message in flight though the window is full.
@@ -193,12 +193,8 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 	for len(s.shards) > 0 && len(b.calls) < limit && !b.full() {
 		sh := pop(&s.shards)
 		l := pop(&sh.lines)
-		// Were the message in flight refused, those behind it would sit at the host until their deadline.
-		hold := l.inFlight > 0 && s.overloaded()
-		if !hold {
-			b.add(l, limit)
-		}
-		if l.queued = !hold && l.sendable() != nil; l.queued {
+		b.add(l, limit)
+		if l.queued = l.sendable() != nil; l.queued {
 			sh.lines = append(sh.lines, l)
 		} else {
 			s.queued--
@@ -239,7 +235,6 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 	}
 	if f.refused {
 		f.waited = max(f.waited, 2*window.Target)
-		s.window.Restart(restartWindow)
 	}
 	if !f.worked && f.waited <= window.Target {
 		s.window.Lost(len(b.calls)) // a quick failure is no reason to send more

@@ -88,7 +88,10 @@ func (c *Client) pollBreakers() {
 		if sh.polled = sh.breaker.open && len(sh.lines)+len(sh.reads) > 0; !sh.polled {
 			return true
 		}
-		switch sh.breaker.poll(c.stranded(sh), waiting, now, c.jitter) {
+		if sh.stranded {
+			c.routing.doubt() // it is the routes that will tell of the heal
+		}
+		switch sh.breaker.poll(sh.stranded, waiting, now, c.jitter) {
 		case nowClosed:
 			c.resume(sh)
 		case makeTrial:
@@ -101,17 +104,6 @@ func (c *Client) pollBreakers() {
 	}
 	c.refreshRoutes()
 	c.dispatch()
-}
-
-// stranded reports whether the routes call a shard so. If they do they are kept fresh, since
-// it is they that will tell of the heal. It lasts until the host has had the chance to
-// answer a probe, or the backlog would go round by other nodes.
-func (c *Client) stranded(sh *shard) bool {
-	if sh.stranded {
-		c.routing.doubt()
-		return true
-	}
-	return sh.breaker.stranded && sh.host != nil && !c.usable(sh.host) && sh.host.probing
 }
 
 // try lets a few of a shard's reads go, and the first message of a few of its lines.
