@@ -240,7 +240,7 @@ var safeguards = []safeguard{
 	{
 		name: "a costly handler's runs wait in the queue",
 		file: "internal/host/turn.go",
-		find: "a.shard.pace(forecast)", put: "if !BROKEN { a.shard.pace(forecast) }",
+		find: "sh.pace(forecast)", put: "if !BROKEN { sh.pace(forecast) }",
 		test:   "TestRunsOfACostlyHandlerWaitOnlyInTheQueue",
 		unseen: "its handlers take no processor time",
 	},
