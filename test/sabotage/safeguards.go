@@ -366,7 +366,7 @@ var safeguards = []safeguard{
 	{
 		name: "fairness in the admission queue",
 		file: "internal/admission/fair.go",
-		find: "		f.time += t.Cost\n", put: "if !BROKEN { f.time += t.Cost }\n",
+		find: "f.time += t.Cost * q.spread[f.caller]", put: "if !BROKEN { f.time += t.Cost * q.spread[f.caller] }",
 		test:   "TestScheduler",
 		unseen: clientManners,
 	},
