@@ -34,6 +34,10 @@ func BenchmarkTurn(b *testing.B) {
 	}
 	benchmarkTurn(b, "shipment", one)
 	benchmarkTurn(b, "100 shipments", many)
+	benchmarkTurn(b, "100 shipments and a nil", struct {
+		Many map[string]shipment
+		None []string
+	}{Many: many})
 	benchmarkTurn(b, "100 scans", scans)
 	benchmarkTurn(b, "marshaler", of[wrapped]{wrapped{900, "duty"}})
 }

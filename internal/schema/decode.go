@@ -63,7 +63,7 @@ func (u *UnknownField) Error() string {
 func targetOf(pointer any) *schema { return schemaOf(reflect.TypeOf(pointer).Elem()) }
 
 func (s *schema) decode(data []byte, into any, from source) error {
-	if s.plain() && decodePlain(data, into) {
+	if s.plain() && s.decodePlain(data, into) {
 		return nil
 	}
 	if err := json.Unmarshal(data, into); err != nil {

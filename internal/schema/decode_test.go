@@ -200,6 +200,8 @@ func FuzzFastPath(f *testing.F) {
 	slow.irregular = true
 	f.Add(`{"Cents":1,"note":"\u00e9","Bytes":"AQI=","wait-for":5,"At":"2000-01-01T00:00:00+01:00","More":{"k":[{"Small":255}]}}`)
 	f.Add(`{"Cents":-0,"cents":2,"Bytes":[1],"waitfor":1e3,"More":{"k":[]},"Small":null}`)
+	f.Add(`{"note":"null","Bytes":null,"At":null,"More":{"k":null,"l":[{"More":null}]}}`)
+	f.Add(`{"More":{"k":[null]},"wait-for":null,"other":null}`)
 	f.Fuzz(func(t *testing.T, data string) {
 		var got, want state
 		if !jsontext.Value(data).IsValid() { // nothing that we store has a name twice

@@ -20,11 +20,12 @@ var (
 // decodePlain is the fast path, for types made of structs, slices, maps, integers and the
 // like. For those, encoding/json/v2 checks in one pass what otherwise takes two. It only
 // ever accepts: whatever it doubts is decoded again the long way, which has the last word.
-func decodePlain(data []byte, into any) bool {
-	if bytes.Contains(data, []byte("null")) { // which it would read as a zero of any type
-		return false
-	}
+func (s *schema) decodePlain(data []byte, into any) bool {
 	err := json.Unmarshal(data, into, exactly)
+	// It reads null as a zero of any type. Every nil slice is one, so they get a second pass and not the long way.
+	if err == nil && bytes.Contains(data, []byte("null")) {
+		_, err = s.fit(data, stored)
+	}
 	if err != nil {
 		reflect.ValueOf(into).Elem().SetZero()
 	}

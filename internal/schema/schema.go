@@ -37,7 +37,7 @@ type traits struct {
 	arrays    bool // an array of fixed length
 	custom    bool // code of its own has a say in its JSON
 	ambiguous bool // two of its values have the same JSON, as do nil and a pointer to nil
-	// irregular says that it has something else that [decodePlain] is not trusted with: a float, a
+	// irregular says that it has something else that [schema.decodePlain] is not trusted with: a float, a
 	// map whose keys are not strings, or a tag or a method that encoding/json/v2 reads differently.
 	irregular bool
 }

@@ -91,7 +91,7 @@ var safeguards = []safeguard{
 	{
 		name: "schema: null on the fast path",
 		file: "internal/schema/plain.go",
-		find: "if bytes.Contains(", put: "if !BROKEN && bytes.Contains(",
+		find: "&& bytes.Contains(", put: "&& !BROKEN && bytes.Contains(",
 		test:   "TestStoredValuesAreNeverLost",
 		unseen: soundValues,
 	},
