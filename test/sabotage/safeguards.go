@@ -95,7 +95,7 @@ var safeguards = []safeguard{
 	{
 		name: "schema: null on the fast path",
 		file: "internal/schema/plain.go",
-		find: "if bytes.Contains(", put: "if !BROKEN && bytes.Contains(",
+		find: "&& bytes.Contains(", put: "&& !BROKEN && bytes.Contains(",
 		test:   "TestStoredValuesAreNeverLost",
 		unseen: soundValues,
 	},
@@ -244,7 +244,7 @@ var safeguards = []safeguard{
 	{
 		name: "a costly handler's runs wait in the queue",
 		file: "internal/host/turn.go",
-		find: "a.shard.pace(forecast)", put: "if !BROKEN { a.shard.pace(forecast) }",
+		find: "sh.pace(forecast)", put: "if !BROKEN { sh.pace(forecast) }",
 		test:   "TestRunsOfACostlyHandlerWaitOnlyInTheQueue",
 		unseen: "its handlers take no processor time",
 	},
@@ -366,7 +366,7 @@ var safeguards = []safeguard{
 	{
 		name: "fairness in the admission queue",
 		file: "internal/admission/fair.go",
-		find: "		f.time += t.Cost\n", put: "if !BROKEN { f.time += t.Cost }\n",
+		find: "f.time += t.Cost * q.spread[f.caller]", put: "if !BROKEN { f.time += t.Cost * q.spread[f.caller] }",
 		test:   "TestScheduler",
 		unseen: clientManners,
 	},
@@ -483,6 +483,34 @@ var safeguards = []safeguard{
 		file: "internal/host/after.go",
 		find: "j.afterRefusal || sh.refusals.Of(j.token).Recent()", put: "!BROKEN && (j.afterRefusal || sh.refusals.Of(j.token).Recent())",
 		test:   "TestAPredecessorThatMayHaveBeenRefusedIsHardlyWaitedFor",
+		unseen: clientManners,
+	},
+	{
+		name: "room for an output",
+		file: "internal/host/memory.go",
+		find: "added > covered &&", put: "!BROKEN && added > covered &&",
+		test:   "TestASlowHandlerThatWritesMuchKeepsToTheWorkspace",
+		unseen: "it costs memory, and no answer",
+	},
+	{
+		name: "few encoders",
+		file: "internal/host/forecast.go",
+		find: "e.dropped = int(", put: "e.dropped = !BROKEN && int(",
+		test:   "TestFewOfASlowHandlersRunsEncodeASurprise",
+		unseen: "it costs memory, and no answer",
+	},
+	{
+		name: "the router's circuit breaker",
+		file: "internal/router/search.go",
+		find: "time.Since(s.since) <= openAfter", put: "BROKEN || time.Since(s.since) <= openAfter",
+		test:   "TestRequestsForStrandedShardsCrowdOutNoOthers",
+		unseen: clientManners,
+	},
+	{
+		name: "the lobby's grace",
+		file: "internal/sealed/lobby.go",
+		find: "time.Since(oldest.since) < l.grace", put: "!BROKEN && time.Since(oldest.since) < l.grace",
+		pkg: "test/security", test: "TestABurstOfHonestCallersDoNotCloseEachOthersConnections",
 		unseen: clientManners,
 	},
 	{
