@@ -62,6 +62,9 @@ func (now readings) since(before readings) placement.Sample {
 		}
 		elapsed := time.Duration(c.UptimeNs - was.UptimeNs)
 		health := placement.Health{Waiting: max(0, float64(c.WaitedNs-was.WaitedNs)/float64(elapsed)), Overloaded: c.Overloaded}
+		if c.IdledNs != 0 && was.IdledNs != 0 {
+			health.Idle = new(max(0, float64(c.IdledNs-was.IdledNs)/float64(elapsed)))
+		}
 		if syncs := c.Syncs - was.Syncs; syncs >= fewestSyncs {
 			health.Sync = time.Duration((c.SyncingNs - was.SyncingNs) / syncs)
 		}
@@ -87,6 +90,9 @@ func (d *Directory) counters() *pb.Counters {
 	c := &pb.Counters{UptimeNs: int64(time.Since(d.created)), Syncs: int64(syncs), SyncingNs: int64(syncing)}
 	if d.Env.Waited != nil {
 		c.WaitedNs = int64(d.Env.Waited())
+	}
+	if d.Env.Idled != nil {
+		c.IdledNs = int64(d.Env.Idled())
 	}
 	if d.Load != nil {
 		c.Overloaded = d.Load.Overloaded()

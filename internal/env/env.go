@@ -35,7 +35,10 @@ type Env struct {
 	// Waited is for how long the process's threads, together, have been ready to run
 	// while other programs had the processors. It is an estimate, which can fall, and may be nil.
 	Waited func() time.Duration
-	Pulse  *Pulse // may be nil
+	// Idled is for how long the processors that the process may use, together, have had
+	// nothing to do. It is zero if that is not known, and may be nil.
+	Idled func() time.Duration
+	Pulse *Pulse // may be nil
 	// Map maps the first size bytes of a file into memory, after creating it or padding
 	// it with zeros. What is stored there outlives the process, however that ends, at the
 	// cost of a store to memory. It need not outlive the machine's power. May be nil.
@@ -64,6 +67,7 @@ func System(log *slog.Logger) Env {
 		Log:     log,
 		Metrics: prometheus.NewRegistry(),
 		Waited:  func() time.Duration { return threadsWaited(threads) },
+		Idled:   processorsIdled,
 		Map:     mapFile,
 
 		ownsHeap: true,

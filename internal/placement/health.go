@@ -6,6 +6,9 @@ import "time"
 type Health struct {
 	// Waiting is how many of its threads, on average, were ready to run and had no processor.
 	Waiting float64
+	// Idle is how many of the processors that it may use had nothing to do, or nil if it cannot tell.
+	// Unlike the rest, this shows before any harm is done that it would be the last to work off a backlog.
+	Idle *float64
 	// Sync is the mean time of its log's syncs, or zero if there were too few to tell.
 	Sync time.Duration
 	// Overloaded says that its admission queue kept work waiting, or refused some.
@@ -14,12 +17,15 @@ type Health struct {
 	Turns float64
 }
 
+// ampleIdle is as many idle processors as are of any use. A larger machine is no healthier for having more.
+const ampleIdle = 4
+
 // A margin is by how much one node must differ from another for that to count. The
 // factors leave out differences that are small in proportion, and the rest those that do no harm.
 type margin struct {
-	slowness float64 // a factor, of Waiting and of Sync
-	waiting  float64
-	sync     time.Duration
+	slowness      float64 // a factor, of Waiting, Idle and Sync
+	waiting, idle float64
+	sync          time.Duration
 
 	load  float64 // a factor, of the mean over a shard's replicas
 	turns float64 // a second
@@ -28,8 +34,8 @@ type margin struct {
 // A node begins to lose shards when it stands out by the wide margin. It goes on losing them, and
 // gets none back, for as long as it stands out by the narrow one. The gap is the hysteresis.
 var (
-	wide   = margin{slowness: 2, waiting: 0.2, sync: time.Millisecond, load: 1.25, turns: 100}
-	narrow = margin{slowness: 1.25, waiting: 0.1, sync: time.Millisecond / 2, load: 1.1, turns: 50}
+	wide   = margin{slowness: 2, waiting: 0.2, idle: 0.25, sync: time.Millisecond, load: 1.25, turns: 100}
+	narrow = margin{slowness: 1.25, waiting: 0.1, idle: 0.125, sync: time.Millisecond / 2, load: 1.1, turns: 50}
 )
 
 // slower reports whether a is worse than b in some way, and better in none. The replicas
@@ -39,9 +45,11 @@ func (m margin) slower(a, b Health) bool { return m.worse(a, b) && !m.worse(b, a
 func (m margin) worse(a, b Health) bool {
 	crowded := a.Waiting > m.slowness*b.Waiting+m.waiting
 	slowDisk := b.Sync > 0 && a.Sync > time.Duration(m.slowness*float64(b.Sync))+m.sync
-	// A queue alone says little: near saturation, one extra shard makes all the difference.
+	// The last two say little by themselves: near saturation, one shard more makes all the
+	// difference. They count only against a node that does as much work, or far more.
+	cramped := a.Idle != nil && b.Idle != nil && min(*b.Idle, ampleIdle) > m.slowness*(*a.Idle)+m.idle && b.Turns >= 0.75*a.Turns
 	outrun := a.Overloaded && !b.Overloaded && b.Turns > m.slowness*a.Turns+m.turns
-	return crowded || slowDisk || outrun
+	return crowded || slowDisk || cramped || outrun
 }
 
 // busier reports whether a load stands out from the mean of its fellows', itself included.

@@ -16,7 +16,7 @@ import (
 // TestHostBalancer plays the transcripts in testdata/hosting. Run it with -rewrite to renew their output.
 //
 //	found NODES shards=N rate=N        the nodes are a, b, c and so on; each shard has that rate
-//	set NODE... [waiting=0.1] [sync=1ms] [capacity=N] [absent]
+//	set NODE... [waiting=0.1] [idle=N] [sync=1ms] [capacity=N] [absent]
 //	                                   what is left out is as on a healthy node
 //	rate|reads N shards=(ID,...)       turns or reads a second
 //	new-leader                         the balancer forgets everything
@@ -91,6 +91,10 @@ func (p *hostingPlayer) found(t *testing.T, d *datadriven.TestData) {
 func (p *hostingPlayer) set(t *testing.T, d *datadriven.TestData) {
 	m := healthy
 	d.MaybeScanArgs(t, "waiting", &m.Waiting)
+	if d.HasArg("idle") {
+		m.Idle = new(0.0)
+		d.ScanArgs(t, "idle", m.Idle)
+	}
 	d.MaybeScanArgs(t, "sync", &m.Sync)
 	d.MaybeScanArgs(t, "capacity", &m.capacity)
 	m.absent = d.HasArg("absent")
@@ -111,7 +115,7 @@ func (p *hostingPlayer) sample() Sample {
 	sample := Sample{Health: map[ident.Node]Health{}, Rates: map[ident.Shard]float64{}}
 	for n, m := range p.machines {
 		if !m.absent {
-			sample.Health[n] = Health{Waiting: m.Waiting, Sync: m.Sync, Overloaded: offered[n] > m.capacity}
+			sample.Health[n] = Health{Waiting: m.Waiting, Idle: m.Idle, Sync: m.Sync, Overloaded: offered[n] > m.capacity}
 		}
 	}
 	for _, s := range p.table.Shards {

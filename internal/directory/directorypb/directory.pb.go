@@ -938,6 +938,7 @@ type Counters struct {
 	SyncingNs     int64                  `protobuf:"varint,4,opt,name=syncing_ns,json=syncingNs,proto3" json:"syncing_ns,omitempty"`
 	Overloaded    bool                   `protobuf:"varint,5,opt,name=overloaded,proto3" json:"overloaded,omitempty"` // at the moment
 	Tallies       []*Tally               `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	IdledNs       int64                  `protobuf:"varint,7,opt,name=idled_ns,json=idledNs,proto3" json:"idled_ns,omitempty"` // by the processors that it may use; zero if not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1013,13 @@ func (x *Counters) GetTallies() []*Tally {
 		return x.Tallies
 	}
 	return nil
+}
+
+func (x *Counters) GetIdledNs() int64 {
+	if x != nil {
+		return x.IdledNs
+	}
+	return 0
 }
 
 // Tally is the turns that a shard has committed under one token.
@@ -1298,7 +1306,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x122\n" +
 	"\x06update\x18\x04 \x01(\v2\x1a.keelhaul.directory.UpdateR\x06update\x127\n" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
-	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\"\xce\x01\n" +
+	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\"\xe9\x01\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
@@ -1308,7 +1316,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"overloaded\x18\x05 \x01(\bR\n" +
 	"overloaded\x123\n" +
-	"\atallies\x18\x06 \x03(\v2\x19.keelhaul.directory.TallyR\atallies\"I\n" +
+	"\atallies\x18\x06 \x03(\v2\x19.keelhaul.directory.TallyR\atallies\x12\x19\n" +
+	"\bidled_ns\x18\a \x01(\x03R\aidledNs\"I\n" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
