@@ -4,7 +4,7 @@
 #   overload client|http [FLAG...]   saturate, then offer three times that; FLAGs go to keelhaul bench
 #   flood                            the same by HTTP, from clients that do not slow down or retry
 #   fault KILL|STOP                  saturate, then signal a node under half of that
-#   soak DURATION                    saturate, with three minutes' retention
+#   soak DURATION                    saturate, with a RETENTION of three minutes; compare the full store with the empty one
 # Settings: SERVER_CPUS, LOAD_CPUS, MEMORY (a node's), NET, BIN.
 set -euo pipefail
 : "${SERVER_CPUS:=0,1}" "${LOAD_CPUS:=2-5}" "${MEMORY:=1GiB}" "${NET:=0}" "${BIN:=bin}"
@@ -80,12 +80,16 @@ fault() {
 }
 
 soak() {
-  start --retention 3m
-  "${bench[@]}" --duration "$1" &
+  start --retention "${RETENTION:-3m}"
+  "${bench[@]}" --duration "$1" > >(tee "$work/soak") 2>&1 &
   local load=$!
   while sleep 60 && kill -0 $load 2>/dev/null; do echo "disk_mib=$(($(metric disk_used_bytes) >> 20)) $(health)"; done
   wait $load
-  health
+  # The store is empty in the first half minute. In the last third it must be full, and expiring.
+  local rates=$(awk '$1 ~ /^[0-9]+s$/ { at[++n] = $1 + 0; rate[n] = $2 }
+    function mean(from, to,  i, s, k) { for (i = 1; i <= n; i++) if (at[i] > from && at[i] <= to) { s += rate[i]; k++ }; return s / k }
+    END { empty = mean(0, 30); full = mean(at[n] * 2 / 3, at[n - 1]); printf "empty=%.0f full=%.0f percent=%.0f", empty, full, 100 * full / empty }' "$work/soak")
+  echo "$rates wrong=$(figure wrong <"$work/soak") disk_mib=$(($(metric disk_used_bytes) >> 20)) $(health)"
 }
 
 case ${1:-} in
