@@ -261,10 +261,9 @@ func (a *appender) redaction(r *pb.Redaction) error {
 	if r.Last {
 		a.delete(o, kindErasure, nil, nil)
 		for _, k := range slices.Concat(redactedKinds, []kind{kindHead, kindTimer, kindParked, kindItem}) {
-			a.Write.Purge(o.all(k))
+			a.Purge(o.all(k))
 		}
-		a.Write.Purge(sliceSpan(kindOutbox, o.slice)) // for the mail that has been delivered
-		a.Write.Purge(sliceSpan(kindRefused, o.slice))
+		a.Purge(sliceSpan(kindOutbox, o.slice), sliceSpan(kindRefused, o.slice)) // these are not in the order of actors
 	}
 	return nil
 }

@@ -301,3 +301,39 @@ func TestErasedBytesLeaveEveryDisk(t *testing.T) {
 		w.wantErased(s)
 	})
 }
+
+// The log of a quiet shard is too short to be worth truncating, and has the turns as they were proposed.
+func TestErasedBytesLeaveTheLogOfAQuietShard(t *testing.T) {
+	for _, story := range []string{"plain", "after a split", "with a replica away"} {
+		t.Run(story, func(t *testing.T) {
+			inWorld(t, 3, func(t *testing.T, w world) {
+				actor := actorIn(upperHalf, 0)
+				s, log := w.host(w.Nodes[0], week)
+				w.Must(<-w.begin(w.activate(s, actor), &journal.Turn{Record: &pb.Record{Id: "1", Body: secret("body")}}))
+				if story == "after a split" {
+					w.Must(log.Split(t.Context(), upperHalf.Start, upperShard))
+					s = w.hostOf(w.Nodes[0], upperShard, week)
+				}
+				w.Nodes[1].Crash() // so that its entries are in tables
+				w.Nodes[1].Restart()
+				time.Sleep(2 * time.Minute)
+				w.Nodes[2].Crash()
+				if story != "with a replica away" {
+					w.Nodes[2].Restart()
+				}
+				go s.Maintain()
+				w.Must(w.activate(s, actor).Erase(t.Context()))
+				if story == "with a replica away" { // for which the others keep their logs beyond the purge of their rows
+					time.Sleep(disk.PurgeEvery + time.Minute)
+					w.Nodes[2].Restart()
+				}
+				time.Sleep(disk.PurgeEvery + time.Minute)
+				for _, n := range w.Nodes {
+					if found := w.secretsInFiles(n, "/data"); found != nil {
+						t.Errorf("%s still has %v", n.IP, found)
+					}
+				}
+			})
+		})
+	}
+}

@@ -113,7 +113,10 @@ func (g *group) apply(e *raftpb.Entry) error {
 		return err
 	}
 	g.cache = tx.Cache
-	mark := &pb.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Meta: tx.Meta}
+	mark := &pb.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Meta: tx.Meta, Purge: g.applied.Purge}
+	if tx.purgesLog {
+		mark.Purge = mark.Index
+	}
 	put(tx.Write, rowKey(g.shard, rowApplied), mark)
 	if err := tx.Write.Commit(); err != nil {
 		return err

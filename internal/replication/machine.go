@@ -28,6 +28,16 @@ type Tx struct {
 	// changed by other means. It should stay within CacheBytes.
 	Cache      any
 	CacheBytes int
+
+	purgesLog bool
+}
+
+// Purge asks that what has been replaced or deleted in some spans should leave the disk:
+// see [disk.Batch.Purge]. The log has it too. So that is truncated up to this command, and
+// purged, as soon as every replica has it.
+func (tx *Tx) Purge(spans ...Span) {
+	purgeSpans(tx.Write, spans...)
+	tx.purgesLog = true
 }
 
 // Span is the keys from Start up to, but not including, End.

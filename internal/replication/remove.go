@@ -33,7 +33,7 @@ func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error 
 		own := g.desc
 		own.Range.End = min(own.Range.End, r.End)
 		clearSpans(b, g.machine.Spans(own)...)
-		purgeSpans(b, g.machine.Spans(own)...)
+		purgeSpans(b, append(g.machine.Spans(own), disk.EntrySpan(shard))...)
 		if err := g.leaveRemnant(b, r.End); err != nil {
 			return s.fatal(err)
 		}

@@ -40,8 +40,8 @@ func clearSpans(b *disk.Batch, spans ...Span) {
 	}
 }
 
-// purgeSpans is for the rows of a replica that is dropped or replaced. Otherwise their bytes
-// could stay in the store's files, out of the reach of whatever the machine purges later.
+// purgeSpans must follow whenever a replica is dropped or replaced. Otherwise its bytes could
+// stay in the store's files, out of the reach of whatever the machine purges later.
 func purgeSpans(b *disk.Batch, spans ...Span) {
 	for _, s := range spans {
 		b.Purge(s)

@@ -125,7 +125,7 @@ func (s *Store) install(rows saved, stage *staging) error {
 		if self, _ := d.on(s.self); old.id == self.ID && old.epoch == d.Epoch && old.hard.term >= rows.hard.Term {
 			rows.hard.Term, rows.hard.Vote = old.hard.term, old.hard.vote // the same member must not vote twice in a term
 		}
-		purgeSpans(after, s.machine(d.Shard).Spans(d)...)
+		purgeSpans(after, append(s.machine(d.Shard).Spans(d), disk.EntrySpan(d.Shard))...)
 		// Slices that were split off meanwhile come with snapshots of their own, if they can.
 		if err := old.leaveRemnant(after, d.Range.End); err != nil {
 			return s.fatal(err)

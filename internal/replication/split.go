@@ -32,6 +32,7 @@ func (g *group) applySplit(tx *Tx, split *pb.Split) (effect, error) {
 	// The right half cannot be on this disk already: a snapshot of it is refused
 	// while this replica covers its slices. So it is added before they are let go.
 	put(tx.Write, rowKey(g.shard, rowDescriptor), left.proto())
+	tx.purgesLog = true // of the right half's entries, which its own purges will not reach
 	err := newborn(right, tx.Meta).put(tx.Write)
 	return effect{born: right.Shard, adopt: func() {
 		g.describe(left)

@@ -34,14 +34,15 @@ func (g *group) truncate(maxBytes int) {
 	if g.entries.bytes > maxBytes && !g.copying() {
 		index = applied
 	}
-	if g.entries.bytesUpTo(index) < min(truncateAt, maxBytes/4+1) {
+	purge := g.applied.Purge > g.entries.truncated() // see [Tx.Purge]
+	if g.entries.bytesUpTo(index) < min(truncateAt, maxBytes/4+1) && !(purge && index >= g.applied.Purge) {
 		return
 	}
 	// The applied rows precede this write in the write-ahead log, so no crash can keep
 	// the truncation and lose them.
 	last := g.entries.truncate(index)
 	g.writing++
-	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term}})
+	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term}, purge: purge})
 }
 
 // copying reports whether a snapshot is under way or has just arrived. It is

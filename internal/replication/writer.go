@@ -18,6 +18,7 @@ type write struct {
 	entries  []*raftpb.Entry
 	oldLast  uint64 // where the log ended before entries
 	truncate *pb.Mark
+	purge    bool              // what is truncated must leave the disk
 	readable *raftpb.Message   // released once this write and all before it are in the store
 	then     []*raftpb.Message // released once they are synced
 
@@ -186,5 +187,8 @@ func (wr write) stage(b *disk.Batch) {
 	if wr.truncate != nil {
 		b.DeleteEntries(shard, 0, wr.truncate.Index+1)
 		put(b, rowKey(shard, rowTruncated), wr.truncate)
+	}
+	if wr.purge {
+		b.Purge(disk.EntrySpan(shard))
 	}
 }

@@ -919,6 +919,27 @@ var safeguards = []safeguard{
 		unseen: noRoute,
 	},
 	{
+		name: "purge truncates the log",
+		file: "internal/replication/truncate.go",
+		find: `purge := g.applied`, put: `purge := !BROKEN && g.applied`,
+		pkg: "internal/journal", test: "TestErasedBytesLeaveTheLogOfAQuietShard",
+		unseen: noRoute,
+	},
+	{
+		name: "purge of the log before a split",
+		file: "internal/replication/split.go",
+		find: `tx.purgesLog = true`, put: `tx.purgesLog = !BROKEN`,
+		pkg: "internal/journal", test: "TestErasedBytesLeaveTheLogOfAQuietShard",
+		unseen: noRoute,
+	},
+	{
+		name: "purge of spilled entries",
+		file: "internal/replication/writer.go",
+		find: `if wr.purge {`, put: `if !BROKEN && wr.purge {`,
+		pkg: "internal/journal", test: "TestErasedBytesLeaveTheLogOfAQuietShard",
+		unseen: noRoute,
+	},
+	{
 		name: "purge waits for snapshots",
 		file: "internal/disk/purge.go",
 		find: `m.Count > 0 &&`, put: `!BROKEN && m.Count > 0 &&`,

@@ -238,7 +238,8 @@ type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Meta          []byte                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"` // the machine's value as of an applied mark
+	Meta          []byte                 `protobuf:"bytes,3,opt,name=meta,proto3" json:"meta,omitempty"`    // the machine's value as of an applied mark
+	Purge         uint64                 `protobuf:"varint,4,opt,name=purge,proto3" json:"purge,omitempty"` // likewise: the last entry up to which the log is to be purged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +293,13 @@ func (x *Mark) GetMeta() []byte {
 		return x.Meta
 	}
 	return nil
+}
+
+func (x *Mark) GetPurge() uint64 {
+	if x != nil {
+		return x.Purge
+	}
+	return 0
 }
 
 // Tombstone names the last replica of a shard that this disk gave up.
@@ -1319,11 +1327,12 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\x04R\x06commit\"D\n" +
+	"\x06commit\x18\x03 \x01(\x04R\x06commit\"Z\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
-	"\x04meta\x18\x03 \x01(\fR\x04meta\";\n" +
+	"\x04meta\x18\x03 \x01(\fR\x04meta\x12\x14\n" +
+	"\x05purge\x18\x04 \x01(\x04R\x05purge\";\n" +
 	"\tTombstone\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x18\n" +
 	"\areplica\x18\x02 \x01(\x04R\areplica\"Y\n" +
