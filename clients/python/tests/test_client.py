@@ -57,6 +57,8 @@ class ClientTest(unittest.TestCase):
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
+                if self.path.startswith("/v1/cluster"):  # no part of the script
+                    return self.send_error(404)
                 self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 test.ids.append(self.headers.get("Idempotency-Key", ""))
                 test.paths.append(self.path.removeprefix("/v1/actors/t/k"))

@@ -134,7 +134,8 @@ test("a watch resumes after its last whole event", async (t) => {
 /** A client whose requests stay under way until the test answers them. */
 function held() {
   const open: ((response: Response) => void)[] = [];
-  const fetch = () => new Promise<Response>((resolve) => open.push(resolve));
+  const fetch = async (url: string) =>
+    url.includes("/v1/cluster") ? new Response("", { status: 404 }) : new Promise<Response>((end) => open.push(end));
   const reply = (queueMs: number, status = 200) => {
     const headers = { "Keelhaul-Queue-Ms": String(queueMs), "Retry-After": "60" };
     open.shift()!(new Response(JSON.stringify({ status, code: "overloaded", detail: "" }), { status, headers }));
