@@ -1,7 +1,8 @@
 import type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 import { problemOf, retryable, Unknown } from "./errors.js";
+import { sliceOf } from "./hash.js";
 import type { Lines, Send } from "./lines.js";
-import { firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
+import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
 
 export interface CallOptions {
   /** How long to keep trying, in place of the client's time-out. */
@@ -21,6 +22,7 @@ export interface SendOptions extends CallOptions {
 /** An actor's address, from `Client.actor`. It costs nothing to make. */
 export class Actor<T extends ActorType = ActorType> {
   readonly #path: string;
+  readonly #slice: number;
 
   constructor(
     private readonly nodes: Nodes,
@@ -30,6 +32,7 @@ export class Actor<T extends ActorType = ActorType> {
     readonly key: string,
   ) {
     this.#path = `/v1/actors/${segment(type)}/${segment(key)}`;
+    this.#slice = sliceOf(type, key);
   }
 
   /** Has a message applied exactly once, and resolves when that is saved. Calls apply in order, awaited or not. */
@@ -38,10 +41,14 @@ export class Actor<T extends ActorType = ActorType> {
     body: T["messages"][M]["body"],
     { id = crypto.randomUUID(), ...options }: SendOptions = {},
   ): Promise<Ack<T["messages"][M]["reply"]>> {
+    const encoded = JSON.stringify(body ?? {});
+    const envelope = JSON.stringify({ type: this.type, key: this.key, message, id });
     const request: Send = {
       id,
+      slice: this.#slice,
       path: `${this.#path}/${segment(message)}`,
-      body: JSON.stringify(body ?? {}),
+      body: encoded,
+      entry: `${envelope.slice(0, -1)},"body":${encoded}}`,
       headers: { "Idempotency-Key": headerOf(id), "Content-Type": "application/json" },
     };
     try {
@@ -63,14 +70,14 @@ export class Actor<T extends ActorType = ActorType> {
 
   /** Returns the state, with every turn that was committed before the call. */
   read(options: CallOptions = {}): Promise<Snapshot<T["state"]>> {
-    return this.nodes.document({ path: this.#path }, this.#limit(options));
+    return this.nodes.document(this.#get(""), this.#limit(options));
   }
 
   /** Yields the turns that are still kept, from a position on. The time-out is for each page. */
   async *history({ from = 1, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
     for (;;) {
-      const path = `${this.#path}/history?from=${from}`;
-      const { turns } = await this.nodes.document<{ turns: Turn[] }>({ path }, this.#limit(options));
+      const page = this.#get(`/history?from=${from}`);
+      const { turns } = await this.nodes.document<{ turns: Turn[] }>(page, this.#limit(options));
       const last = turns.at(-1);
       if (!last) return;
       from = last.position + 1;
@@ -86,8 +93,8 @@ export class Actor<T extends ActorType = ActorType> {
    */
   async *watch({ from, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
     for (;;) {
-      const path = `${this.#path}/watch${from === undefined ? "" : `?from=${from}`}`;
-      const stream = await this.nodes.stream({ path }, this.#limit(options));
+      const request = this.#get(`/watch${from === undefined ? "" : `?from=${from}`}`);
+      const stream = await this.nodes.stream(request, this.#limit(options));
       for await (const { id, event, data = "" } of events(stream)) {
         if (id) from = Number(id) + 1; // the first has nothing else, and says where "now" is
         if (event === "turn") yield JSON.parse(data);
@@ -96,6 +103,10 @@ export class Actor<T extends ActorType = ActorType> {
       }
       await sleep(firstPauseMs * (1 + 3 * Math.random()), options.signal);
     }
+  }
+
+  #get(view: string): ActorRequest {
+    return { path: this.#path + view, slice: this.#slice };
   }
 
   #limit({ timeoutMs = this.timeoutMs, signal }: CallOptions): Limit {
@@ -110,10 +121,13 @@ function segment(text: string): string {
   return encodeURIComponent(text);
 }
 
-/** A header holds bytes, one to a character. HTTP would trim a space at either end, and so make two ids one. */
+/**
+ * A header holds bytes, one to a character. HTTP would trim a space at either end, and so make two ids one. So would
+ * encoding half a surrogate pair, which a batch spells in another way.
+ */
 function headerOf(id: string): string {
-  if (/^ | $|[\x00-\x1f\x7f]/.test(id)) {
-    throw new TypeError(`the id ${JSON.stringify(id)} has a control character, or a space at one end`);
+  if (/^ | $|[\x00-\x1f\x7f\p{Surrogate}]/u.test(id)) {
+    throw new TypeError(`the id ${JSON.stringify(id)} has a control character, half a character, or a space at one end`);
   }
   return String.fromCharCode(...new TextEncoder().encode(id));
 }

@@ -1,10 +1,12 @@
 import { Actor } from "./actor.js";
 import type { ActorType } from "./documents.js";
+import { type Fetch, Node } from "./exchange.js";
 import { Lines } from "./lines.js";
-import { type Fetch, Nodes } from "./nodes.js";
+import { Nodes } from "./nodes.js";
+import { Routes } from "./routes.js";
 
 export interface ClientOptions {
-  /** The nodes to use, or a load balancer before them. */
+  /** Some of the nodes, or a load balancer before them. It finds the others, and uses those that it can reach. */
   urls: readonly string[];
   /** From `keelhaul token add`, or a function that gives the current one. It goes only over HTTPS. */
   token?: string | (() => string);
@@ -33,7 +35,9 @@ export class Client {
       }
     }
     const bases = urls.map((url) => url.replace(/\/+$/, ""));
-    this.#nodes = new Nodes(bases, typeof token === "function" ? token : () => token, fetch, attemptTimeoutMs);
+    const currentToken = typeof token === "function" ? token : () => token;
+    const routes = new Routes(bases, (url) => new Node(url, currentToken, fetch), attemptTimeoutMs);
+    this.#nodes = new Nodes(routes, attemptTimeoutMs);
     this.#lines = new Lines(this.#nodes);
     this.#timeoutMs = timeoutMs;
   }

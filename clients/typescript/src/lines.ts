@@ -6,13 +6,13 @@
 // state than the attempt that was rejected.
 
 import { Blocked, Problem, Unavailable } from "./errors.js";
-import type { Limit, Nodes, Request } from "./nodes.js";
+import type { ActorRequest, Limit, Nodes } from "./nodes.js";
 
 const final = ["refused", "id_reused"]; // these speak for every attempt with the id, and not only for the last
 const longestTimerMs = 2 ** 31 - 1;
 
 /** The request that carries a message. */
-export interface Send extends Request {
+export interface Send extends ActorRequest {
   id: string;
 }
 

@@ -2,7 +2,7 @@
 
 import type { IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
-import type { Fetch } from "./nodes.js";
+import type { Fetch } from "./exchange.js";
 
 /**
  * Returns a `fetch` that trusts a cluster's ca.crt, given as text, and no other authority.

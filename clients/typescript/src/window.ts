@@ -1,4 +1,4 @@
-// Bounds the requests under way, by how long the cluster says that they wait in its queues.
+// Bounds the calls under way to one host, by how long the cluster says that they wait in its queues.
 //
 // These are the rules of the Go client's windows. What the cluster cannot take soon waits here,
 // where it costs the cluster nothing and is not refused.

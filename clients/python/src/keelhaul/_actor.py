@@ -11,8 +11,10 @@ from urllib.parse import quote
 
 from ._documents import Ack, Snapshot, Turn, decode
 from ._errors import Error, Unknown, problem_of
+from ._exchange import BROKEN, Request
+from ._hash import slice_of
 from ._lines import Lines
-from ._nodes import BROKEN, FIRST_PAUSE, RETRYABLE, Nodes, Request
+from ._nodes import FIRST_PAUSE, RETRYABLE, Nodes
 
 # HTTP would trim a space at either end, and so make two ids one.
 _UNFIT_FOR_A_HEADER = re.compile(r"^ | $|[\x00-\x1f\x7f]")
@@ -25,6 +27,7 @@ class Actor:
         self.type, self.key = type, key
         self._nodes, self._lines, self._timeout = nodes, lines, timeout
         self._path = f"/v1/actors/{_segment(type)}/{_segment(key)}"
+        self._slice = slice_of(type, key)
 
     def __repr__(self) -> str:
         return f"<keelhaul.Actor {self.type}/{self.key}>"
@@ -43,11 +46,15 @@ class Actor:
             id = str(uuid.uuid4())
         elif _UNFIT_FOR_A_HEADER.search(id):
             raise ValueError(f"the id {id!r} has a control character, or a space at one end")
+        encoded = json.dumps({} if body is None else body, ensure_ascii=False, allow_nan=False).encode()
+        envelope = json.dumps({"type": self.type, "key": self.key, "message": message, "id": id}).encode()
         request = Request(
             f"{self._path}/{_segment(message)}",
-            json.dumps({} if body is None else body, ensure_ascii=False, allow_nan=False).encode(),
+            encoded,
             {"Idempotency-Key": id.encode(), "Content-Type": b"application/json"},
+            slice=self._slice,
             id=id,
+            entry=b'%b, "body": %b}' % (envelope[:-1], encoded),
         )
         try:
             return decode(Ack, self._lines.send(self._path, request, self._deadline(timeout)))
@@ -66,14 +73,12 @@ class Actor:
 
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""
-        return decode(Snapshot, self._nodes.document(Request(self._path), self._deadline(timeout)))
+        return decode(Snapshot, self._nodes.document(self._get(""), self._deadline(timeout)))
 
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
         """Yield the turns that are still kept, from a position on. The time-out is for each page."""
         while True:
-            page = self._nodes.document(
-                Request(f"{self._path}/history?from={start}"), self._deadline(timeout)
-            )
+            page = self._nodes.document(self._get(f"/history?from={start}"), self._deadline(timeout))
             if not page["turns"]:
                 return
             yield from (decode(Turn, turn) for turn in page["turns"])
@@ -87,9 +92,7 @@ class Actor:
         """
         while True:
             query = "" if start is None else f"?from={start}"
-            connection, response = self._nodes.stream(
-                Request(f"{self._path}/watch{query}"), self._deadline(timeout)
-            )
+            connection, response = self._nodes.stream(self._get(f"/watch{query}"), self._deadline(timeout))
             with closing(connection), response:
                 for event in _events(response):
                     if "id" in event:  # the first has nothing else, and says where "now" is
@@ -101,6 +104,9 @@ class Actor:
                         if problem.code not in RETRYABLE:
                             raise problem
             time.sleep(random.uniform(FIRST_PAUSE, 4 * FIRST_PAUSE))
+
+    def _get(self, view: str) -> Request:
+        return Request(self._path + view, slice=self._slice)
 
     def _deadline(self, timeout: float | None) -> float:
         return time.monotonic() + (self._timeout if timeout is None else timeout)

@@ -3,14 +3,16 @@ import ssl
 from collections.abc import Callable, Sequence
 
 from ._actor import Actor
+from ._exchange import Node
 from ._lines import Lines
 from ._nodes import Nodes
+from ._routes import Routes
 
 
 class Client:
     """A cluster, as seen from this process. Make one, and share it between threads.
 
-    urls: the nodes to use, or a load balancer before them.
+    urls: some of the nodes, or a load balancer before them. It finds the others, and uses those it can reach.
     token: from `keelhaul token add`, or a function that gives the current one. It goes only over HTTPS.
     ca: the path of the cluster's ca.crt, to trust in place of the system's authorities.
     timeout: the seconds for which a call keeps trying, unless it says otherwise. It may be `math.inf`.
@@ -32,7 +34,9 @@ class Client:
         if token and not all(url.startswith("https://") for url in urls):
             raise ValueError("a token is never sent in the clear; use https:// addresses")
         tls = ssl.create_default_context(cafile=ca)
-        self._nodes = Nodes(urls, token if callable(token) else lambda: token, tls, attempt_timeout)
+        current_token = token if callable(token) else lambda: token
+        routes = Routes(urls, lambda url: Node(url, tls, current_token), attempt_timeout)
+        self._nodes = Nodes(routes, attempt_timeout)
         self._lines = Lines(self._nodes)
         self._timeout = timeout
 

@@ -14,7 +14,8 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from ._errors import Blocked, Problem, Unavailable
-from ._nodes import Nodes, Request
+from ._exchange import Request
+from ._nodes import Nodes
 
 FINAL = {"refused", "id_reused"}  # these speak for every attempt with the id, and not only for the last
 

@@ -1,4 +1,4 @@
-"""Bounds the requests under way, by how long the cluster says that they wait in its queues.
+"""Bounds the calls under way to one host, by how long the cluster says that they wait in its queues.
 
 These are the rules of the Go client's windows. What the cluster cannot take soon waits here,
 where it costs the cluster nothing and is not refused.
@@ -29,6 +29,8 @@ class Window:
         answer, if prompt, widens the window.
         """
         with self._lock:
+            if not self._waiting and self._under_way < self._size:
+                return self._admit()
             turn = threading.Condition(self._lock)
             self._waiting.append(turn)
             try:
@@ -36,8 +38,7 @@ class Window:
                     now, wake = time.monotonic(), deadline
                     if self._waiting[0] is turn:
                         if self._under_way < self._size or now >= self._moved + STUCK_AFTER:
-                            self._under_way, self._moved = self._under_way + 1, now
-                            return self._under_way
+                            return self._admit()
                         wake = min(wake, self._moved + STUCK_AFTER)
                     if now >= deadline:
                         return None
@@ -57,6 +58,10 @@ class Window:
                 fits = max(int(under_way * TARGET / min(max(waited, TARGET / 2), 2 * TARGET)), LEAST)
                 self._size = min(self._size, fits) if waited > TARGET else max(self._size, fits)
             self._wake()
+
+    def _admit(self) -> int:
+        self._under_way, self._moved = self._under_way + 1, time.monotonic()
+        return self._under_way
 
     def _wake(self) -> None:
         if self._waiting:

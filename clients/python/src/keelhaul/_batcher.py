@@ -1,0 +1,131 @@
+"""Gathers concurrent sends into one POST /v1/batch.
+
+Requests are spaced by GAP for each one that is still under way, and the sends that come meanwhile share the
+next. So an idle client waits for nothing, batches grow with the load, and a silent node gets few connections.
+The first sender of a batch posts it for all, so there is no thread of ours.
+
+A batch is answered only when its slowest send is. So the node gets little time for it, after which it answers
+the rest and gives that one a 503.
+"""
+
+import math
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.client import HTTPException
+from typing import Any
+
+from ._errors import problem_of
+from ._exchange import ANSWER_WITHIN, BROKEN, Answer, Node, Rejected, Request
+
+GAP = 0.001  # seconds
+MAX_SENDS, FULL_BYTES = 500, 512 << 10  # the send that crosses the second is the last
+LARGEST_ENTRY = 64 << 10  # bytes; a larger send gains nothing from company
+
+
+class _Batch:
+    def __init__(self) -> None:
+        self.entries: list[bytes] = []
+        self.size = 0
+        self.patience = math.inf  # the least of its senders'
+        self.request = Request("/v1/batch", headers={"Content-Type": b"application/json"})
+        self.done = threading.Event()
+        self.outcome: Answer | Exception | None = None  # none if each send must go alone
+
+
+class Batcher:
+    """The sends that go by one node to one host."""
+
+    def __init__(self, node: Node, least_time: float, most_time: float) -> None:
+        """The times are the bounds of what the node is given for a batch."""
+        self._node, self._least_time, self._most_time = node, least_time, most_time
+        self._changed = threading.Condition(threading.Lock())
+        self._gathering: _Batch | None = None
+        self._under_way = 0
+        self._left = 0.0  # when the latest request did
+        self._took = 0.0  # the latest batch, so that a far or busy node is given longer
+
+    def send(self, request: Request, patience: float, deadline: float) -> Answer:
+        """Make one attempt, with the same outcomes as `Node.fetch`."""
+        answer_within = min(max(self._least_time, 8 * self._took), self._most_time)
+        if len(request.entry) > LARGEST_ENTRY or patience * ANSWER_WITHIN < answer_within:
+            return self._node.fetch(request, patience)  # one in a hurry cannot wait for others
+
+        was_uncertain, request.uncertain = request.uncertain, True  # once it joins, it cannot be taken back
+        batch, index = self._join(request.entry, patience)
+        if index == 0:
+            with self._turn(batch):
+                if len(batch.entries) == 1:
+                    request.uncertain = was_uncertain
+                    return self._node.fetch(request, patience)
+                batch.outcome = self._post(batch, answer_within)
+        elif not batch.done.wait(min(deadline - time.monotonic(), threading.TIMEOUT_MAX)):
+            raise TimeoutError("timed out")
+
+        if not isinstance(batch.outcome, Answer):
+            request.uncertain = was_uncertain or batch.request.uncertain
+            if batch.outcome is None:
+                return self._node.fetch(request, min(patience, max(deadline - time.monotonic(), 0.001)))
+            raise batch.outcome
+        results, waited, retry_after = batch.outcome
+        result = results[index]
+        if result["status"] == 200:
+            return Answer(result, waited, 0)
+        rejected = Rejected(result["status"], problem_of(result), retry_after)
+        request.uncertain = was_uncertain or rejected.uncertain
+        raise rejected
+
+    def _join(self, entry: bytes, patience: float) -> tuple[_Batch, int]:
+        with self._changed:
+            batch = self._gathering = self._gathering or _Batch()
+            batch.entries.append(entry)
+            batch.size, batch.patience = batch.size + len(entry), min(batch.patience, patience)
+            if len(batch.entries) == MAX_SENDS or batch.size >= FULL_BYTES:
+                self._gathering = None
+                self._changed.notify_all()
+            return batch, len(batch.entries) - 1
+
+    @contextmanager
+    def _turn(self, batch: _Batch) -> Iterator[None]:
+        """Wait until a batch is full or due, and count it as under way. However that ends, its senders wake."""
+        try:
+            with self._changed:
+                try:
+                    while self._gathering is batch and (wait := self._due() - time.monotonic()) > 0:
+                        self._changed.wait(wait)
+                finally:
+                    if self._gathering is batch:
+                        self._gathering = None
+                    self._under_way, self._left = self._under_way + 1, time.monotonic()
+            yield
+        finally:
+            with self._changed:
+                self._under_way -= 1
+                self._changed.notify_all()
+            batch.done.set()
+
+    def _due(self) -> float:
+        return self._left + GAP * self._under_way
+
+    def _post(self, batch: _Batch, answer_within: float) -> Answer | Exception | None:
+        batch.request.body, began = b'{"sends":[%b]}' % b",".join(batch.entries), time.monotonic()
+        try:
+            document, waited, retry_after = self._node.fetch(batch.request, batch.patience, answer_within)
+            results = _results(document, len(batch.entries))
+        except Rejected as rejected:
+            # A verdict on the whole, such as a proxy's that allows no batches, may not hold for each send.
+            return None if rejected.status < 500 and rejected.status != 429 else rejected
+        except BROKEN as broken:
+            return broken
+        statuses = {result["status"] for result in results}
+        if 503 not in statuses or len(statuses) == 1:  # otherwise it took as long as a stuck actor made it
+            self._took = time.monotonic() - began
+        return Answer(results, math.inf if 429 in statuses else waited, retry_after)
+
+
+def _results(document: Any, count: int) -> list[Any]:
+    results = document.get("results") if isinstance(document, dict) else None
+    if not isinstance(results, list) or len(results) != count:
+        raise HTTPException(f"a batch of {count} sends did not get as many results")
+    return results

@@ -1,0 +1,142 @@
+"""One attempt at one node."""
+
+import json
+import ssl
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import Any, NamedTuple
+from urllib.parse import urlsplit
+
+from ._errors import Problem, problem_of
+
+ANSWER_WITHIN = 0.75  # of our patience. A node is told so, and then silence means that it is lost.
+LONGEST_RETRY_AFTER = 60  # seconds
+LONGEST_IDLE = 30  # seconds, well short of when a node hangs up
+MAX_IDLE_CONNECTIONS = 32  # to each node
+BROKEN = (OSError, HTTPException, json.JSONDecodeError)  # no answer, or not a node's
+
+
+@dataclass
+class Request:
+    """A request, over all its attempts."""
+
+    path: str
+    body: bytes | None = None
+    headers: dict[str, bytes] = field(default_factory=dict)
+    slice: int = 0  # of the actor
+    id: str = ""  # of the message, if it is a send
+    entry: bytes = b""  # that send, as a batch would hold it
+    uncertain: bool = False  # an attempt may have been applied, or may yet be
+
+
+class Answer(NamedTuple):
+    """A 200, with what its headers say of the node's load, in seconds."""
+
+    document: Any
+    waited: float
+    retry_after: float
+
+
+class Rejected(Exception):
+    """An answer other than 200, from a node or from a proxy before it."""
+
+    def __init__(self, status: int, failure: Exception, retry_after: float) -> None:
+        self.status, self.failure = status, failure
+        self.uncertain = status == 503 or not isinstance(failure, Problem)
+        # One node's 503 is no reason to keep away from the others.
+        self.retry_after = retry_after if status == 429 or not isinstance(failure, Problem) else 0
+
+
+class Node:
+    """One address, and the connections to it that are kept for the next request."""
+
+    def __init__(self, url: str, tls: ssl.SSLContext, token: Callable[[], str | None]) -> None:
+        self.url = urlsplit(url)
+        if self.url.scheme not in ("http", "https") or not self.url.hostname:
+            raise ValueError(f"{url!r} is not a node's address; write it like https://10.0.0.1:7700")
+        self.max_idle = MAX_IDLE_CONNECTIONS
+        self._tls, self._token = tls, token
+        self._lock = threading.Lock()
+        self._idle: list[HTTPConnection] = []
+        self._last_used = 0.0
+
+    def fetch(self, request: Request, patience: float, answer_within: float | None = None) -> Answer:
+        """Make one attempt, and read all of its answer."""
+        connection, response = self.open(request, patience, answer_within or patience * ANSWER_WITHIN)
+        try:
+            document = json.loads(response.read())
+        except BaseException:
+            connection.close()
+            raise
+        self._keep(connection)
+        return Answer(document, _number(response, "Keelhaul-Queue-Ms") / 1000, _retry_after(response))
+
+    def open(
+        self, request: Request, patience: float, answer_within: float
+    ) -> tuple[HTTPConnection, HTTPResponse]:
+        """Make one attempt, as far as the headers of a 200."""
+        headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
+        if token := self._token():
+            headers["Authorization"] = b"Bearer " + token.strip().encode()
+        connection = self._connect(patience)
+        try:
+            was_uncertain, request.uncertain = request.uncertain, True
+            method = "GET" if request.body is None else "POST"
+            connection.request(method, self.url.path.rstrip("/") + request.path, request.body, headers)
+            response = connection.getresponse()
+            if response.status == 200:
+                return connection, response
+            rejected = Rejected(response.status, _failure(response), _retry_after(response))
+        except BaseException:
+            connection.close()
+            raise
+        self._keep(connection)
+        request.uncertain = was_uncertain or rejected.uncertain
+        raise rejected
+
+    def close(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.pop().close()
+
+    def _connect(self, patience: float) -> HTTPConnection:
+        if time.monotonic() > self._last_used + LONGEST_IDLE:
+            self.close()
+        with self._lock:
+            connection = self._idle.pop() if self._idle else None
+        if connection is not None:
+            connection.sock.settimeout(patience)
+            return connection
+        if self.url.scheme == "https":
+            connection = HTTPSConnection(self.url.netloc, timeout=patience, context=self._tls)
+        else:
+            connection = HTTPConnection(self.url.netloc, timeout=patience)
+        connection.connect()
+        return connection
+
+    def _keep(self, connection: HTTPConnection) -> None:
+        with self._lock:
+            self._last_used = time.monotonic()
+            if connection.sock is not None and len(self._idle) < self.max_idle:
+                self._idle.append(connection)
+                return
+        connection.close()
+
+
+def _failure(response: HTTPResponse) -> Exception:
+    try:
+        return problem_of(json.loads(response.read()))
+    except (ValueError, KeyError, TypeError):
+        return HTTPException(f"got {response.status} {response.reason}, and not from a Keelhaul node")
+
+
+def _retry_after(response: HTTPResponse) -> int:
+    return min(_number(response, "Retry-After"), LONGEST_RETRY_AFTER)
+
+
+def _number(response: HTTPResponse, header: str) -> int:
+    text = response.getheader(header, "")
+    return int(text) if text.isdecimal() else 0

@@ -1,0 +1,156 @@
+"""Knows each actor's host, and which nodes can be reached from here.
+
+All of it may be wrong at no cost but time, since every node answers for every actor. So no call waits for it:
+calls start short-lived threads that fetch the table and probe nodes, and meanwhile use what is known.
+"""
+
+import random
+import threading
+import time
+from bisect import bisect_right
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from ._batcher import Batcher
+from ._exchange import MAX_IDLE_CONNECTIONS, Node, Request
+from ._window import Window
+
+# A table is fetched when it is this old, and has had so many uses or one for each of its shards.
+# To a client that makes fewer calls, it would cost more than it saves.
+TABLE_LIFE, TABLE_USES = 5.0, 32
+FIRST_PROBE_GAP, LONGEST_PROBE_GAP = 0.5, 30.0  # seconds
+MAX_PROBES = 8  # at once: behind a load balancer, every one may hang
+IDLE_CONNECTIONS = 512  # to share among the hosts, since a process may often open only 1,024 files
+
+_STANDING = "/v1/cluster?brief=true"
+
+
+@dataclass
+class Host:
+    """What is bound for one host, by whichever node. Kept apart, a dead host holds up only its own actors."""
+
+    node: Node | None = None
+    window: Window = field(default_factory=Window)
+    batchers: dict[tuple[Node, bool], Batcher] = field(default_factory=dict)  # by node, and whether of retries
+
+
+@dataclass
+class _Down:
+    """A node that gets no calls until it passes a probe."""
+
+    next_probe: float = 0.0
+    gap: float = FIRST_PROBE_GAP
+
+
+class Routes:
+    def __init__(self, urls: Sequence[str], new_node: Callable[[str], Node], patience: float) -> None:
+        self._new_node, self._patience = new_node, patience
+        # Shuffled, so that clients spread out.
+        self._seeds = {url.rstrip("/"): new_node(url) for url in random.sample(urls, len(urls))}
+        secure = any(node.url.scheme == "https" for node in self._seeds.values())
+        self._schemes = ("https://",) if secure else ("https://", "http://")
+        self._probes = threading.Semaphore(MAX_PROBES)
+
+        self._lock = threading.Lock()
+        self._cluster = ""  # its id, once there is a table
+        self._nodes = dict(self._seeds)  # by URL, the seeds first
+        self._down: dict[Node, _Down] = {}
+        self._starts, self._hosts = [0], [Host()]  # of each shard; at first, one stands for all
+        self._named: dict[str, Host] = {}
+        self._uses, self._next_fetch = 0, 0.0
+
+    def host(self, slice: int) -> Host:
+        """Look a slice up, and have the table fetched if it is due."""
+        with self._lock:
+            self._uses += 1
+            if self._uses >= max(TABLE_USES, len(self._starts)) and time.monotonic() >= self._next_fetch:
+                self._uses, self._next_fetch = 0, time.monotonic() + TABLE_LIFE
+                node = next(self._candidates(None))
+                _in_background(lambda: self._fetch(node))
+            return self._hosts[bisect_right(self._starts, slice) - 1]
+
+    def choose(self, host: Host, tried: set[Node]) -> Node:
+        """Return the best node that a call has not tried. When it has tried all, it begins again."""
+        with self._lock:
+            for node in self._candidates(host.node):
+                if node not in tried:
+                    return node
+            tried.clear()
+            return next(self._candidates(host.node))
+
+    def answered(self, node: Node) -> None:
+        with self._lock:
+            self._down.pop(node, None)
+
+    def lost(self, node: Node) -> None:
+        """Keep calls from a node, so that a paused one costs each of them one time-out at most."""
+        with self._lock:
+            self._down.setdefault(node, _Down(time.monotonic() + FIRST_PROBE_GAP))
+        node.close()  # its other connections are likely to be dead too
+
+    def close(self) -> None:
+        for node in self._nodes.values():
+            node.close()
+
+    def _candidates(self, host: Node | None) -> Iterator[Node]:
+        """Yield the nodes to use, the best first, and at least one."""
+        if host and self._usable(host):
+            yield host
+        yield from filter(self._usable, self._seeds.values())
+        up = [node for node in self._nodes.values() if node not in self._down]
+        yield from up
+        if not up or not self._cluster:  # then only a call can find out that a seed is back
+            for node in self._nodes.values():
+                self._usable(node)  # for the probe: the seeds may be gone for good
+            yield from random.sample(list(self._seeds.values()), len(self._seeds))
+
+    def _usable(self, node: Node) -> bool:
+        """Say whether a node is up, and have it probed if it is not."""
+        down = self._down.get(node)
+        if down and self._cluster and time.monotonic() >= down.next_probe:
+            if self._probes.acquire(blocking=False):
+                down.next_probe = time.monotonic() + down.gap * random.uniform(1, 1.5)
+                down.gap = min(2 * down.gap, LONGEST_PROBE_GAP)
+                _in_background(lambda: self._probe(node))
+        return down is None
+
+    def _probe(self, node: Node) -> None:
+        with suppress(Exception):  # whatever went wrong, it stays down
+            standing = node.fetch(Request(_STANDING), self._patience).document
+            if standing["id"] == self._cluster and standing["in_majority"] and not standing.get("waiting"):
+                self.answered(node)
+        self._probes.release()
+
+    def _fetch(self, node: Node) -> None:
+        try:
+            cluster = node.fetch(Request(_STANDING), self._patience).document["id"]
+            table = node.fetch(Request("/v1/cluster/routes"), self._patience).document
+            if shards := [(shard["start"], shard["host"]) for shard in table["shards"]]:
+                self._adopt(cluster, table["urls"], shards)
+        except Exception:  # the old table will do, and another node is asked next time
+            self.lost(node)
+
+    def _adopt(self, cluster: str, urls: dict[str, str], shards: list[tuple[int, str]]) -> None:
+        urls = {name: url.rstrip("/") for name, url in urls.items() if url.startswith(self._schemes)}
+        with self._lock:
+            old = self._nodes
+            nodes = self._seeds | {url: old.get(url) or self._new_node(url) for url in urls.values()}
+            for url in nodes.keys() - old.keys():
+                self._down[nodes[url]] = _Down()  # from here, it may lead nowhere, or to another cluster
+            for url in old.keys() - nodes.keys():
+                self._down.pop(old[url], None)
+                old[url].close()
+            for url in nodes.keys() - self._seeds.keys():
+                nodes[url].max_idle = min(max(IDLE_CONNECTIONS // len(nodes), 2), MAX_IDLE_CONNECTIONS)
+
+            named = {name: self._named.get(name) or Host() for name in {name for _, name in shards}}
+            for name, host in named.items():
+                host.node = nodes[urls[name]] if name in urls else None
+            self._cluster, self._nodes, self._named = cluster, nodes, named
+            self._starts, self._hosts = [start for start, _ in shards], [named[name] for _, name in shards]
+
+
+def _in_background(task: Callable[[], None]) -> None:
+    with suppress(RuntimeError):  # no thread can start while the interpreter exits
+        threading.Thread(target=task, name="keelhaul-routes", daemon=True).start()

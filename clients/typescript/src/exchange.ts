@@ -1,0 +1,130 @@
+// One attempt at one node.
+
+import { Problem, problemOf } from "./errors.js";
+
+/** A node is told to answer in this much of our patience, and then silence means that it is lost. */
+export const answerWithin = 0.75;
+const longestRetryAfterMs = 60_000;
+
+/** As much of `fetch` as the client uses. */
+export type Fetch = (
+  url: string,
+  init: { method: string; headers: Record<string, string>; body?: string; signal: AbortSignal },
+) => Promise<Response>;
+
+/** A request, over all its attempts. */
+export interface Request {
+  path: string;
+  body?: string;
+  headers?: Record<string, string>;
+  /** An attempt may have been applied, or may yet be. */
+  uncertain?: boolean;
+}
+
+/** How long one attempt may take. */
+export interface Patience {
+  /** For which the node may stay silent. */
+  ms: number;
+  /** What the node is told, in place of the usual share of that. */
+  answerWithinMs?: number;
+  signal?: AbortSignal;
+}
+
+/** A 200, with what its headers say of the node's load. */
+export interface Answer<T> {
+  body: T;
+  waitedMs: number;
+  retryAfterMs: number;
+}
+
+/** An answer other than 200, from a node or from a proxy before it. */
+export class Rejected {
+  readonly failure: Error;
+  readonly uncertain: boolean;
+  readonly retryAfterMs: number;
+
+  constructor(
+    readonly status: number,
+    text: string,
+    retryAfterMs: number,
+  ) {
+    this.failure = problemOf(text) ?? new Error(`got ${status}, and not from a Keelhaul node`);
+    this.uncertain = status === 503 || !(this.failure instanceof Problem);
+    // One node's 503 is no reason to keep away from the others.
+    this.retryAfterMs = status === 429 || !(this.failure instanceof Problem) ? retryAfterMs : 0;
+  }
+}
+
+/** One address. */
+export class Node {
+  constructor(
+    readonly url: string,
+    private readonly token: () => string | undefined,
+    private readonly fetch: Fetch,
+  ) {}
+
+  /** Makes one attempt, and reads all of its answer. */
+  async document<T>(request: Request, patience: Patience): Promise<Answer<T>> {
+    const answer = await this.open(request, patience);
+    return { ...answer, body: JSON.parse(await whole(answer.body)) };
+  }
+
+  /** Makes one attempt, as far as the headers of a 200. */
+  async open(
+    request: Request,
+    { ms, answerWithinMs = answerWithin * ms, signal }: Patience,
+  ): Promise<Answer<AsyncIterable<string>>> {
+    const headers: Record<string, string> = { ...request.headers };
+    headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
+    const token = this.token();
+    if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
+
+    const attempt = new AbortController();
+    const patiently = async <T>(step: Promise<T>): Promise<T> => {
+      const abort = () => attempt.abort(new Error(`${this.url} stayed silent for too long`));
+      const watchdog = setTimeout(abort, ms);
+      signal?.addEventListener("abort", abort);
+      if (signal?.aborted) abort();
+      try {
+        return await step;
+      } finally {
+        clearTimeout(watchdog);
+        signal?.removeEventListener("abort", abort);
+      }
+    };
+
+    // fetch does not say whether a request that failed had left, so we assume that it had.
+    const wasUncertain = request.uncertain;
+    request.uncertain = true;
+    const { fetch } = this; // a browser's refuses to be called as a method
+    const method = request.body === undefined ? "GET" : "POST";
+    const response = await patiently(
+      fetch(this.url + request.path, { method, headers, body: request.body, signal: attempt.signal }),
+    );
+
+    async function* body(): AsyncGenerator<string> {
+      if (!response.body) return;
+      const reader = response.body.getReader();
+      const decoder = new TextDecoder();
+      try {
+        for (let chunk; !(chunk = await patiently(reader.read())).done; ) {
+          yield decoder.decode(chunk.value, { stream: true });
+        }
+      } finally {
+        reader.cancel().catch(() => {}); // hangs up, if the caller has stopped early
+      }
+    }
+    const number = (header: string) => Number(response.headers.get(header)) || 0;
+    const retryAfterMs = Math.min(1000 * number("Retry-After"), longestRetryAfterMs);
+    if (response.status === 200) return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs };
+    const rejected = new Rejected(response.status, await whole(body()), retryAfterMs);
+    request.uncertain = wasUncertain || rejected.uncertain;
+    throw rejected;
+  }
+}
+
+async function whole(chunks: AsyncIterable<string>): Promise<string> {
+  let text = "";
+  for await (const chunk of chunks) text += chunk;
+  return text;
+}
