@@ -1,5 +1,5 @@
 // Package clients_test runs the Python and TypeScript clients: their own tests,
-// and then a program in each language against a cluster whose nodes are killed.
+// and then programs in each language against clusters whose nodes fail.
 package clients_test
 
 import (
@@ -36,6 +36,7 @@ func TestPython(t *testing.T) {
 	}
 	run(t, python("-m", "unittest", "discover", "-s", "tests"))
 	killNodesUnder(t, python("tests/under_faults.py"))
+	failHostsUnder(t, func() *exec.Cmd { return python("tests/many_actors.py") })
 }
 
 func TestTypeScript(t *testing.T) {
@@ -53,13 +54,15 @@ func TestTypeScript(t *testing.T) {
 	tests.Dir, program.Dir = dir, dir
 	run(t, tests)
 	killNodesUnder(t, program)
+	failHostsUnder(t, func() *exec.Cmd { return exec.Command("node", filepath.Join(dir, "build/many_actors.js")) })
 }
 
 // workspace copies parts of a client to a folder where it may leave files. That
 // also tells Go's test cache what the test depends on.
 func workspace(t *testing.T, client string, parts ...string) string {
-	dir := t.TempDir()
-	for _, part := range parts {
+	dir := filepath.Join(t.TempDir(), client)
+	must.Do(t, os.Mkdir(dir, 0o700))
+	for _, part := range append(parts, "../testdata") {
 		from, to := filepath.Join("../../clients", client, part), filepath.Join(dir, part)
 		if data, err := os.ReadFile(from); err == nil {
 			must.Do(t, os.WriteFile(to, data, 0o600))
@@ -70,14 +73,27 @@ func workspace(t *testing.T, client string, parts ...string) string {
 	return dir
 }
 
-// killNodesUnder kills every node in turn, so whichever the program is using. The
-// program checks its own answers, and prints an actor's key for each turn.
+// killNodesUnder kills every node in turn, so whichever the program is using.
 func killNodesUnder(t *testing.T, program *exec.Cmd) {
 	c := clustertest.Start(t, cluster.Config{Secure: true})
 	program.Args = append(program.Args, c.Keys.Path(keys.CAFile), c.Keys.Path(keys.AdminTokenFile))
 	for _, n := range c.Nodes {
 		program.Args = append(program.Args, n.URL)
 	}
+	during(t, program, actors, func(ctx context.Context, turns *tally) {
+		for _, n := range c.Nodes {
+			turns.await(ctx, t, "before "+n.Name+" was killed")
+			n.Kill()
+			turns.await(ctx, t, "while "+n.Name+" was dead")
+			must.Do(t, n.Start())
+			must.Do(t, c.AwaitWhole(ctx))
+		}
+	})
+}
+
+// during runs a program for as long as the faults take. The program checks its own
+// answers, and prints an actor's key for each turn.
+func during(t *testing.T, program *exec.Cmd, actors int, faults func(context.Context, *tally)) {
 	program.Stderr = t.Output()
 	stdin, err := program.StdinPipe()
 	must.Do(t, err)
@@ -87,7 +103,7 @@ func killNodesUnder(t *testing.T, program *exec.Cmd) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	context.AfterFunc(ctx, func() { _ = program.Process.Kill() })
-	var turns tally
+	turns := tally{actors: actors}
 	var reader sync.WaitGroup
 	reader.Go(func() {
 		turns.count(stdout)
@@ -99,19 +115,15 @@ func killNodesUnder(t *testing.T, program *exec.Cmd) {
 	defer reader.Wait()
 	defer cancel()
 
-	for _, n := range c.Nodes {
-		turns.await(ctx, t, "before "+n.Name+" was killed")
-		n.Kill()
-		turns.await(ctx, t, "while "+n.Name+" was dead")
-		must.Do(t, n.Start())
-		must.Do(t, c.AwaitWhole(ctx))
-	}
+	faults(ctx, &turns)
 	must.Do(t, stdin.Close())
 	reader.Wait()
 }
 
 // tally counts each actor's turns since the last await.
 type tally struct {
+	actors int
+
 	mu    sync.Mutex
 	turns map[string]int
 }
@@ -131,10 +143,10 @@ func (y *tally) await(ctx context.Context, t *testing.T, when string) {
 	y.mu.Lock()
 	y.turns = map[string]int{}
 	y.mu.Unlock()
-	for moving := 0; moving < actors; {
+	for moving := 0; moving < y.actors; {
 		select {
 		case <-ctx.Done():
-			t.Fatalf("only %d of %d actors made progress %s", moving, actors, when)
+			t.Fatalf("only %d of %d actors made progress %s", moving, y.actors, when)
 		case <-time.After(20 * time.Millisecond):
 		}
 		y.mu.Lock()
