@@ -78,12 +78,13 @@ export class Nodes {
     return retry ? batchers.retries : batchers.first;
   }
 
-  async #persist<T>({ slice }: ActorRequest, { deadline, signal }: Limit, attempt: Attempt<T>): Promise<T> {
+  async #persist<T>(request: ActorRequest, { deadline, signal }: Limit, attempt: Attempt<T>): Promise<T> {
     const tried = new Set<Node>();
     let handlerFailures = 0;
-    for (let retry = false, longest = firstPauseMs; ; retry = true, longest = Math.min(2 * longest, longestPauseMs)) {
+    let retry = request.uncertain ?? false; // an earlier call may have left it in doubt
+    for (let longest = firstPauseMs; ; longest = Math.min(2 * longest, longestPauseMs)) {
       signal?.throwIfAborted();
-      const host = this.routes.host(slice);
+      const host = this.routes.host(request.slice);
       let node!: Node;
       let failure: unknown;
       let least = longest / 2;
@@ -103,6 +104,7 @@ export class Nodes {
       if (failure instanceof Unavailable) throw failure; // which is no node's fault
       if (!(failure instanceof Problem) || failure.code === "minority") this.routes.lost(node);
       tried.add(node);
+      retry = true;
       const pause = least * (1 + Math.random()); // callers that were refused together must not return together
       if (performance.now() + pause >= deadline) {
         throw new Unavailable(`gave up on ${node.url} and the rest: ${failure}`, { cause: failure });

@@ -26,7 +26,7 @@ class _Call:
     def __init__(self, routes: Routes, request: Request) -> None:
         self._routes, self._slice = routes, request.slice
         self.tried: set[Node] = set()
-        self.retry = False
+        self.retry = request.uncertain  # an earlier call may have left it in doubt
 
     def host(self) -> Host:
         return self._routes.host(self._slice)
