@@ -1,0 +1,193 @@
+"""Finding hosts and batching, against servers that play a cluster."""
+
+import json
+import threading
+import time
+import unittest
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from typing import Any
+from unittest import mock
+
+import keelhaul
+from keelhaul._exchange import Node
+from keelhaul._hash import slice_of
+from keelhaul._routes import Routes
+
+Reply = tuple[int, Any]
+
+
+def ack(id: str) -> dict[str, Any]:
+    return {"status": 200, "position": 1, "token": 1, "duplicate": False, "reply": id}
+
+
+def problem(status: int, code: str) -> dict[str, Any]:
+    return {"status": status, "code": code, "detail": ""}
+
+
+class FakeNode(ThreadingHTTPServer):
+    """Acknowledges each id, unless a test says otherwise. It holds the id "held" until the gate opens."""
+
+    request_queue_size = 128
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.cluster, self.probes = "ours", 0
+        self.table: Any = {"urls": {}, "shards": []}
+        self.requests: list[tuple[list[str], int]] = []  # the ids of each, and the time that it was given
+        self.reads = 0
+        self.gate = threading.Event()
+        self.results: dict[str, list[dict[str, Any]]] = {}  # for an id's first attempts
+        self.batch_replies: list[Reply] = []  # for the first batches
+
+    def result(self, id: str) -> dict[str, Any]:
+        if id == "held":
+            self.gate.wait()
+        return self.results[id].pop(0) if self.results.get(id) else ack(id)
+
+
+class Handler(BaseHTTPRequestHandler):
+    server: FakeNode
+
+    def do_GET(self) -> None:
+        if self.path == "/v1/cluster/routes":
+            self.reply(200, self.server.table)
+        elif self.path.startswith("/v1/cluster"):
+            self.server.probes += 1
+            self.reply(200, {"id": self.server.cluster, "in_majority": True})
+        else:
+            self.server.reads += 1
+            self.reply(200, {"position": 1, "state": self.server.url})
+
+    def do_POST(self) -> None:
+        node, batch = self.server, self.path == "/v1/batch"
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        ids = [send["id"] for send in body["sends"]] if batch else [self.headers["Idempotency-Key"]]
+        node.requests.append((ids, int(self.headers["Keelhaul-Timeout-Ms"])))
+        if batch and node.batch_replies:
+            return self.reply(*node.batch_replies.pop(0))
+        results = [node.result(id) for id in ids]
+        self.reply(*((200, {"results": results}) if batch else (results[0]["status"], results[0])))
+
+    def reply(self, status: int, document: Any) -> None:
+        self.send_response(status)
+        self.send_header("Retry-After", "60" if status in (200, 429) else "0")
+        self.end_headers()
+        self.wfile.write(json.dumps(document).encode())
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+def until(holds: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not holds():
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.002)
+
+
+def table(*urls: str) -> Any:
+    """Give each node an equal range of slices."""
+    shards = [{"start": i * 2**14 // len(urls), "host": f"n{i}"} for i in range(len(urls))]
+    return {"urls": {f"n{i}": url for i, url in enumerate(urls)}, "shards": shards}
+
+
+LOW, HIGH = "a", "b"  # keys of the type "t", in the two halves of the slices
+
+
+class HostsTest(unittest.TestCase):
+    def node(self) -> FakeNode:
+        node = FakeNode()
+        threading.Thread(target=node.serve_forever, args=(0.01,)).start()
+        self.addCleanup(node.server_close)
+        self.addCleanup(node.shutdown)
+        return node
+
+    def together(self, node: FakeNode, ids: str, body: Any = None) -> list[Future[keelhaul.Ack]]:
+        """Send each id to an actor of its own while a request is under way, so that they gather."""
+        client = keelhaul.Client(node.url, attempt_timeout=20)
+        with (
+            mock.patch("keelhaul._batcher.GAP", 3600),
+            mock.patch("keelhaul._batcher.MAX_SENDS", len(ids)),
+            ThreadPoolExecutor(1 + len(ids)) as pool,
+        ):
+            try:
+                pool.submit(client.actor("t", "held").send, "m", id="held")
+                until(lambda: node.requests)
+                sends = [pool.submit(client.actor("t", id).send, "m", body, id=id) for id in ids]
+                until(lambda: all(send.done() for send in sends))
+            finally:
+                node.gate.set()
+        return sends
+
+    def test_the_hash_is_the_nodes(self) -> None:
+        for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):
+            self.assertEqual(slice_of(vector["type"], vector["key"]), vector["slice"], vector)
+        self.assertTrue(slice_of("t", LOW) < 2**13 <= slice_of("t", HIGH))
+
+    def test_calls_find_the_host_and_follow_it(self) -> None:
+        seed, other = self.node(), self.node()
+        seed.table = table(seed.url, other.url)
+        client = keelhaul.Client(seed.url, attempt_timeout=20)
+        low, high = client.actor("t", LOW), client.actor("t", HIGH)
+        with mock.patch("keelhaul._routes.TABLE_LIFE", 0):
+            until(lambda: high.read().state == other.url)
+            low.send("m", id="low")
+            high.send("m", id="high")
+            self.assertEqual((seed.requests, other.requests), ([(["low"], 15000)], [(["high"], 15000)]))
+
+            other.results["next"] = [problem(503, "unavailable")]
+            high.send("m", id="next")
+            self.assertEqual((other.requests[-1][0], seed.requests[-1][0]), (["next"], ["next"]))
+
+            seed.table = table(other.url, seed.url)
+            until(lambda: (low.read().state, high.read().state) == (other.url, seed.url))
+
+    def test_no_call_goes_to_another_cluster(self) -> None:
+        seed, stranger = self.node(), self.node()
+        seed.table, stranger.cluster = table(stranger.url), "theirs"
+        actor = keelhaul.Client(seed.url, attempt_timeout=20).actor("t", "k")
+        until(lambda: actor.send("m") and actor.read() and stranger.probes >= 2)
+        self.assertEqual((stranger.requests, stranger.reads), ([], 0))
+
+    def test_a_table_cannot_lead_away_from_https(self) -> None:
+        routes = Routes(["https://seed"], lambda url: Node(url, mock.Mock(), lambda: "secret"), 1)
+        routes._adopt("ours", {"n0": "http://plain"}, [(0, "n0")])
+        self.assertIsNone(routes.host(0).node)
+
+    def test_each_send_of_a_batch_has_its_own_outcome(self) -> None:
+        node = self.node()
+        node.results = {
+            "b": [problem(422, "refused")],
+            "c": [problem(429, "overloaded")],
+            "d": [problem(503, "unavailable"), problem(403, "forbidden")],
+        }
+        a, b, c, d = self.together(node, "abcd")
+        self.assertEqual(a.result().reply, "a")
+        errors = [type(send.exception()) for send in (b, c, d)]
+        self.assertEqual(errors, [keelhaul.Refused, keelhaul.Unavailable, keelhaul.Unknown])
+        # The batch had little time, so that a stuck actor could not hold it up, and the retry had all.
+        requests = [(sorted(ids), ms) for ids, ms in node.requests[1:]]
+        self.assertEqual(requests, [(list("abcd"), 500), (["d"], 15000)])
+
+    def test_a_batch_that_fails_as_a_whole(self) -> None:
+        for reply, error in [
+            ((429, problem(429, "overloaded")), keelhaul.Unavailable),
+            ((413, problem(413, "too_large")), keelhaul.Problem),  # each then goes alone, and is forbidden
+            ((503, problem(503, "unavailable")), keelhaul.Unknown),
+            ((502, "a proxy's page"), keelhaul.Unknown),
+            ((200, {"results": [ack("a")]}), keelhaul.Unknown),
+        ]:
+            with self.subTest(reply):
+                node = self.node()
+                node.batch_replies, node.results = [reply], {id: [problem(403, "forbidden")] for id in "ab"}
+                self.assertEqual([type(send.exception()) for send in self.together(node, "ab")], [error] * 2)
+
+    def test_a_full_batch_leaves_and_a_large_send_goes_alone(self) -> None:
+        for size, sizes in [(60_000, [9, 9]), (70_000, [1] * 18)]:
+            node = self.node()
+            self.together(node, "abcdefghijklmnopqr", "x" * size)
+            self.assertEqual([len(ids) for ids, _ in node.requests[1:]], sizes)

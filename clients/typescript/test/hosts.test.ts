@@ -1,0 +1,146 @@
+// Finding hosts and batching, against a `fetch` that plays a cluster.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import { Client, type Fetch, Unknown } from "keelhaul";
+import { sliceOf } from "../dist/hash.js";
+
+type Result = { status: number };
+const problem = (status: number, code: string) => ({ status, code, detail: "" });
+const [low, high] = ["a", "b"]; // keys of the type "t", in the two halves of the slices
+
+/** Acknowledges each id, unless a test says otherwise. Only the node "stranger" is of another cluster. */
+class Cluster {
+  /** Each has an equal range of slices. */
+  hosts: string[] = [];
+  readonly urls: string[] = [];
+  readonly requests: { node: string; ids: string; ms: number }[] = [];
+  /** For an id's first attempts. */
+  results: Record<string, Result[]> = {};
+  /** For the first batches. */
+  batchReplies: [number, unknown][] = [];
+  /** What sends wait for. */
+  gate?: Promise<void>;
+  readonly client = new Client({ urls: ["https://seed"], fetch: (...args) => this.#fetch(...args), attemptTimeoutMs: 20_000 });
+
+  send(ids: string, body: unknown = {}) {
+    return [...ids].map((id) => this.client.actor("t", id).send("m", body, { id }));
+  }
+
+  async outcomes(ids: string): Promise<string[]> {
+    return Promise.all(this.send(ids).map((send) => send.then(({ reply }) => reply, (error) => error.name)));
+  }
+
+  async #fetch(...[url, { headers, body }]: Parameters<Fetch>): Promise<Response> {
+    const { origin: node, pathname } = new URL(url);
+    const reply = (status: number, document: unknown) =>
+      Response.json(document, { status, headers: { "Retry-After": [200, 429].includes(status) ? "60" : "0" } });
+    this.urls.push(url);
+    if (pathname === "/v1/cluster") return reply(200, { id: node.endsWith("stranger") ? "b" : "a", in_majority: true });
+    if (pathname === "/v1/cluster/routes") {
+      const shards = this.hosts.map((host, i) => ({ start: (i * 2 ** 14) / this.hosts.length, host }));
+      return reply(200, { urls: Object.fromEntries(this.hosts.map((host) => [host, host])), shards });
+    }
+    if (body === undefined) return reply(200, { position: 1, state: node });
+
+    const batch = pathname === "/v1/batch";
+    const sends: { id: string }[] = batch ? JSON.parse(body).sends : [{ id: headers["Idempotency-Key"] }];
+    this.requests.push({ node, ids: sends.map(({ id }) => id).join(""), ms: Number(headers["Keelhaul-Timeout-Ms"]) });
+    await this.gate;
+    if (batch && this.batchReplies.length > 0) return reply(...this.batchReplies.shift()!);
+    const results = sends.map(({ id }) => this.results[id]?.shift() ?? { status: 200, reply: id });
+    return batch ? reply(200, { results }) : reply(results[0]!.status, results[0]);
+  }
+}
+
+async function until(holds: () => Promise<boolean>) {
+  for (const deadline = performance.now() + 60_000; !(await holds()); await setTimeout(2)) {
+    assert.ok(performance.now() < deadline, "it never happened");
+  }
+}
+
+test("the hash is the nodes'", () => {
+  for (const { type, key, slice } of JSON.parse(readFileSync("../testdata/slices.json", "utf8"))) {
+    assert.equal(sliceOf(type, key), slice, key);
+  }
+  assert.ok(sliceOf("t", low) < 2 ** 13 && sliceOf("t", high) >= 2 ** 13);
+});
+
+test("calls find the host, and follow it", async () => {
+  const cluster = new Cluster();
+  const readsAt = async (key: string, node: string) => (await cluster.client.actor("t", key).read()).state === node;
+  cluster.hosts = ["https://seed", "https://other"];
+  await until(() => readsAt(high, "https://other"));
+  cluster.results = { [high]: [problem(503, "unavailable")] };
+  await Promise.all(cluster.send(low + high));
+  const routes = cluster.requests.map(({ ids, node }) => `${ids} ${node}`);
+  assert.deepEqual(routes, [`${low} https://seed`, `${high} https://other`, `${high} https://seed`]);
+
+  cluster.hosts.reverse();
+  await until(async () => (await readsAt(low, "https://other")) && readsAt(high, "https://seed"));
+});
+
+test("no call goes to another cluster, and nothing away from HTTPS", async () => {
+  const cluster = new Cluster();
+  cluster.hosts = ["https://stranger", "http://plain"];
+  const elsewhere = () => cluster.urls.filter((url) => !url.startsWith("https://seed"));
+  await until(async () => (await Promise.all(cluster.send(low + high))) && elsewhere().length >= 2);
+  assert.deepEqual(new Set(elsewhere()), new Set(["https://stranger/v1/cluster?brief=true"]));
+});
+
+test("each send of a batch has its own outcome", async () => {
+  const cluster = new Cluster();
+  cluster.results = {
+    b: [problem(422, "refused")],
+    c: [problem(429, "overloaded")],
+    d: [problem(503, "unavailable"), problem(403, "forbidden")],
+  };
+  assert.deepEqual(await cluster.outcomes("abcd"), ["a", "Refused", "Unavailable", "Unknown"]);
+  // The batch had little time, so that a stuck actor could not hold it up, and the retry had all.
+  assert.deepEqual(cluster.requests.map(({ ids, ms }) => [ids, ms]), [["abcd", 500], ["d", 15_000]]);
+});
+
+test("a batch that fails as a whole", async () => {
+  for (const [status, document, error] of [
+    [429, problem(429, "overloaded"), "Unavailable"],
+    [413, problem(413, "too_large"), "Problem"], // each then goes alone, and is forbidden
+    [503, problem(503, "unavailable"), "Unknown"],
+    [502, "a proxy's page", "Unknown"],
+    [200, { results: [{ status: 200 }] }, "Unknown"],
+  ] as const) {
+    const cluster = new Cluster();
+    cluster.batchReplies = [[status, document]];
+    cluster.results = { a: [problem(403, "forbidden")], b: [problem(403, "forbidden")] };
+    assert.deepEqual(await cluster.outcomes("ab"), [error, error], String(status));
+  }
+});
+
+test("a full batch leaves, and a large send goes alone", async () => {
+  for (const [length, sizes] of [[60_000, [5, 5]], [70_000, Array(10).fill(1)]] as const) {
+    const cluster = new Cluster();
+    await Promise.all(cluster.send("abcdefghij", "x".repeat(length)));
+    assert.deepEqual(cluster.requests.map(({ ids }) => ids.length), sizes);
+  }
+});
+
+test("a signal takes its caller out of a batch, in doubt, and no other", async () => {
+  const cluster = new Cluster();
+  const controller = new AbortController();
+  let open!: () => void;
+  cluster.gate = new Promise((resolve) => (open = resolve));
+  const leaver = cluster.client.actor("t", "a").send("m", {}, { id: "a", signal: controller.signal });
+  const [stayer] = cluster.send("b");
+  await until(async () => cluster.requests.length > 0);
+  controller.abort();
+  await assert.rejects(leaver, Unknown);
+  open();
+  assert.deepEqual(await stayer, { reply: "b" });
+  await cluster.client.actor("t", "a").send("m", {}, { id: "c" });
+  assert.deepEqual(cluster.requests.map(({ ids }) => ids), ["ab", "a", "c"]);
+});
+
+test("an id is the same alone and in a batch, or is not sent", async () => {
+  await assert.rejects(new Cluster().client.actor("t", "k").send("m", {}, { id: "\ud83d" }), /half a character/);
+});
