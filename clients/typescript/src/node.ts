@@ -1,8 +1,11 @@
 /** What only Node.js can do. */
 
-import type { IncomingMessage } from "node:http";
-import { Agent, request } from "node:https";
+import type { ClientRequest, IncomingMessage } from "node:http";
+import { Agent, request, type RequestOptions } from "node:https";
 import type { Fetch } from "./exchange.js";
+
+const maxHandshakes = 8;
+const handshakeMs = 200; // after which one no longer counts: its node is far, or paused
 
 /**
  * Returns a `fetch` that trusts a cluster's ca.crt, given as text, and no other authority.
@@ -10,13 +13,74 @@ import type { Fetch } from "./exchange.js";
  * The built-in one can take an authority only for the whole process, which would let any node vouch for any site.
  */
 export function trusting(ca: string): Fetch {
-  const agent = new Agent({ ca, keepAlive: true });
+  const pools = new Map<string, Pool>();
   return async (url, { body, ...init }) => {
+    const { origin } = new URL(url);
+    const pool = pools.get(origin) ?? new Pool(ca);
+    pools.set(origin, pool);
     const answer = await new Promise<IncomingMessage>((resolve, reject) => {
       // With a string for a body, Node would write the headers as UTF-8 too, and so encode an id twice.
-      request(url, { ...init, agent }, resolve).on("error", reject).end(Buffer.from(body ?? ""));
+      pool.request(url, init, reject, (sent) => sent.on("response", resolve).end(Buffer.from(body ?? "")));
     });
     const headers = Object.entries(answer.headers).map(([name, value]) => [name, String(value)]);
     return new Response(answer, { status: answer.statusCode, headers: Object.fromEntries(headers) });
   };
+}
+
+/**
+ * The connections to one address. Only a few are opened at a time, and other requests take the first that is free.
+ *
+ * An Agent alone opens one for each request that finds none free. A handshake costs as much as several requests, so a
+ * process that fell behind would fall ever further. Its `maxSockets` would let watches and slow actors shut others out.
+ */
+class Pool {
+  readonly #agent: Agent;
+  readonly #waiting = new Set<() => void>();
+  #handshakes = 0;
+
+  constructor(ca: string) {
+    this.#agent = new Agent({ ca, keepAlive: true }).on("free", () => this.#admit());
+  }
+
+  request(
+    url: string,
+    options: RequestOptions & { signal: AbortSignal },
+    fail: (error: unknown) => void,
+    send: (request: ClientRequest) => void,
+  ): void {
+    const { signal } = options;
+    signal.throwIfAborted();
+    const giveUp = () => this.#waiting.delete(start) && fail(signal.reason);
+    const start = () => {
+      try {
+        const sent = request(url, { ...options, agent: this.#agent }).on("error", fail);
+        if (!sent.reusedSocket) this.#countHandshake(sent);
+        send(sent);
+      } catch (error) {
+        fail(error);
+      }
+    };
+    signal.addEventListener("abort", giveUp);
+    this.#waiting.add(start);
+    this.#admit();
+  }
+
+  #admit(): void {
+    for (const start of this.#waiting) {
+      if (this.#handshakes >= maxHandshakes && Object.keys(this.#agent.freeSockets).length === 0) return;
+      this.#waiting.delete(start);
+      start();
+    }
+  }
+
+  #countHandshake(sent: ClientRequest): void {
+    this.#handshakes++;
+    void new Promise((ended) => {
+      sent.once("socket", (socket) => socket.once("secureConnect", ended)).once("close", ended);
+      setTimeout(ended, handshakeMs).unref();
+    }).then(() => {
+      this.#handshakes--;
+      this.#admit();
+    });
+  }
 }

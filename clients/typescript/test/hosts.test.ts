@@ -1,10 +1,14 @@
 // Finding hosts and batching, against a `fetch` that plays a cluster.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { Agent } from "node:https";
+import { type AddressInfo, createServer } from "node:net";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client, type Fetch, Unknown } from "keelhaul";
+import { trusting } from "keelhaul/node";
 import { sliceOf } from "../dist/hash.js";
 
 type Result = { status: number };
@@ -23,7 +27,7 @@ class Cluster {
   batchReplies: [number, unknown][] = [];
   /** What sends wait for. */
   gate?: Promise<void>;
-  readonly client = new Client({ urls: ["https://seed"], fetch: (...args) => this.#fetch(...args), attemptTimeoutMs: 20_000 });
+  readonly client = new Client({ urls: ["https://seed"], fetch: this.#fetch.bind(this), attemptTimeoutMs: 20_000 });
 
   send(ids: string, body: unknown = {}) {
     return [...ids].map((id) => this.client.actor("t", id).send("m", body, { id }));
@@ -143,4 +147,20 @@ test("a signal takes its caller out of a batch, in doubt, and no other", async (
 
 test("an id is the same alone and in a batch, or is not sent", async () => {
   await assert.rejects(new Cluster().client.actor("t", "k").send("m", {}, { id: "\ud83d" }), /half a character/);
+});
+
+test("few connections are opened at a time, and those that hang keep no others out", async (t) => {
+  const silent = createServer((socket) => socket.on("error", () => {}).resume());
+  await once(silent.listen(0, "127.0.0.1"), "listening");
+  t.after(() => silent.close());
+  const opened = t.mock.method(Agent.prototype as unknown as { createConnection(): void }, "createConnection").mock;
+  const [fetch, controller] = [trusting(""), new AbortController()];
+  const url = `https://127.0.0.1:${(silent.address() as AddressInfo).port}/`;
+  const signals = Array.from({ length: 40 }, () => AbortSignal.any([controller.signal]));
+  const requests = Promise.allSettled(signals.map((signal) => fetch(url, { method: "GET", headers: {}, signal })));
+  const atFirst = opened.callCount();
+  await until(async () => opened.callCount() > 8);
+  controller.abort();
+  assert.equal(atFirst, 8);
+  assert.ok((await requests).every(({ status }) => status === "rejected"));
 });
