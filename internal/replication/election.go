@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // tick is the store's own time. It stands still while the process does, so a
@@ -86,6 +87,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 		p.feed = feed{window: firstWindow, check: true}
 	}
 	g.stopFetching()
+	wake.Up(g.applyWake) // it may be about to lead
 	g.resetGait(now)
 	g.role, g.leader, g.heirReady, g.roleSince = role, leader, 0, now
 }
@@ -187,13 +189,16 @@ func (g *group) candidates() []ident.Node {
 func (g *group) tickLeader(now tick) {
 	// A quiet group beats slowly. One that waits for something beats at every
 	// tick, which resends what was lost and soon shows whether it has a quorum.
-	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.asked != nil
+	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.barriers.asked != nil
 	if !g.heirless() && !g.standsBack(now) && (waiting || now%beat == 0 || !g.inTouch(g.desc, now)) {
 		if g.lead != nil {
-			g.lead.askAgain(now)
+			g.lead.barriers.askAgain(now)
 		}
 		g.raft.Tick()
 		g.advance()
+	}
+	if g.lead != nil {
+		g.lead.barriers.expire(time.Now())
 	}
 	g.watchGait(now)
 	// A hand-over that has just timed out is renewed before a Lead can begin, or
