@@ -32,7 +32,8 @@ class Lines:
 
     def __init__(self, nodes: Nodes) -> None:
         self._nodes = nodes
-        self._lock = threading.Lock()
+        # An actor's entry is under one of these. Many threads would queue for a single lock.
+        self._locks = [threading.Lock() for _ in range(64)]
         self._lines: dict[str, _Line] = {}
 
     def send(self, actor: str, request: Request, deadline: float) -> Any:
@@ -71,7 +72,8 @@ class Lines:
 
     @contextmanager
     def _line(self, actor: str, deadline: float) -> Iterator[_Line]:
-        with self._lock:
+        lock = self._locks[hash(actor) % len(self._locks)]
+        with lock:
             line = self._lines.setdefault(actor, _Line())
             line.senders += 1
         try:
@@ -82,7 +84,7 @@ class Lines:
             finally:
                 line.lock.release()
         finally:
-            with self._lock:
+            with lock:
                 line.senders -= 1
                 if line.senders == 0 and line.doubt is None:
                     del self._lines[actor]

@@ -2,6 +2,9 @@
 
 All of it may be wrong at no cost but time, since every node answers for every actor. So no call waits for it:
 calls start short-lived threads that fetch the table and probe nodes, and meanwhile use what is known.
+
+There is no lock, since every call would take it, and threads that queue for a lock and for the GIL in turn
+crawl. The table and the list of nodes are replaced, never changed. A race costs a spare fetch or probe at most.
 """
 
 import random
@@ -11,6 +14,7 @@ from bisect import bisect_right
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from weakref import WeakKeyDictionary
 
 from ._batcher import Batcher
 from ._exchange import MAX_IDLE_CONNECTIONS, Node, Request
@@ -52,41 +56,37 @@ class Routes:
         self._schemes = ("https://",) if secure else ("https://", "http://")
         self._probes = threading.Semaphore(MAX_PROBES)
 
-        self._lock = threading.Lock()
         self._cluster = ""  # its id, once there is a table
         self._nodes = dict(self._seeds)  # by URL, the seeds first
-        self._down: dict[Node, _Down] = {}
-        self._starts, self._hosts = [0], [Host()]  # of each shard; at first, one stands for all
+        self._down: WeakKeyDictionary[Node, _Down] = WeakKeyDictionary()
+        self._table = [0], [Host()]  # each shard's start and host; at first, one stands for all
         self._named: dict[str, Host] = {}
         self._uses, self._next_fetch = 0, 0.0
 
     def host(self, slice: int) -> Host:
         """Look a slice up, and have the table fetched if it is due."""
-        with self._lock:
-            self._uses += 1
-            if self._uses >= max(TABLE_USES, len(self._starts)) and time.monotonic() >= self._next_fetch:
-                self._uses, self._next_fetch = 0, time.monotonic() + TABLE_LIFE
-                node = next(self._candidates(None))
-                _in_background(lambda: self._fetch(node))
-            return self._hosts[bisect_right(self._starts, slice) - 1]
+        starts, hosts = self._table
+        self._uses += 1
+        if self._uses >= max(TABLE_USES, len(starts)) and time.monotonic() >= self._next_fetch:
+            self._uses, self._next_fetch = 0, time.monotonic() + TABLE_LIFE
+            node = next(self._candidates(None))
+            _in_background(lambda: self._fetch(node))
+        return hosts[bisect_right(starts, slice) - 1]
 
     def choose(self, host: Host, tried: set[Node]) -> Node:
         """Return the best node that a call has not tried. When it has tried all, it begins again."""
-        with self._lock:
-            for node in self._candidates(host.node):
-                if node not in tried:
-                    return node
-            tried.clear()
-            return next(self._candidates(host.node))
+        for node in self._candidates(host.node):
+            if node not in tried:
+                return node
+        tried.clear()
+        return next(self._candidates(host.node))
 
     def answered(self, node: Node) -> None:
-        with self._lock:
-            self._down.pop(node, None)
+        self._down.pop(node, None)
 
     def lost(self, node: Node) -> None:
         """Keep calls from a node, so that a paused one costs each of them one time-out at most."""
-        with self._lock:
-            self._down.setdefault(node, _Down(time.monotonic() + FIRST_PROBE_GAP))
+        self._down.setdefault(node, _Down(time.monotonic() + FIRST_PROBE_GAP))
         node.close()  # its other connections are likely to be dead too
 
     def close(self) -> None:
@@ -133,22 +133,20 @@ class Routes:
 
     def _adopt(self, cluster: str, urls: dict[str, str], shards: list[tuple[int, str]]) -> None:
         urls = {name: url.rstrip("/") for name, url in urls.items() if url.startswith(self._schemes)}
-        with self._lock:
-            old = self._nodes
-            nodes = self._seeds | {url: old.get(url) or self._new_node(url) for url in urls.values()}
-            for url in nodes.keys() - old.keys():
-                self._down[nodes[url]] = _Down()  # from here, it may lead nowhere, or to another cluster
-            for url in old.keys() - nodes.keys():
-                self._down.pop(old[url], None)
-                old[url].close()
-            for url in nodes.keys() - self._seeds.keys():
-                nodes[url].max_idle = min(max(IDLE_CONNECTIONS // len(nodes), 2), MAX_IDLE_CONNECTIONS)
+        old = self._nodes
+        nodes = self._seeds | {url: old.get(url) or self._new_node(url) for url in urls.values()}
+        for url in nodes.keys() - old.keys():
+            self._down[nodes[url]] = _Down()  # from here, it may lead nowhere, or to another cluster
+        for url in old.keys() - nodes.keys():
+            old[url].close()
+        for url in nodes.keys() - self._seeds.keys():
+            nodes[url].max_idle = min(max(IDLE_CONNECTIONS // len(nodes), 2), MAX_IDLE_CONNECTIONS)
 
-            named = {name: self._named.get(name) or Host() for name in {name for _, name in shards}}
-            for name, host in named.items():
-                host.node = nodes[urls[name]] if name in urls else None
-            self._cluster, self._nodes, self._named = cluster, nodes, named
-            self._starts, self._hosts = [start for start, _ in shards], [named[name] for _, name in shards]
+        named = {name: self._named.get(name) or Host() for name in {name for _, name in shards}}
+        for name, host in named.items():
+            host.node = nodes[urls[name]] if name in urls else None
+        self._cluster, self._nodes, self._named = cluster, nodes, named
+        self._table = [start for start, _ in shards], [named[name] for _, name in shards]
 
 
 def _in_background(task: Callable[[], None]) -> None:
