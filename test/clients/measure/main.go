@@ -1,8 +1,8 @@
-// Command clients measures one process of the Python or TypeScript client against a fresh
+// Command measure measures one process of the Python or TypeScript client against a fresh
 // cluster with TLS, and prints a line of JSON. It needs Linux, and "make build clients".
 //
-//	go run ./bench/clients python3 bench/clients/load.py clients/python/src
-//	go run ./bench/clients -rate 500 node bench/clients/load.mjs clients/typescript/dist
+//	go run ./test/clients/measure python3 test/clients/measure/load.py clients/python/src
+//	go run ./test/clients/measure -rate 500 node test/clients/measure/load.mjs clients/typescript/dist
 //
 // The last argument is the client to load, so another version's can be given.
 package main
@@ -33,7 +33,7 @@ var (
 func main() {
 	flag.Parse()
 	if flag.NArg() == 0 {
-		log.Fatal("give a command that makes load, such as: python3 bench/clients/load.py clients/python/src")
+		log.Fatal("give a command that makes load, such as: python3 test/clients/measure/load.py clients/python/src")
 	}
 	if err := measure(flag.Args()); err != nil {
 		log.Fatal(err)
@@ -41,7 +41,7 @@ func main() {
 }
 
 func measure(command []string) error {
-	dir, err := os.MkdirTemp("", "bench-clients")
+	dir, err := os.MkdirTemp("", "measure-clients")
 	if err != nil {
 		return err
 	}
