@@ -145,3 +145,8 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [113](113-when-to-refuse.md) When to refuse: a prompt 429 is nearly free for a batch, and costs single sends a third of the rate.
 - [114](114-shares-and-time-outs.md) Shares and time-outs on a slow machine.
 - [116](116-a-lease-that-was-read-too-seldom.md) A lease that was read too seldom: how a starved node answered 5.8 s after a cut.
+
+## Close to the floor
+
+- [139](139-python-and-typescript-find-the-host.md) The Python and TypeScript clients find the host and batch: when a request leaves, and what a stuck actor costs its batch.
+- [140](140-two-ways-a-client-slowed-itself.md) Two ways in which a client slowed itself: a queue for a lock in Python, and handshakes in Node.js.
