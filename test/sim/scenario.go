@@ -24,7 +24,10 @@ type Scenario struct {
 	// With the lease off, or gossip that lies, no answer may be wrong, but no
 	// progress is owed until the heal.
 	NoLease, Lies bool
-	Rounds        []Round
+	// Retention, unless zero, must outlast the load, since the checker needs whole histories.
+	// The cluster is left alone for Idle before the load begins, to grow old.
+	Retention, Idle time.Duration
+	Rounds          []Round
 	Hostility
 }
 
