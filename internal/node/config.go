@@ -71,6 +71,8 @@ type Config struct {
 	// compare its replicas: see replication.Config.
 	LogBytes   int
 	CheckEvery time.Duration
+	// And SegmentBytes, with which it recycles the write-ahead log: see [disk.WithSegments].
+	SegmentBytes int64
 	// And ParkAfter, with which messages get parked between one fault and the next.
 	ParkAfter time.Duration
 }
