@@ -46,7 +46,7 @@ func TestDamageToTheNewestLogIsNoTornWrite(t *testing.T) {
 				synctest.Wait()
 				for at := 0.0; at < 1; at += 1.0 / 64 {
 					files := powerCut(sound)
-					flip(t, files, newestLog(t, files), at)
+					flip(t, files, segmentPath(d.DB.log.Durable().Segment), at)
 					damaged, err := tryOpen(files, "n1")
 					if errors.Is(err, ErrCorrupt) {
 						continue
