@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"os"
 	"runtime"
 	"syscall"
 
@@ -113,6 +114,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		},
 	}
 	o.Experimental.LevelMultiplier = 3
+	o.DisableWAL = os.Getenv("TRY") == "segments"
 	// Most rows that are looked for are in no table, or in one. Lower levels inherit this.
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.Levels[0].BlockSize = 8 << 10

@@ -4,12 +4,16 @@ package journal_test
 
 import (
 	"context"
+	"crypto/aes"
+	"crypto/cipher"
 	"encoding/binary"
 	"flag"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"syscall"
 	"testing"
@@ -91,6 +95,8 @@ func BenchmarkFullStore(b *testing.B) {
 	b.ReportMetric(float64((cpuTime()-start).Microseconds())/float64(events), "cpu-µs/event")
 	b.ReportMetric(float64(m.Total().TableBytesCompacted-before.TableBytesCompacted)/float64(events), "compacted-B/event")
 	b.ReportMetric(float64(m.Table.Local.LiveSize)/float64(stored+events), "kept-B/event")
+	b.ReportMetric(float64(m.Flush.Count), "flushes")
+	b.ReportMetric(float64(m.WAL.BytesWritten)/float64(stored+events), "wal-B/event")
 	b.ReportMetric(float64(m.ReadAmp()), "read-amp")
 }
 
@@ -101,7 +107,13 @@ type soloLog struct {
 	tx      replication.Tx
 	index   uint64
 	pending []heldAppend
+
+	file   *os.File
+	at     int64
+	buffer []byte
 }
+
+var try = os.Getenv("TRY")
 
 func (l *soloLog) Descriptor() replication.Descriptor {
 	return replication.Descriptor{Range: ident.Range{End: ident.Slices}}
@@ -119,9 +131,21 @@ func (l *soloLog) Commit(_ context.Context, command []byte) (any, error) {
 	l.tx.Read, l.tx.Write, l.tx.Descriptor, l.tx.CacheBytes = l.db, l.db.NewBatch(), &desc, 256<<20 / *shrink
 	defer l.tx.Write.Close()
 	l.index++
-	_ = l.tx.Write.Set(key(l.index), command, nil)
-	if l.index%64 == 0 {
-		_ = l.tx.Write.DeleteRange(key(0), key(l.index), nil)
+	if try == "" {
+		_ = l.tx.Write.Set(key(l.index), command, nil)
+		if l.index%64 == 0 {
+			_ = l.tx.Write.DeleteRange(key(0), key(l.index), nil)
+		}
+	} else { // "segments", or "both", in which the store keeps its own log too
+		if l.file == nil {
+			l.file, _ = os.Create(l.b.TempDir() + "/segment")
+		}
+		block, _ := aes.NewCipher(make([]byte, 16))
+		l.buffer = append(l.buffer[:0], command...)
+		cipher.NewCTR(block, make([]byte, 16)).XORKeyStream(l.buffer, l.buffer)
+		l.buffer = binary.BigEndian.AppendUint32(l.buffer, crc32.ChecksumIEEE(l.buffer))
+		n, _ := l.file.WriteAt(l.buffer, l.at)
+		l.at = (l.at + int64(n)) % (64 << 20)
 	}
 	verdict, err := journal.Machine{}.Apply(&l.tx, command)
 	check(l.b, err)
