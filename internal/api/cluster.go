@@ -64,8 +64,6 @@ type Node struct {
 	Zone     string `json:"zone,omitempty"`
 	Replicas int    `json:"replicas"`
 	Hosts    int    `json:"hosts"`
-	// Cell numbers the set of nodes that keep the same shards as this one. It is zero if the node is in none.
-	Cell int `json:"cell,omitempty"`
 	// Shed counts the shards that other replicas host in its place, because it is slower or busier than they.
 	Shed int `json:"shed,omitempty"`
 	// StandsIn counts those of Hosts that others have shed.

@@ -52,14 +52,14 @@ func decodeRows(u *pb.Update) placement.Rows {
 func encodeMember(m placement.Member) *pb.Member {
 	return &pb.Member{
 		Stamp: m.Stamp, Id: uint64(m.ID), Name: m.Name, Addr: m.Addr, Url: m.URL, Machine: m.Machine, Zone: m.Zone,
-		Seat: uint32(m.Seat), State: uint32(m.State), Cell: uint32(m.Cell), Admitted: m.Admitted,
+		Seat: uint32(m.Seat), State: uint32(m.State), Admitted: m.Admitted,
 	}
 }
 
 func decodeMember(m *pb.Member) placement.Member {
 	return placement.Member{
 		Stamp: m.Stamp, ID: ident.Node(m.Id), Name: m.Name, Addr: m.Addr, URL: m.Url, Machine: m.Machine, Zone: m.Zone,
-		Seat: int(m.Seat), State: placement.State(m.State), Cell: int(m.Cell), Admitted: m.Admitted,
+		Seat: int(m.Seat), State: placement.State(m.State), Admitted: m.Admitted,
 	}
 }
 

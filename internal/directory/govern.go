@@ -222,7 +222,7 @@ func refresh(t *placement.Table, view *membership.View) (rows placement.Rows) {
 func (g *governor) announce(old, next *placement.Table) {
 	rows := next.Since(old.Version)
 	for _, m := range rows.Members {
-		g.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "cell", m.Cell, "address", m.Addr, "version", next.Version)
+		g.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "address", m.Addr, "version", next.Version)
 	}
 	g.logStandIns(old, next, rows.Shards)
 	var concerned []ident.Node

@@ -244,16 +244,12 @@ func TestRecoverFromOneDiskOfThree(t *testing.T) {
 	})
 }
 
-// twoOfACell are two of seven founders that share shards, and have no majority of the directory.
-func (c *testCluster) twoOfACell() (first, second *testNode) { return c.nodes[4], c.nodes[5] }
-
 func TestRecoverSomeShards(t *testing.T) {
 	withFounded(t, 7, func(c *testCluster) {
 		c.awaitWhole(5 * time.Second)
-		first, second := c.twoOfACell()
-		first.kill()
-		second.wipe()
-		first.wipe()
+		c.nodes[5].kill()
+		c.nodes[6].wipe()
+		c.nodes[5].wipe()
 		time.Sleep(3 * testGrace)
 		shards := c.nodes[0].Status().Shards
 		if shards.Lost == 0 || shards.Lost != shards.Unavailable || shards.Lost != shards.UnderReplicated {
@@ -270,7 +266,7 @@ func TestRecoverSomeShards(t *testing.T) {
 // The other node's disk may be the one that is gone for good.
 func TestMislaidDiskIsNotGivenUpWhileAnotherNodeIsDown(t *testing.T) {
 	withFounded(t, 7, func(c *testCluster) {
-		n, lost := c.twoOfACell()
+		n, lost := c.nodes[5], c.nodes[6]
 		lost.kill()
 		n.kill()
 		mislaid := n.fs
@@ -292,7 +288,7 @@ func TestMislaidDiskIsNotGivenUpWhileAnotherNodeIsDown(t *testing.T) {
 // Two nodes start on empty folders because their volumes did not mount.
 func TestMislaidDiskIsNotGivenUp(t *testing.T) {
 	withFounded(t, 7, func(c *testCluster) {
-		first, second := c.twoOfACell()
+		first, second := c.nodes[5], c.nodes[6]
 		second.kill()
 		mislaid := second.fs
 		first.wipe()

@@ -22,7 +22,7 @@ func TestLargestTableFitsInAnEntry(t *testing.T) {
 		retired = 4 // disks for each seat, whose rows stay
 	)
 	// What a node says of itself must fit in gossip.
-	member := &pb.Member{Stamp: huge, Id: huge, Name: strings.Repeat("n", memberlist.MetaMaxSize), Seat: large, State: large, Cell: large, Admitted: huge}
+	member := &pb.Member{Stamp: huge, Id: huge, Name: strings.Repeat("n", memberlist.MetaMaxSize), Seat: large, State: large, Admitted: huge}
 	nodes := slices.Repeat([]uint64{huge}, 10) // two sets of five, in the middle of a move
 	shard := &pb.Shard{
 		Stamp: huge, Id: large, Start: large, End: large, Generation: huge, Epoch: large,

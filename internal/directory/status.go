@@ -107,7 +107,7 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 		} else if m.State == placement.Draining {
 			node.State = api.NodeDraining
 		}
-		node.Cell, node.Hosts, node.Shed, node.StandsIn = m.Cell, hosts[m.ID], shed[m.ID], standsIn[m.ID]
+		node.Hosts, node.Shed, node.StandsIn = hosts[m.ID], shed[m.ID], standsIn[m.ID]
 		node.Replicas, node.Directory = replicas[m.ID], t.Directory.Involves(m.ID)
 		nodes = append(nodes, node)
 	}

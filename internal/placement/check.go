@@ -11,13 +11,10 @@ import (
 // MaxSeats bounds the roster.
 const MaxSeats = 4096
 
-// maxReplicas is the most that a shard has at rest.
-const maxReplicas = 5
-
 // Check reports the first way in which the table is malformed. The rest of this
 // package assumes that there is none, so check what comes from a disk or a peer.
 func (t *Table) Check() error {
-	if t.Cluster == 0 || t.Replicas < 1 || t.Replicas > maxReplicas || t.Pieces < 1 {
+	if t.Cluster == 0 || t.Replicas < 1 || t.Pieces < 1 {
 		return errors.New("the table has no settings")
 	}
 	for i, m := range t.Members {

@@ -141,16 +141,11 @@ func loads(t *Table, dead ident.Node) (replicas, hosts []int) {
 // checkEven checks that every load is within 15% or one of the mean.
 func checkEven(t rapid.TB, what string, loads []int) {
 	t.Helper()
-	checkWithin(t, 0.15, what, loads)
-}
-
-func checkWithin(t rapid.TB, share float64, what string, loads []int) {
-	t.Helper()
 	var mean float64
 	for _, n := range loads {
 		mean += float64(n) / float64(len(loads))
 	}
-	slack := max(1, share*mean) + 1e-9
+	slack := max(1, 0.15*mean) + 1e-9
 	if low, high := float64(slices.Min(loads)), float64(slices.Max(loads)); mean-low > slack || high-mean > slack {
 		t.Fatalf("%s range from %v to %v around a mean of %.1f", what, low, high, mean)
 	}
@@ -173,7 +168,6 @@ func TestFoundingSpreadsReplicas(t *testing.T) {
 			Shards:   rapid.IntRange(0, 100).Draw(t, "shards"),
 		})
 		checkSpread(t, table)
-		checkHomes(t, table)
 		if rows := Plan(table, Outlook{Moves: 4}); !rows.Empty() {
 			t.Fatalf("a new cluster is not at rest: %v", rows)
 		}
@@ -191,20 +185,14 @@ func TestFoundingIsEven(t *testing.T) {
 		}
 		table := found(t, members, Charter{Replicas: rapid.SampledFrom([]int{1, 3, 5}).Draw(t, "replicas")})
 		replicas, hosts := loads(table, 0)
-		if zones > 1 && len(members) < 12 && checkHomes(t, table) > 0 {
-			// Only some zones can lend to a short cell, and in so small a cluster that shows.
-			checkWithin(t, 0.2, "replicas", replicas)
-		} else {
-			checkEven(t, "replicas", replicas)
-		}
+		checkEven(t, "replicas", replicas)
 		checkEven(t, "hosted shards", hosts)
 
 		if table.Copies(1) > 2 {
 			dead := rapid.SampledFrom(members).Draw(t, "dead")
 			_, after := loads(table, dead.ID)
-			fellows := table.Copies(1) - 1 // the rest of its cell
-			fair := (slices.Max(hosts) + fellows - 1) / fellows
-			if gain := slices.Max(after) - slices.Max(hosts); gain > fair {
+			fair := (slices.Max(hosts) + len(after) - 1) / len(after)
+			if gain := slices.Max(after) - slices.Max(hosts); gain > fair+2 {
 				t.Fatalf("the death of %s puts %d more shards on the busiest node", dead.Name, gain)
 			}
 		}
@@ -224,9 +212,9 @@ func TestLargeClusters(t *testing.T) {
 			t.Logf("%d shards; replicas %d-%d, hosts %d-%d (%d after a death), at most %d peers", len(table.Shards),
 				slices.Min(replicas), slices.Max(replicas), slices.Min(hosts), slices.Max(hosts), slices.Max(after), mostPeers(table))
 			checkEven(t, "hosted shards", hosts)
-			checkHomes(t, table)
-			if counts := slices.Sorted(slices.Values(peers(table))); counts[len(counts)/2] > 4 {
-				t.Errorf("the median node has %d peers", counts[len(counts)/2])
+			limit := DefaultPeers(len(members), 3) * 3 / 2
+			if peers := mostPeers(table); peers > limit {
+				t.Errorf("a node has %d peers", peers)
 			}
 			if len(members) == 300 {
 				checkSpread(t, table)

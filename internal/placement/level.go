@@ -3,150 +3,149 @@ package placement
 import (
 	"cmp"
 	"slices"
-
-	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-// worthMoving reports whether two loads differ by enough to copy a replica: by
-// more than one, and by more than a sixteenth.
-func worthMoving(from, to int) bool { return from-to > max(1, from/16) }
+// Replicas are evened out one at a time, and each move could bring its taker two new
+// peers. Unchecked, a cluster that grew would end with five times the peers that it would
+// have been founded with. Nothing is copied for the sake of peers alone, but of the
+// many moves that would even the load equally well, the one is made that does most for them.
 
-// A copyset is some nodes, and the resting shards that they keep. Any of those is as good to move as another.
-type copyset struct {
-	sites  []*site
-	home   *cell
-	shards []*Shard
+// heaviestFirst sorts a copy of the sites by their replicas.
+func heaviestFirst(sites []*site) []*site {
+	return slices.SortedStableFunc(slices.Values(sites), func(a, b *site) int { return cmp.Compare(b.replicas, a.replicas) })
 }
 
-// A move gives one of a copyset's shards to another set of nodes.
-type move struct {
-	from *copyset
-	to   []*site
+// worthMoving reports whether two loads differ by enough to copy a replica: by
+// more than one, and by more than a tenth.
+func worthMoving(from, to int) bool { return from-to > max(1, from/10) }
 
-	donorLoad   int // the mean, over those who give up a replica
-	familiarity int // of those who take one, with the rest of the set
+// A move gives one site's replica of a shard to another.
+type move struct {
+	shard *Shard
+	from  *site
+	gain  float64 // only to choose between moves
 }
 
 // A leveller is the planner while it evens out replicas.
 type leveller struct {
 	*planner
-	copysets []*copyset
-	moves    []move // those that one taker has to choose from
+	kept   map[*site][]*Shard
+	donors []*site // heaviest first
+	open   map[route]bool
+
+	peers  int // that each site should have
+	enough int // shards for two peers to share, if it had those
 }
 
-// level moves shards from the fullest cells to the emptiest, and then borrowed replicas from the
-// fullest lenders to the emptiest. No move adds risk or leaves a shard without a home. Each lowers
-// the sum of the squares of the loads, so the moves end, and a newcomer causes no more than its share.
-func (p *planner) level() {
-	l := leveller{planner: p, copysets: p.copysets()}
-	inTurn(p.cells, func(c *cell) int { return slices.MinFunc(c.members, byReplicas).replicas }, l.feedCell)
-	inTurn(p.eligible, func(s *site) int { return s.replicas }, l.feedLender)
+type route struct {
+	from *site
+	zone int
 }
 
-func byReplicas(a, b *site) int { return cmp.Compare(a.replicas, b.replicas) }
+// balanceReplicas moves replicas from the fullest nodes to the emptiest, never at
+// a cost in risk. Each move lowers the sum of the squares of the loads, so the
+// moves end, and a newcomer causes no more of them than its share.
+func (p *planner) balanceReplicas() {
+	l := leveller{planner: p, kept: p.resting(), donors: heaviestFirst(p.eligible), open: make(map[route]bool)}
+	size := p.table.Copies(1)
+	l.peers = max(1, min(p.active-1, DefaultPeers(p.active, size)))
+	l.enough = 1 + len(p.shards)*size*(size-1)/max(1, p.active*l.peers)
 
-// inTurn feeds each taker once, the lightest first, and again until none takes more. So newcomers fill up side by side.
-func inTurn[T any](takers []T, load func(T) int, feed func(T) bool) {
-	takers = slices.SortedStableFunc(slices.Values(takers), func(a, b T) int { return cmp.Compare(load(a), load(b)) })
+	// Takers get one replica each in turn, so that newcomers fill up side by side.
+	takers := slices.Clone(l.donors)
+	slices.Reverse(takers)
 	for len(takers) > 0 {
-		takers = slices.DeleteFunc(takers, func(t T) bool { return !feed(t) })
+		takers = slices.DeleteFunc(takers, func(to *site) bool { return to.incoming >= p.Moves || !l.feed(to) })
 	}
 }
 
-func (p *planner) copysets() (all []*copyset) {
-	bySites := make(map[[maxReplicas]ident.Node]*copyset)
-	for _, s := range p.shards {
-		if busy(s) || len(s.Replicas) != p.size {
+// feed starts the best move to a site, if there is any. It considers the fullest donor that
+// can give, and those that have a peer in common with the site and are so nearly as full
+// that they would not then need feeding themselves.
+func (l *leveller) feed(to *site) bool {
+	near := to.peersOfPeers()
+	var best move
+	var fullest int
+	for _, from := range l.donors {
+		if !worthMoving(from.replicas, to.replicas) || worthMoving(fullest, from.replicas-1) {
+			break
+		}
+		if best.shard != nil && !near[from] || !l.mayReach(from, to.zone) {
 			continue
 		}
-		var key [maxReplicas]ident.Node
-		copy(key[:], s.Replicas)
-		slices.Sort(key[:])
-		set := bySites[key]
-		if set == nil {
-			sites := p.lookup(s.Replicas)
-			set = &copyset{sites: sites, home: homeOf(sites)}
-			bySites[key], all = set, append(all, set)
-		}
-		set.shards = append(set.shards, s)
-	}
-	return all
-}
-
-// feedCell starts the best move of a shard to a cell, if there is any. If the cell is
-// short, the safest and lightest of the shard's present replicas stay, as its lenders.
-func (l *leveller) feedCell(c *cell) bool {
-	lightest := slices.MinFunc(c.members, byReplicas)
-	var to, lenders []*site
-	for _, from := range l.copysets {
-		if !worthMoving(slices.MaxFunc(from.sites, byReplicas).replicas, lightest.replicas) {
-			continue
-		}
-		for to = append(to[:0], c.members...); len(to) < l.size; {
-			lenders = slices.DeleteFunc(append(lenders[:0], from.sites...), func(s *site) bool { return slices.Contains(to, s) })
-			to = append(to, slices.MinFunc(lenders, func(a, b *site) int {
-				return cmp.Or(cmp.Compare(l.addedRisk(to, a, l.size), l.addedRisk(to, b, l.size)), byReplicas(a, b))
-			}))
-		}
-		l.consider(from, to)
-	}
-	return l.startBest()
-}
-
-// feedLender starts the best move of a borrowed replica to a site, if there is any.
-func (l *leveller) feedLender(taker *site) bool {
-	var to []*site
-	for _, from := range l.copysets {
-		for i, lender := range from.sites {
-			if lender.cell != from.home && worthMoving(lender.replicas, taker.replicas) && !slices.Contains(from.sites, taker) {
-				to = append(to[:0], from.sites...)
-				to[i] = taker
-				l.consider(from, to)
-			}
+		if m := l.bestMove(from, to); m.shard != nil && (best.shard == nil || m.gain > best.gain) {
+			best, fullest = m, max(fullest, from.replicas)
 		}
 	}
-	return l.startBest()
-}
-
-// consider notes a move if it is possible now, safe and worth its copies.
-func (l *leveller) consider(from *copyset, to []*site) {
-	var copies, donorLoad, takerLoad int
-	for i := range to {
-		if donor := from.sites[i]; !slices.Contains(to, donor) {
-			donorLoad += donor.replicas
-		}
-		if taker := to[i]; !slices.Contains(from.sites, taker) {
-			if l.saturated(taker) {
-				return
-			}
-			copies, takerLoad = copies+1, takerLoad+taker.replicas
-		}
-	}
-	if copies == 0 || len(from.shards) == 0 || !worthMoving(donorLoad/copies, (takerLoad+copies-1)/copies) || l.risk(to) > l.risk(from.sites) {
-		return
-	}
-	m := move{from: from, to: slices.Clone(to), donorLoad: donorLoad / copies}
-	for _, taker := range to {
-		if !slices.Contains(from.sites, taker) {
-			m.familiarity += taker.familiarity(to)
-		}
-	}
-	l.moves = append(l.moves, m)
-}
-
-// startBest chooses among the moves that were noted. It takes from the fullest donor, or from one
-// so nearly as full that it would not then need feeding itself, if that makes fewer new peers.
-func (l *leveller) startBest() bool {
-	moves := l.moves
-	if l.moves = l.moves[:0]; len(moves) == 0 {
+	if best.shard == nil {
 		return false
 	}
-	byLoad := func(a, b move) int { return cmp.Compare(a.donorLoad, b.donorLoad) }
-	fullest := slices.MaxFunc(moves, byLoad).donorLoad
-	moves = slices.DeleteFunc(moves, func(m move) bool { return worthMoving(fullest, m.donorLoad-1) })
-	best := slices.MaxFunc(moves, func(a, b move) int { return cmp.Or(cmp.Compare(a.familiarity, b.familiarity), byLoad(a, b)) })
+	goal := l.lookup(best.shard.Replicas)
+	goal[slices.Index(goal, best.from)] = to
+	l.aim(best.shard, goal)
+	l.donors = heaviestFirst(l.donors)
+	return true
+}
 
-	s := best.from.shards[0]
-	best.from.shards = best.from.shards[1:]
-	return l.send(s, best.to)
+func (s *site) peersOfPeers() map[*site]bool {
+	near := make(map[*site]bool)
+	for peer := range s.shared {
+		for next := range peer.shared {
+			near[next] = true
+		}
+	}
+	return near
+}
+
+// mayReach reports whether a donor has anything for a zone. Zones of unequal size stay
+// unequally loaded for good, and to find that out for each pair of nodes would be slow.
+func (l *leveller) mayReach(from *site, zone int) bool {
+	r := route{from, zone}
+	if _, known := l.open[r]; !known {
+		l.open[r] = l.bestMove(from, &site{Member: new(Member), machine: -1, zone: zone}).shard != nil
+	}
+	return l.open[r]
+}
+
+// bestMove is the one between two sites that relieves most strain. It has no shard if none can move.
+func (l *leveller) bestMove(from, to *site) (best move) {
+	var rest []*site
+	for _, s := range l.kept[from] {
+		if busy(s) || slices.Contains(s.Replicas, to.ID) {
+			continue
+		}
+		rest = rest[:0]
+		for _, n := range s.Replicas {
+			if n != from.ID {
+				rest = append(rest, l.sites[n])
+			}
+		}
+		if size := len(s.Replicas); l.addedRisk(rest, to, size) > l.addedRisk(rest, from, size) {
+			continue
+		}
+		m := move{shard: s, from: from}
+		for _, peer := range rest {
+			m.gain += l.strain(from, peer, from.shared[peer]) - l.strain(to, peer, to.shared[peer]+1)
+		}
+		// Hosting moves with the replica, which is wanted only if from hosts too much.
+		if hosting := s.Replicas[0] == from.ID; hosting == (from.hosts > to.hosts+1) {
+			m.gain += 0.01 // to break a tie
+		}
+		if best.shard == nil || m.gain > best.gain {
+			best = m
+		}
+	}
+	return best
+}
+
+// strain is what it costs for two sites to share an nth shard. The first makes them peers
+// and costs most, up to twice as much if they have too many already. Later ones cost less
+// and less, so that strong ties grow and weak ones die out. But past enough it is dear
+// again, or a node would end with just two peers to take all its work.
+func (l *leveller) strain(a, b *site, nth int) float64 {
+	if nth > l.enough {
+		return 1
+	}
+	crowding := min(max(len(a.shared)+len(b.shared), 2*l.peers), 4*l.peers)
+	return float64(crowding) / float64(2*l.peers*nth)
 }

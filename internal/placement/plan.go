@@ -21,12 +21,11 @@ type Outlook struct {
 // under way is in the table, so a new leader of the directory carries on where
 // the last one stopped. Applied again and again, it comes to rest.
 //
-// Cells and repair come first. Splitting and balancing wait until no replica is on a node
+// Repair comes first. Splitting and balancing wait until no replica is on a node
 // that is absent or draining, since a restart or a pause must not cause any copying.
 func Plan(t *Table, o Outlook) Rows {
 	p := newPlanner(t, o)
-	p.regroup()
-	calm := len(p.cells) > 0
+	calm := true
 	for _, s := range p.groups {
 		if p.movable(s) {
 			p.repair(s)
@@ -38,10 +37,8 @@ func Plan(t *Table, o Outlook) Rows {
 	}
 	// Halfway through the splits, nodes would seem to differ in load when they do not.
 	if calm && !slices.ContainsFunc(p.shards, splitting) {
-		p.respreadDirectory()
-		if p.gather() {
-			p.level()
-		}
+		p.respread()
+		p.balanceReplicas()
 		if !slices.ContainsFunc(p.groups, busy) {
 			p.balanceHosts()
 			p.balanceHeirs()
@@ -59,16 +56,12 @@ type planner struct {
 	groups   []*Shard // the directory, then shards
 	shards   []*Shard
 	active   int // members that take a share
-	size     int // of a full cell
-
-	regrouped []Member // those whose cells have changed
 }
 
 func newPlanner(t *Table, o Outlook) *planner {
 	p := &planner{Outlook: o, table: t, settings: t.Settings}
 	p.layout = newLayout(t, p.present)
 	p.active = count(t.Members, func(m Member) bool { return m.State == Active })
-	p.size = min(t.Copies(1), len(p.eligible))
 	for s := range t.Groups {
 		p.groups = append(p.groups, new(*s))
 		p.account(s, 1)
@@ -139,7 +132,6 @@ func (p *planner) prefer(s *Shard, i, j int) {
 }
 
 func (p *planner) changes() (rows Rows) {
-	rows.Members = p.regrouped
 	if p.settings != p.table.Settings {
 		rows.Settings = &p.settings
 	}

@@ -102,43 +102,42 @@ func (p *planner) replace(s *Shard, old *site, rest []*site, size int) *site {
 // for a safe site that is busy than take a less safe one that is free.
 func (p *planner) recruit(s *Shard, set []*site, size int) *site {
 	candidates := p.safest(set, size)
-	if holders := only(candidates, func(c *site) bool { return slices.Contains(s.Replicas, c.ID) }); len(holders) > 0 {
-		return slices.MinFunc(holders, byReplicas) // it was to leave, and still has the data
+	if i := slices.IndexFunc(candidates, func(c *site) bool { return slices.Contains(s.Replicas, c.ID) }); i >= 0 {
+		return candidates[i] // it was to leave, and still has the data
 	}
-	// Any but a member of the same cell would have to pass the replica on later.
-	if mates := only(candidates, func(c *site) bool { return c.sharesCell(set) }); len(mates) > 0 {
-		candidates = mates
-	}
-	if candidates = slices.DeleteFunc(candidates, p.saturated); len(candidates) == 0 {
+	candidates = slices.DeleteFunc(candidates, func(c *site) bool { return c.incoming >= p.Moves })
+	if len(candidates) == 0 {
 		return nil
 	}
-	// A short cell borrows from as few nodes as it can without overfilling them.
-	lightest := slices.MinFunc(candidates, byReplicas)
-	candidates = slices.DeleteFunc(candidates, func(c *site) bool { return worthMoving(c.replicas+1, lightest.replicas) })
 	return slices.MinFunc(candidates, func(a, b *site) int {
-		return cmp.Or(cmp.Compare(b.familiarity(set), a.familiarity(set)), byReplicas(a, b))
+		return cmp.Or(cmp.Compare(a.replicas, b.replicas), cmp.Compare(b.familiarity(set), a.familiarity(set)))
 	})
 }
 
-// only returns the sites for which ok holds, in a new slice.
-func only(sites []*site, ok func(*site) bool) []*site {
-	return slices.DeleteFunc(slices.Clone(sites), func(s *site) bool { return !ok(s) })
-}
-
-// respreadDirectory moves one replica of the directory if that makes it safer, as
+// respread moves one replica of each group that could be safer than it is, as
 // after a repair while a zone was down, or when a new machine or zone arrives.
-func (p *planner) respreadDirectory() {
-	s := p.groups[0]
-	size, set := len(s.Replicas), p.lookup(s.Replicas)
-	if busy(s) || size > len(p.eligible) || p.risk(set) <= p.leastRisk(nil, size) {
-		return
-	}
-	for i, old := range set {
-		rest := without(set, i)
-		if next := p.recruit(s, rest, size); next != nil && p.addedRisk(rest, next, size) < p.addedRisk(rest, old, size) {
-			set[i] = next
-			p.aim(s, set)
-			return
+func (p *planner) respread() {
+	least := make(map[int]int) // risk, by size of group
+	for _, s := range p.groups {
+		size := len(s.Replicas)
+		if busy(s) || size > len(p.eligible) {
+			continue
+		}
+		if _, known := least[size]; !known {
+			least[size] = p.risk(p.freshSet(size))
+		}
+		set := p.lookup(s.Replicas)
+		if p.risk(set) <= least[size] {
+			continue
+		}
+		for _, old := range heaviestFirst(set) {
+			i := slices.Index(set, old)
+			rest := without(set, i)
+			if next := p.recruit(s, rest, size); next != nil && p.addedRisk(rest, next, size) < p.addedRisk(rest, old, size) {
+				set[i] = next
+				p.aim(s, set)
+				break
+			}
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 	if known := t.Member(m.ID); known != nil {
 		return Rows{}, nil
 	}
-	m.State, m.Cell, m.Admitted = Active, 0, t.Version+1
+	m.State, m.Admitted = Active, t.Version+1
 
 	old := t.Named(m.Name)
 	if old == nil {
@@ -39,7 +39,7 @@ func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 			return Rows{}, fmt.Errorf("%v has no majority without the disk that %s had before: put that back, or start its other nodes; if their disks are gone for good too, run `keelhaul recover`", s, m.Name)
 		}
 	}
-	m.Seat, m.State, m.Cell = old.Seat, old.State, old.Cell
+	m.Seat, m.State = old.Seat, old.State
 	return Rows{Members: []Member{old.in(Retired), m}}, nil
 }
 

@@ -66,7 +66,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 	var replaced []ident.Node
 	for _, m := range successors {
 		if old := t.Named(m.Name); old != nil && !survives(old.ID) && t.Member(m.ID) == nil {
-			m.Seat, m.State, m.Cell, m.Admitted = old.Seat, old.State, old.Cell, t.Version+1
+			m.Seat, m.State, m.Admitted = old.Seat, old.State, t.Version+1
 			replaced = append(replaced, old.ID)
 			t = t.With(t.Version, Rows{Members: []Member{old.in(Retired), m}}.Stamped(t.Version+1))
 		}

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -12,8 +11,7 @@ import (
 // shards' goals, so that a move under way is not planned a second time.
 type site struct {
 	*Member
-	machine, zone int   // numbered, for quick comparison
-	cell          *cell // nil if it is in none, or not eligible
+	machine, zone int // numbered, for quick comparison
 
 	replicas int
 	hosts    int           // shards that prefer it, stand-ins aside
@@ -25,7 +23,6 @@ type site struct {
 type layout struct {
 	sites    map[ident.Node]*site // retired members too
 	eligible []*site              // those that may take replicas, in order of seat
-	cells    []*cell
 	zones    int
 	larger   int // the zone with the most members
 }
@@ -33,7 +30,7 @@ type layout struct {
 func newLayout(t *Table, willing func(ident.Node) bool) *layout {
 	l := &layout{sites: make(map[ident.Node]*site)}
 	machines, zones := make(numbering), make(numbering)
-	population, cells := make(map[int]int), make(map[int]*cell)
+	population := make(map[int]int)
 	for _, list := range [][]Member{t.Members, t.Retired} {
 		for i := range list {
 			m := &list[i]
@@ -43,17 +40,11 @@ func newLayout(t *Table, willing func(ident.Node) bool) *layout {
 				continue
 			}
 			population[s.zone]++
-			if !willing(m.ID) {
-				continue
+			if willing(m.ID) {
+				l.eligible = append(l.eligible, s)
 			}
-			l.eligible = append(l.eligible, s)
-			if m.Cell != 0 && cells[m.Cell] == nil {
-				cells[m.Cell] = &cell{number: m.Cell}
-			}
-			s.moveTo(cells[m.Cell])
 		}
 	}
-	l.cells = slices.SortedFunc(maps.Values(cells), func(a, b *cell) int { return cmp.Compare(a.number, b.number) })
 	l.zones = len(population)
 	for zone := range len(zones) { // a tie goes to the zone of the lowest seat
 		if population[zone] > population[l.larger] {
@@ -176,13 +167,17 @@ func (c *site) familiarity(set []*site) (n int) {
 	return n
 }
 
-// safestSet fills set up to size with the safest sites. There must be that many eligible.
-func (l *layout) safestSet(set []*site, size int) []*site {
-	for set = slices.Clone(set); len(set) < size; {
-		set = append(set, l.safest(set, size)[0])
+// freshSet picks size sites: the safest, of those the least loaded, and of those
+// strangers to each other. There must be that many eligible.
+func (l *layout) freshSet(size int) []*site {
+	var set []*site
+	for len(set) < size {
+		set = append(set, slices.MinFunc(l.safest(set, size), func(a, b *site) int {
+			if a.replicas != b.replicas {
+				return cmp.Compare(a.replicas, b.replicas)
+			}
+			return cmp.Compare(a.familiarity(set), b.familiarity(set))
+		}))
 	}
 	return set
 }
-
-// leastRisk is that of the safest set of a size that includes these sites.
-func (l *layout) leastRisk(with []*site, size int) int { return l.risk(l.safestSet(with, size)) }

@@ -10,8 +10,8 @@
 // no new table, and a table that is out of date costs a redirect, never a wrong
 // answer: each shard's own Raft group is the authority on who belongs to it.
 //
-// Two things change the table. [Plan] puts replicas on cells of nodes (cell.go), and gives each node
-// an equal share to host. The [HostBalancer] moves hosting off nodes that turn out slow or busy.
+// Two things change the table. [Plan] places replicas, and gives each node an equal share
+// to host. The [HostBalancer] moves hosting off nodes that turn out slow or busy.
 package placement
 
 import (
@@ -92,7 +92,6 @@ type Member struct {
 	// Seat is its index in the roster. A new disk under the same name inherits it.
 	Seat     int
 	State    State
-	Cell     int    // the number of its cell, which a new disk inherits too; zero if it is in none
 	Admitted uint64 // the table version that admitted it; 1 for a founder
 	Stamp    uint64 // the table version that last changed this row
 }

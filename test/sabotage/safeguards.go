@@ -1242,20 +1242,6 @@ var safeguards = []safeguard{
 		unseen: "it does not count changes of host",
 	},
 	{
-		name: "cells: a restart keeps its place",
-		file: "internal/placement/cell.go",
-		find: "absent && absence < p.Grace &&", put: "!BROKEN && absent && absence < p.Grace &&",
-		test:   "TestARestartChangesNoCell",
-		unseen: "without it more is copied, and no answer is wrong",
-	},
-	{
-		name: "cells: an unsafe one is broken up",
-		file: "internal/placement/cell.go",
-		find: "if len(c.members) == size && l.risk(c.members) <= least {", put: "if len(c.members) == size && (BROKEN || l.risk(c.members) <= least) {",
-		test:   "TestCellsAreRegroupedWhenMachinesArrive",
-		unseen: "its nodes have a machine each",
-	},
-	{
 		name: "memory: a holder's threshold",
 		file: "internal/admission/claim.go",
 		find: "\tcase h == nil:", put: "\tcase h == nil || BROKEN:",

@@ -228,7 +228,6 @@ type Member struct {
 	Seat          uint32                 `protobuf:"varint,8,opt,name=seat,proto3" json:"seat,omitempty"`
 	State         uint32                 `protobuf:"varint,9,opt,name=state,proto3" json:"state,omitempty"`
 	Admitted      uint64                 `protobuf:"varint,10,opt,name=admitted,proto3" json:"admitted,omitempty"`
-	Cell          uint32                 `protobuf:"varint,11,opt,name=cell,proto3" json:"cell,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,13 +328,6 @@ func (x *Member) GetState() uint32 {
 func (x *Member) GetAdmitted() uint64 {
 	if x != nil {
 		return x.Admitted
-	}
-	return 0
-}
-
-func (x *Member) GetCell() uint32 {
-	if x != nil {
-		return x.Cell
 	}
 	return 0
 }
@@ -1241,7 +1233,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06pieces\x18\x06 \x01(\rR\x06pieces\x12&\n" +
 	"\x0fpieces_per_node\x18\a \x01(\rR\rpiecesPerNode\x12\x16\n" +
 	"\x06backup\x18\b \x01(\tR\x06backup\x12\x1c\n" +
-	"\trestoring\x18\t \x01(\bR\trestoring\"\xf0\x01\n" +
+	"\trestoring\x18\t \x01(\bR\trestoring\"\xdc\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -1253,8 +1245,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04seat\x18\b \x01(\rR\x04seat\x12\x14\n" +
 	"\x05state\x18\t \x01(\rR\x05state\x12\x1a\n" +
 	"\badmitted\x18\n" +
-	" \x01(\x04R\badmitted\x12\x12\n" +
-	"\x04cell\x18\v \x01(\rR\x04cell\"\xbb\x02\n" +
+	" \x01(\x04R\badmitted\"\xbb\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +

@@ -223,11 +223,6 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Cell != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cell))
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.Admitted != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Admitted))
 		i--
@@ -1198,9 +1193,6 @@ func (m *Member) SizeVT() (n int) {
 	}
 	if m.Admitted != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Admitted))
-	}
-	if m.Cell != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cell))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2271,25 +2263,6 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Admitted |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
-			}
-			m.Cell = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Cell |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4885,25 +4858,6 @@ func (m *Member) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Admitted |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cell", wireType)
-			}
-			m.Cell = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Cell |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
