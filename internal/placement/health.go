@@ -35,7 +35,7 @@ type margin struct {
 // gets none back, for as long as it stands out by the narrow one. The gap is the hysteresis.
 var (
 	wide   = margin{slowness: 2, waiting: 0.2, idle: 0.25, sync: time.Millisecond, load: 1.25, turns: 100}
-	narrow = margin{slowness: 1.25, waiting: 0.1, idle: 0.125, sync: time.Millisecond / 2, load: 1.1, turns: 50}
+	narrow = margin{slowness: 1.25, waiting: 0.1, idle: 0.125, sync: time.Millisecond / 2, load: 1.15, turns: 50}
 )
 
 // slower reports whether a is worse than b in some way, and better in none. The replicas

@@ -35,7 +35,7 @@ type Sample struct {
 // fast and much busier, that other becomes the shard's stand-in. Nothing is copied.
 //
 // Nodes are only ever compared with each other, so an evenly overloaded cluster moves nothing. And
-// a stand-in is never replaced, only dismissed, after a probation in which none of the replicas
+// a stand-in is never replaced, only dismissed, after a probation in which no node
 // was overloaded. So a shard that overloads whoever hosts it moves once, and no more.
 //
 // Both rules rest on the table. What a balancer remembers only makes it wait, so a new
@@ -89,7 +89,13 @@ type hosting struct {
 	usual  map[ident.Node]float64  // the same, if there were no stand-ins
 	own    map[ident.Node][]*Shard // the resting shards that it hosts as their first replica
 	shed   map[ident.Node]bool     // whether any replica stands in for it
-	steady bool                    // every node that keeps a replica is in the latest sample
+	steady bool                    // every node that keeps a replica is in the latest sample, and none is overloaded
+}
+
+// move has later decisions on the same sample allow for an earlier one.
+func (h hosting) move(s *Shard, from, to ident.Node) {
+	h.load[from] -= h.rate[s.ID]
+	h.load[to] += h.rate[s.ID]
 }
 
 func (b *HostBalancer) survey(t *Table) hosting {
@@ -116,6 +122,9 @@ func (b *HostBalancer) survey(t *Table) hosting {
 		}
 		h.steady = h.steady && b.reported(1, s.Replicas...)
 	}
+	for _, health := range b.latest() {
+		h.steady = h.steady && !health.Overloaded
+	}
 	return h
 }
 
@@ -132,16 +141,25 @@ func (b *HostBalancer) relieve(from ident.Node, h hosting, changes StandIns) {
 		}
 		to := slices.MinFunc(takers, func(x, y ident.Node) int { return cmp.Compare(h.load[x], h.load[y]) })
 		changes[s.ID] = to
-		h.load[from] -= h.rate[s.ID]
-		h.load[to] += h.rate[s.ID]
-		if r := b.records[from]; r.restoredAt != 0 && b.now-r.restoredAt < relapseWithin {
-			b.records[from] = record{relapses: min(r.relapses+1, maxRelapses)}
-		} else if r.restoredAt != 0 {
-			delete(b.records, from)
-		}
+		h.move(s, from, to)
+		b.noteLoss(from)
 		if left--; left == 0 {
 			return
 		}
+	}
+}
+
+// noteLoss sets the probation of a node that loses a shard. One that is overloaded would
+// surely look well afterwards, and be overloaded again, so it starts with the longest.
+func (b *HostBalancer) noteLoss(n ident.Node) {
+	switch r := b.records[n]; {
+	case b.latest()[n].Overloaded:
+		b.records[n] = record{relapses: maxRelapses}
+	case r.restoredAt == 0: // it is the same trouble as before
+	case b.now-r.restoredAt < relapseWithin:
+		b.records[n] = record{relapses: min(r.relapses+1, maxRelapses)}
+	default:
+		delete(b.records, n)
 	}
 }
 
@@ -151,7 +169,7 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	if h.shed[from] {
 		m = narrow
 	}
-	latest := b.samples[len(b.samples)-1].Health
+	latest := b.latest()
 	switch {
 	case !b.reported(slowSamples, from, to) || latest[to].Overloaded:
 		return false
@@ -165,8 +183,8 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 		wide.busier(h.load[from], meanOf(h.load, s.Replicas)) && h.load[to]+1.5*h.rate[s.ID] <= h.load[from]
 }
 
-// dismiss gives shards back whose first replicas have served their probation. During
-// a fault the load is not what it will be after the heal, so that time does not count.
+// dismiss gives shards back whose first replicas have served their probation. Time does not count during a
+// fault, when the load is not what it will be after the heal, nor during an overload, which may go where a shard does.
 func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 	calm := make(map[ident.Shard]int)
 	for i := range t.Shards {
@@ -179,22 +197,28 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 		}
 		if r := b.records[s.Replicas[0]]; calm[s.ID] >= probation<<(2*r.relapses) {
 			changes[s.ID] = 0
+			h.move(s, s.StandIn, s.Replicas[0])
 			b.records[s.Replicas[0]] = record{r.relapses, b.now}
 		}
 	}
 	b.calm = calm
 }
 
-// needless reports whether, by the latest sample, a shard could do without its stand-in. The trouble
-// may have come with another of the same node's shards, so every replica must be free of it.
+// needless reports whether, by the latest sample, a shard could do without its stand-in. Its
+// first replica may be too busy with its own shards, or with those that it stands in for.
 func (b *HostBalancer) needless(s *Shard, h hosting) bool {
-	latest := b.samples[len(b.samples)-1].Health
-	mean := meanOf(h.usual, s.Replicas)
-	return b.reported(1, s.Replicas...) && !narrow.slower(latest[s.Replicas[0]], latest[s.StandIn]) &&
-		!slices.ContainsFunc(s.Replicas, func(n ident.Node) bool { return latest[n].Overloaded || narrow.busier(h.usual[n], mean) })
+	first, latest := s.Replicas[0], b.latest()
+	if !b.reported(1, s.Replicas...) || narrow.slower(latest[first], latest[s.StandIn]) {
+		return false
+	}
+	then := h.load[first] + h.rate[s.ID]
+	return then <= h.load[s.StandIn]+narrow.turns && !narrow.busier(then, meanOf(h.load, s.Replicas)) &&
+		!narrow.busier(h.usual[first], meanOf(h.usual, s.Replicas))
 }
 
 type healths = map[ident.Node]Health
+
+func (b *HostBalancer) latest() healths { return b.samples[len(b.samples)-1].Health }
 
 // always reports whether there are n samples, and ok holds for each of the last n.
 func (b *HostBalancer) always(n int, ok func(healths) bool) bool {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"pgregory.net/rapid"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
@@ -179,4 +180,34 @@ func TestAStandInThatLeavesIsDismissed(t *testing.T) {
 	if now := w.table.Shard(s.ID); now.StandIn != 0 || !(StandIns{s.ID: standIn}).Rows(w.table).Empty() {
 		t.Errorf("a replica that is leaving may stand in: %+v", *now)
 	}
+}
+
+// However the load is spread and whichever machines are slow, while that stays the same nothing flaps.
+// A shard may go back once, if later moves have left its first replica room, but never during an overload.
+func TestSteadyConditionsComeToRest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		size := rapid.IntRange(3, 9).Draw(t, "nodes")
+		p := hostingPlayer{table: found(t, nodes(size, 1), Charter{Shards: 4 * size}), machines: map[ident.Node]machine{}, rates: map[ident.Shard]float64{}}
+		for _, n := range everyone(p.table) {
+			m := healthy
+			m.Waiting = rapid.SampledFrom([]float64{0.1, 0.1, 0.3, 2}).Draw(t, "waiting")
+			m.capacity = rapid.SampledFrom([]float64{1e6, 3000, 1000}).Draw(t, "capacity")
+			p.machines[n] = m
+		}
+		for _, s := range p.table.Shards {
+			p.rates[s.ID] = rapid.SampledFrom([]float64{0, 30, 30, 100, 500, 5000}).Draw(t, "rate")
+		}
+		moves := make(map[ident.Shard]int)
+		for range 6 * probation {
+			sample := p.sample()
+			overload := slices.ContainsFunc(everyone(p.table), func(n ident.Node) bool { return sample.Health[n].Overloaded })
+			rows := p.balancer.Next(p.table, sample).Rows(p.table)
+			for _, s := range rows.Shards {
+				if moves[s.ID]++; moves[s.ID] > 2 || moves[s.ID] > 1 && overload {
+					t.Fatalf("shard %d makes move %d, to %s, from %s", s.ID, moves[s.ID], letter(s.Preference()[0]), p.hosts())
+				}
+			}
+			p.table = p.table.With(p.table.Version+1, rows)
+		}
+	})
 }

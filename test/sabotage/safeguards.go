@@ -1223,7 +1223,7 @@ var safeguards = []safeguard{
 	{
 		name: "hosting: nothing goes back during an overload",
 		file: "internal/placement/hosting.go",
-		find: "latest[n].Overloaded ||", put: "latest[n].Overloaded && !BROKEN ||",
+		find: "&& !health.Overloaded", put: "&& (BROKEN || !health.Overloaded)",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
@@ -1231,6 +1231,13 @@ var safeguards = []safeguard{
 		name: "hosting: an overloaded node takes nothing",
 		file: "internal/placement/hosting.go",
 		find: "|| latest[to].Overloaded:", put: "|| latest[to].Overloaded && !BROKEN:",
+		test:   "TestHostBalancer",
+		unseen: "it does not count changes of host",
+	},
+	{
+		name: "hosting: an overload that was cured is not tried again soon",
+		file: "internal/placement/hosting.go",
+		find: "case b.latest()[n].Overloaded:", put: "case b.latest()[n].Overloaded && !BROKEN:",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
