@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"runtime"
 	"syscall"
 
@@ -188,11 +187,6 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o.Levels[0].BlockSizeThreshold = 1
 	o.TargetFileSizes[0] = memTable / 8
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	if try := os.Getenv("KEELHAUL_TRY"); try != "" { // flushes gathered, first level in buffers, growth
-		var gathered, first int
-		_, _ = fmt.Sscanf(try, "%d,%d,%d", &gathered, &first, &o.Experimental.LevelMultiplier)
-		o.L0CompactionThreshold, o.LBaseMaxBytes = 2*gathered, int64(first)*memTable
-	}
 	o.EnsureDefaults()
 	return o
 }
