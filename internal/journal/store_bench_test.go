@@ -29,7 +29,8 @@ import (
 func BenchmarkFullStore(b *testing.B) {
 	// As bench/strain.sh soak has it, where the store is a few times its memory.
 	b.Run("shallow", storeLoad{memory: 112 << 20, active: 50_000, retained: 1_000_000}.run)
-	// The whole load of 40 million stored actors, divided by 128. The tree is then as deep as at full size.
+	// A quarter of an hour of the whole load over 40 million stored actors, roughly, with it and the memory
+	// divided by 128. Ids are random, and more than the filter has room for.
 	b.Run("deep", storeLoad{memory: 8 << 20, stored: 312_500, active: 15_625, retained: 1_000_000, zipf: true}.run)
 }
 
