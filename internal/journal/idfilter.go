@@ -57,7 +57,7 @@ func (f *idFilter) add(actor, id string) {
 		return
 	}
 	// A full range is read again when it is next missed: in parts, and without what has expired.
-	if r.add(id); r.room <= 0 && !r.moveUp() {
+	if r.add(id); r.room <= 0 {
 		f.remove(r)
 	}
 }
