@@ -132,7 +132,7 @@ step_failover() {
   FAULT_RATE=${FAULT_RATE:-37000} FAULT_SECS=${FAULT_SECS:-6} "$root/bench/peers/failover.sh" keelhaul | figures 'del(.system)'
 }
 
-# The retention is short, so that the warm-up fills every era and the sweep has begun.
+# The retention is short, so that the warm-up fills every era and expiry has begun.
 step_full() {
   start 3 "$SERVER_CPUS" --retention 70s
   load "$LOAD_CPUS" --distribution uniform >"$dir/empty"

@@ -75,9 +75,8 @@ func (r *idRange) add(id string) {
 }
 
 // moveUp empties a range whose ids count up, by moving its start above them all, and
-// reports whether it did. Such ids never need the store again. That matters most when
-// the keys above them are another source's oldest, which a read would have to pass
-// as a day's worth of deletions.
+// reports whether it did. Such ids never need the store again, even while the filter is
+// too full to read new ranges often.
 func (r *idRange) moveUp() bool {
 	next := string(r.top) + "\x00"
 	if r.rises < risingIDs || !r.contains(next) {
