@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +27,9 @@ const (
 // packets are the main cost, and messages to the same peer share one. Small clusters,
 // and groups of five, need more for a dead node's work to spread evenly.
 func DefaultPeers(nodes, replicas int) int {
+	if peers, err := strconv.Atoi(os.Getenv("TRIAL_PEERS")); err == nil {
+		return peers
+	}
 	if nodes >= 100 && replicas <= 3 {
 		return 6
 	}
@@ -150,11 +155,19 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 		}
 		return n
 	}
+	hostsOn := make(map[int]int) // by machine
 	edge := func(i int) ident.Slice { return ident.Slice(i * ident.Slices / t.Pieces) }
 	for _, h := range l.hands(sets, size, t.Pieces) {
 		set := h.set
+		if oneHost {
+			slices.SortStableFunc(set, func(a, b *site) int { return cmp.Compare(hostsOn[a.machine], hostsOn[b.machine]) })
+			hostsOn[set[0].machine]++
+		}
 		for _, i := range h.pieces {
 			slices.SortStableFunc(set, func(a, b *site) int {
+				if oneHost {
+					return 0
+				}
 				return cmp.Or(cmp.Compare(a.hosts, b.hosts), cmp.Compare(hostedAmong(a, set), hostedAmong(b, set)))
 			})
 			set[0].hosts++
@@ -214,3 +227,6 @@ func (l *layout) hands(sets, size, pieces int) []hand {
 	}
 	return hands
 }
+
+// oneHost has one node of each set host all its shards. Like TRIAL_PEERS, it is for comparing layouts.
+var oneHost = os.Getenv("TRIAL_ONE_HOST") != ""

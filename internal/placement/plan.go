@@ -41,7 +41,9 @@ func Plan(t *Table, o Outlook) Rows {
 		p.balanceReplicas()
 		if !slices.ContainsFunc(p.groups, busy) {
 			p.separateHot()
-			p.balanceHosts()
+			if !oneHost {
+				p.balanceHosts()
+			}
 			p.balanceHeirs()
 		}
 	}
