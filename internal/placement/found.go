@@ -157,9 +157,13 @@ func deal(t *Table, peers int, epoch uint32) []Shard {
 	}
 	hostsOn := make(map[int]int) // by machine
 	edge := func(i int) ident.Slice { return ident.Slice(i * ident.Slices / t.Pieces) }
-	for _, h := range l.hands(sets, size, t.Pieces) {
+	hands := l.hands(sets, size, t.Pieces)
+	handOf := matchHosts(hands)
+	for at, h := range hands {
 		set := h.set
-		if oneHost {
+		if host := slices.IndexFunc(set, func(s *site) bool { return handOf[s] == at+1 }); oneHost && peers > 2 && host >= 0 {
+			set[0], set[host] = set[host], set[0]
+		} else if oneHost {
 			slices.SortStableFunc(set, func(a, b *site) int { return cmp.Compare(hostsOn[a.machine], hostsOn[b.machine]) })
 			hostsOn[set[0].machine]++
 		}
@@ -230,3 +234,24 @@ func (l *layout) hands(sets, size, pieces int) []hand {
 
 // oneHost has one node of each set host all its shards. Like TRIAL_PEERS, it is for comparing layouts.
 var oneHost = os.Getenv("TRIAL_ONE_HOST") != ""
+
+// matchHosts gives each hand a host of its own, by augmenting paths. Hands are numbered from 1.
+func matchHosts(hands []hand) map[*site]int {
+	handOf := make(map[*site]int)
+	var place func(at int, seen map[*site]bool) bool
+	place = func(at int, seen map[*site]bool) bool {
+		for _, s := range hands[at].set {
+			if !seen[s] {
+				if seen[s] = true; handOf[s] == 0 || place(handOf[s]-1, seen) {
+					handOf[s] = at + 1
+					return true
+				}
+			}
+		}
+		return false
+	}
+	for at := range hands {
+		place(at, make(map[*site]bool))
+	}
+	return handOf
+}
