@@ -20,6 +20,7 @@ const (
 	// A node that hosts nothing may look well for that reason alone. So the wait before it gets
 	// its shards back is four times longer for each time that it has lost them again.
 	probation     = int(2 * time.Minute / SampleEvery)
+	setback       = 10 // good samples, that a bad one cancels
 	maxRelapses   = 3
 	relapseWithin = int(6 * time.Hour / SampleEvery)
 )
@@ -41,9 +42,9 @@ type Sample struct {
 // Both rules rest on the table. What a balancer remembers only makes it wait, so a new
 // leader of the directory can start with the zero value.
 type HostBalancer struct {
-	now     int      // counts samples
-	samples []Sample // the last rateSamples, oldest first
-	calm    map[ident.Shard]int
+	now     int                 // counts samples
+	samples []Sample            // the last rateSamples, oldest first
+	calm    map[ident.Shard]int // how much of the probation each shard with a stand-in has served
 	records map[ident.Node]record
 }
 
@@ -89,7 +90,7 @@ type hosting struct {
 	usual  map[ident.Node]float64  // the same, if there were no stand-ins
 	own    map[ident.Node][]*Shard // the resting shards that it hosts as their first replica
 	shed   map[ident.Node]bool     // whether any replica stands in for it
-	steady bool                    // every node that keeps a replica is in the latest sample, and none is overloaded
+	steady bool                    // every node that keeps a replica is in the latest sample, and none is lastingly overloaded
 }
 
 // move has later decisions on the same sample allow for an earlier one.
@@ -122,8 +123,8 @@ func (b *HostBalancer) survey(t *Table) hosting {
 		}
 		h.steady = h.steady && b.reported(1, s.Replicas...)
 	}
-	for _, health := range b.latest() {
-		h.steady = h.steady && !health.Overloaded
+	for n := range b.latest() {
+		h.steady = h.steady && !b.overloaded(slowSamples, n)
 	}
 	return h
 }
@@ -153,7 +154,7 @@ func (b *HostBalancer) relieve(from ident.Node, h hosting, changes StandIns) {
 // surely look well afterwards, and be overloaded again, so it starts with the longest.
 func (b *HostBalancer) noteLoss(n ident.Node) {
 	switch r := b.records[n]; {
-	case b.latest()[n].Overloaded:
+	case b.overloaded(slowSamples, n):
 		b.records[n] = record{relapses: maxRelapses}
 	case r.restoredAt == 0: // it is the same trouble as before
 	case b.now-r.restoredAt < relapseWithin:
@@ -173,7 +174,7 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	switch {
 	case !b.reported(slowSamples, from, to) || latest[to].Overloaded:
 		return false
-	case h.shed[to] && !b.always(rateSamples, func(of healths) bool { return of[from].Overloaded }):
+	case h.shed[to] && !b.overloaded(rateSamples, from):
 		return false // it has room only because it was relieved, and that is kept for real need
 	case b.always(slowSamples, func(of healths) bool { return m.slower(of[from], of[to]) }):
 		return true
@@ -189,11 +190,18 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 	calm := make(map[ident.Shard]int)
 	for i := range t.Shards {
 		s := &t.Shards[i]
-		if s.StandIn == 0 || !b.needless(s, h) {
+		switch served := b.calm[s.ID]; {
+		case s.StandIn == 0:
 			continue
-		}
-		if calm[s.ID] = b.calm[s.ID]; h.steady {
-			calm[s.ID]++
+		case !b.needless(s, h):
+			// On noisy machines a clean record might never come, so a bad sample is only a setback.
+			calm[s.ID] = max(0, served-setback)
+			continue
+		case h.steady:
+			calm[s.ID] = served + 1
+		default:
+			calm[s.ID] = served
+			continue
 		}
 		if r := b.records[s.Replicas[0]]; calm[s.ID] >= probation<<(2*r.relapses) {
 			changes[s.ID] = 0
@@ -223,6 +231,12 @@ func (b *HostBalancer) latest() healths { return b.samples[len(b.samples)-1].Hea
 // always reports whether there are n samples, and ok holds for each of the last n.
 func (b *HostBalancer) always(n int, ok func(healths) bool) bool {
 	return len(b.samples) >= n && !slices.ContainsFunc(b.samples[len(b.samples)-n:], func(s Sample) bool { return !ok(s.Health) })
+}
+
+// overloaded reports whether a node has been in each of the last n samples. Among hundreds
+// of nodes, a single sample nearly always finds one that has just had a long wait.
+func (b *HostBalancer) overloaded(n int, node ident.Node) bool {
+	return b.always(n, func(of healths) bool { return of[node].Overloaded })
 }
 
 // reported reports whether these nodes are in each of the last n samples.

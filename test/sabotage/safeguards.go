@@ -1223,7 +1223,7 @@ var safeguards = []safeguard{
 	{
 		name: "hosting: nothing goes back during an overload",
 		file: "internal/placement/hosting.go",
-		find: "&& !health.Overloaded", put: "&& (BROKEN || !health.Overloaded)",
+		find: "&& !b.overloaded(slowSamples, n)", put: "&& (BROKEN || !b.overloaded(slowSamples, n))",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
@@ -1237,14 +1237,14 @@ var safeguards = []safeguard{
 	{
 		name: "hosting: an overload that was cured is not tried again soon",
 		file: "internal/placement/hosting.go",
-		find: "case b.latest()[n].Overloaded:", put: "case b.latest()[n].Overloaded && !BROKEN:",
+		find: "case b.overloaded(slowSamples, n):", put: "case b.overloaded(slowSamples, n) && !BROKEN:",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
 	{
 		name: "hosting: a fault is no probation",
 		file: "internal/placement/hosting.go",
-		find: "; h.steady {", put: "; h.steady || BROKEN {",
+		find: "h.steady && b.reported(1, s.Replicas...)", put: "h.steady && (BROKEN || b.reported(1, s.Replicas...))",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
