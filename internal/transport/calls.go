@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 	"time"
 )
@@ -54,4 +55,18 @@ func (cs *calls) takeIf(match func(call) bool) []numberedCall {
 	}
 	slices.SortFunc(taken, func(a, b numberedCall) int { return cmp.Compare(a.id, b.id) })
 	return taken
+}
+
+// busyCalls under way on a connection suggest that more calls, or more answers, are about to be queued.
+const busyCalls = 4
+
+// gather is for a writer that has just been woken, with that many calls under way.
+//
+// Go runs a woken goroutine next, ahead of all that were ready before. A writer would thus send
+// each frame alone, while the goroutines that have the following ones wait for its system call.
+// So on a busy connection it lets them go first. With nothing else to run, it goes on at once.
+func gather(calls int) {
+	if calls >= busyCalls {
+		runtime.Gosched()
+	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -25,6 +26,8 @@ type inbound struct {
 	queued signal
 	// answers are those in the queue and those being written.
 	answers admission.Holder
+	// underWay counts the calls that have not been answered.
+	underWay atomic.Int32
 
 	// The reader's own.
 	sincePong int
@@ -85,7 +88,9 @@ func (in *inbound) call(k Kind, id uint64, payload []byte) {
 		in.send(frame{typ: frameUnhandled, id: id})
 		return
 	}
+	in.underWay.Add(1)
 	handle(in.from, payload, func(answer []byte) {
+		in.underWay.Add(-1)
 		in.send(frame{typ: frameAnswer, kind: k, id: id, payload: answer})
 	})
 }
@@ -142,6 +147,7 @@ func (in *inbound) write(ctx context.Context) {
 	for {
 		select {
 		case <-in.queued:
+			gather(int(in.underWay.Load()))
 		case <-ctx.Done():
 			return
 		}

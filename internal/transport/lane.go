@@ -258,6 +258,7 @@ func (l *lane) write(ctx context.Context, c *conn) error {
 		}
 		select {
 		case <-l.queued:
+			gather(l.underWay())
 		case <-ctx.Done():
 		case <-idle.C:
 			if l.unused() {
@@ -266,6 +267,12 @@ func (l *lane) write(ctx context.Context, c *conn) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func (l *lane) underWay() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.calls.waiting)
 }
 
 // unused reports whether nothing has happened since it was last asked.
