@@ -19,8 +19,10 @@ import (
 // To Raft that is a network that loses some heartbeats, so it cannot make a read wrong.
 
 const (
-	// hedgeAfter is how long a barrier waits for its usual followers before it asks them all.
-	hedgeAfter = 3 * time.Millisecond
+	// A barrier asks the other followers too once it has taken hedgeFactor times as long as usual,
+	// and at least minHedge. A fixed time would be too long for some networks, and on others
+	// would add packets just when they are slow for having too many.
+	hedgeFactor, minHedge = 4, 2 * time.Millisecond
 	// raceEvery is how often a barrier asks all followers at once, to find the quickest anew.
 	raceEvery = 2 * beat
 )
@@ -29,6 +31,7 @@ const (
 type barrier struct {
 	id      uint64
 	index   uint64
+	began   time.Time
 	sent    tick // when Raft was last asked
 	readers []reader
 
@@ -56,8 +59,9 @@ type barriers struct {
 	asked     *barrier   // waits for a majority
 	confirmed []*barrier // wait for the applier
 
-	quickest []uint64 // the followers that confirmed the last
-	racedAt  tick     // when all were last asked
+	quickest []uint64      // the followers that confirmed the last
+	racedAt  tick          // when all were last asked
+	usual    time.Duration // a moving average of the time to confirm
 	hedge    *time.Timer
 }
 
@@ -99,7 +103,7 @@ func (bs *barriers) ask() {
 		return
 	}
 	g, b := bs.lead.g, bs.next
-	bs.asked, bs.next = b, nil
+	bs.asked, bs.next, b.began = b, nil, time.Now()
 	if len(bs.quickest) == 0 || g.store.now()-bs.racedAt >= raceEvery {
 		bs.askAll()
 		return
@@ -111,10 +115,10 @@ func (bs *barriers) ask() {
 	}
 	b.unsent = slices.Clone(b.spared)
 	bs.readIndex()
-	if bs.hedge == nil {
-		bs.hedge = time.AfterFunc(hedgeAfter, func() { bs.lead.do(bs.askSpared) })
+	if wait := max(hedgeFactor*bs.usual, minHedge); bs.hedge == nil {
+		bs.hedge = time.AfterFunc(wait, func() { bs.lead.do(bs.askSpared) })
 	} else {
-		bs.hedge.Reset(hedgeAfter)
+		bs.hedge.Reset(wait)
 	}
 }
 
@@ -180,6 +184,7 @@ func (bs *barriers) confirm(states []raft.ReadState) {
 				bs.hedge.Stop()
 			}
 			b.index = rs.Index
+			bs.usual += (min(time.Since(b.began), tickEvery) - bs.usual) / 8
 			bs.confirmed, bs.asked, bs.quickest = append(bs.confirmed, b), nil, b.answered
 			bs.pass(g.applied.Index)
 			bs.ask()
