@@ -25,15 +25,15 @@ func TestBarriersAskOnlyTheQuickerFollower(t *testing.T) {
 	inLull(t, func(t *testing.T, w *world, lead *replication.Lead) {
 		const writes = "keelhaul_transport_writes_total"
 		leader, near, far := w.Nodes[0], w.Nodes[1], w.Nodes[2]
-		for range 2 {
-			w.Net.Degrade(ips(leader), ips(near), memnet.Conditions{Delay: 100 * time.Microsecond})
-			w.Net.Degrade(ips(leader), ips(far), memnet.Conditions{Delay: time.Millisecond})
+		for _, delay := range []time.Duration{100 * time.Microsecond, 100 * time.Microsecond, 8 * time.Millisecond} {
+			w.Net.Degrade(ips(leader), ips(near), memnet.Conditions{Delay: delay})
+			w.Net.Degrade(ips(leader), ips(far), memnet.Conditions{Delay: delay + time.Millisecond})
 			w.readFor(t.Context(), lead, 2*time.Second)
 
 			byNear, byFar := near.Metric(writes), far.Metric(writes)
 			reads, _ := w.readFor(t.Context(), lead, 10*time.Second)
 			byNear, byFar = near.Metric(writes)-byNear, far.Metric(writes)-byFar
-			if int(byNear) < reads || int(byFar) > reads/10 {
+			if int(byNear) < reads || byFar > 90 { // heartbeats come at most at each tick
 				t.Errorf("for %d reads the near follower wrote %v times, and the far one %v", reads, byNear, byFar)
 			}
 			if byFar < 20 {

@@ -298,6 +298,13 @@ var safeguards = []safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
+		name: "calls share writes",
+		file: "internal/transport/calls.go",
+		find: "calls >= busyCalls", put: "!BROKEN && calls >= busyCalls",
+		test:   "TestCallsThatAreReadyTogetherShareWrites",
+		unseen: "it only costs time",
+	},
+	{
 		name: "stall in the log",
 		file: "internal/replication/store.go",
 		find: "tell(g.shard, applied, waiting)", put: "tell(g.shard, applied, waiting && !BROKEN)",
