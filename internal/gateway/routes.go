@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 
@@ -145,8 +146,10 @@ func (rs *routes) findActor(x *exchange, method string) *route {
 // are frequent, have one answer, and end within their time-out whatever the client does.
 func Brief(r *http.Request) bool {
 	rest, ok := strings.CutPrefix(r.RequestURI, "/v1/actors/")
-	return ok && (r.Method == http.MethodPost || r.URL.RawQuery == "" && strings.Count(rest, "/") == 1)
+	return briefBatch && r.RequestURI == "/v1/batch" || ok && (r.Method == http.MethodPost || r.URL.RawQuery == "" && strings.Count(rest, "/") == 1)
 }
+
+var briefBatch = os.Getenv("KH_BRIEF") == "1"
 
 // describe serves GET /openapi.json, which is made when it is first asked for.
 func describe(types app.Registry) func(*exchange) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -68,6 +69,8 @@ func (c Charter) Check() error {
 	return nil
 }
 
+var oneHost = os.Getenv("KH_ONE") == "1"
+
 // Found lays out a new cluster. It gives the founders their seats.
 func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Charter) (*Table, error) {
 	if err := c.Check(); err != nil {
@@ -95,6 +98,14 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 	t := (*Table)(nil).With(FirstVersion, rows.Stamped(FirstVersion))
 	t = t.With(FirstVersion, Rows{Shards: deal(t, cmp.Or(c.Peers, DefaultPeers(len(members), t.Replicas)), c.Epoch)}.Stamped(FirstVersion))
 
+	if oneHost {
+		var rows Rows
+		for _, s := range t.Shards {
+			s.Replicas = slices.Sorted(slices.Values(s.Replicas))
+			rows.Shards = append(rows.Shards, s)
+		}
+		t = t.With(FirstVersion, rows.Stamped(FirstVersion))
+	}
 	// What the planner would improve is improved now, while moving costs nothing.
 	for {
 		better := Plan(t, Outlook{Moves: math.MaxInt})

@@ -24,6 +24,9 @@ type Outlook struct {
 // Repair comes first. Splitting and balancing wait until no replica is on a node
 // that is absent or draining, since a restart or a pause must not cause any copying.
 func Plan(t *Table, o Outlook) Rows {
+	if oneHost {
+		return Rows{}
+	}
 	p := newPlanner(t, o)
 	calm := true
 	for _, s := range p.groups {

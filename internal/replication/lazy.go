@@ -18,7 +18,7 @@ import (
 
 // maxLazyBytes is how much a node lets gather over all its replicas, for a tick at most. That is
 // under a millisecond's work, which is all that it adds to a failover or to the node's own turns.
-const maxLazyBytes = 16 << 10
+var maxLazyBytes = knob("KH_LAZY", 16<<10)
 
 // lazyAppliers is the appliers that have work and have not been woken for it.
 type lazyAppliers struct {

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"os"
+	"strconv"
 	"sync"
 	"time"
 )
@@ -17,13 +19,21 @@ import (
 // Nothing else waits. A heartbeat, a vote or an acknowledgement goes at once, and takes along
 // whatever is queued before it.
 
-const (
+var (
 	// maxBatchWait is the most time from the start of one batch to the start of the next. So a shard
 	// with a stalled disk or a distant peer holds the others up for no longer.
-	maxBatchWait = 4 * time.Millisecond
+	maxBatchWait = time.Duration(knob("KH_HOLD", 4000)) * time.Microsecond
 	// A batch of fullBatch bytes spreads its cost thinly enough, and waits for nothing.
-	fullBatch = 8 << 10
+	fullBatch = knob("KH_FULL", 8<<10)
+	stretch   = time.Duration(knob("KH_STRETCH", 2))
 )
+
+func knob(name string, def int) int {
+	if v, err := strconv.Atoi(os.Getenv(name)); err == nil {
+		return v
+	}
+	return def
+}
 
 // pacer decides when a node's proposals leave. It knows them by serial numbers, from 1.
 type pacer struct {
@@ -63,7 +73,7 @@ func (p *pacer) done(serial uint64) {
 		return
 	}
 	if p.pause = 0; p.last > p.first {
-		p.pause = min(2*time.Since(p.began), maxBatchWait)
+		p.pause = min(stretch*time.Since(p.began), maxBatchWait)
 	}
 	p.review()
 }
