@@ -141,9 +141,12 @@ func (rs *routes) findActor(x *exchange, method string) *route {
 	return rs.send
 }
 
-// Brief reports whether a request is a send or a read of an actor's state. Those
+// Brief reports whether a request is a send, a batch of them or a read of an actor's state. Those
 // are frequent, have one answer, and end within their time-out whatever the client does.
 func Brief(r *http.Request) bool {
+	if r.RequestURI == "/v1/batch" {
+		return r.Method == http.MethodPost
+	}
 	rest, ok := strings.CutPrefix(r.RequestURI, "/v1/actors/")
 	return ok && (r.Method == http.MethodPost || r.URL.RawQuery == "" && strings.Count(rest, "/") == 1)
 }
