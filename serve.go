@@ -2,6 +2,7 @@ package keelhaul
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -37,7 +38,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 			}
 			limitMemory(n.Memory)
 			debug.SetMaxStack(maxStack)
-			if err := env.RelaxTimers(); err != nil {
+			if err := env.RelaxTimers(runtime.GOMAXPROCS(0)); err != nil {
 				n.Log.Debug("cannot set a timer slack, which saves processor time; build with CGO_ENABLED=0", "err", err)
 			}
 			n.resting = returnMemory

@@ -15,6 +15,9 @@ func TestEveryThreadGetsTheTimerSlack(t *testing.T) {
 		return time.Duration(ns)
 	}
 	want := slack()
+	if err := RelaxTimers(manyCores); err != nil || slack() != want {
+		t.Errorf("with many cores the slack went from %v to %v (%v)", want, slack(), err)
+	}
 	if want == kernelSlack {
 		want = timerSlack
 	}
@@ -31,7 +34,7 @@ func TestEveryThreadGetsTheTimerSlack(t *testing.T) {
 		})
 	}
 	began.Wait()
-	err := RelaxTimers()
+	err := RelaxTimers(1)
 	for range cap(relaxed) {
 		relaxed <- err
 	}

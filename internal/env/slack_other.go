@@ -3,4 +3,4 @@
 package env
 
 // RelaxTimers does nothing, since only Linux has a timer slack.
-func RelaxTimers() error { return nil }
+func RelaxTimers(int) error { return nil }
