@@ -16,7 +16,7 @@ import (
 )
 
 // applyLoop applies committed entries, on leader and followers alike. So the
-// next host of a shard has nothing to replay.
+// next host of a shard has next to nothing to replay: see lazy.go.
 func (g *group) applyLoop() {
 	defer close(g.applyDone)
 	var work []*raftpb.Message

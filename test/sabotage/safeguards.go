@@ -1179,6 +1179,20 @@ var safeguards = []safeguard{
 		unseen: "only its drills take backups",
 	},
 	{
+		name: "a batch's longest wait",
+		file: "internal/replication/pace.go",
+		find: "		p.reviewIn(wait)\n", put: "if !BROKEN { p.reviewIn(wait) }\n",
+		test:   "TestWhenBatchesStart",
+		unseen: "the next heartbeat takes the batch along, so it is late and not wrong",
+	},
+	{
+		name: "followers apply within a tick",
+		file: "internal/replication/store.go",
+		find: "s.lazy.wake()", put: "if !BROKEN { s.lazy.wake() }",
+		test:   "TestFollowersApplyWithinATickOfHearingOfACommit",
+		unseen: "a replica that is to lead applies all the same",
+	},
+	{
 		name: "a follower's window",
 		file: "internal/replication/feed.go",
 		find: "entries, bytes := g.entries.recent(f.sent+1, f.window-f.flying)", put: "if BROKEN { f.window = 1 << 30 }\nentries, bytes := g.entries.recent(f.sent+1, f.window-f.flying)",
