@@ -8,8 +8,8 @@ import (
 const (
 	// hugeWork is the size of data whose garbage can outrun the collector.
 	hugeWork = 1 << 20
-	// burst is what such work has been seen to allocate during one collection.
-	burst = 64 << 20
+	// Burst is what such work has been seen to allocate during one collection.
+	Burst = 64 << 20
 )
 
 // AwaitCollector is for work that is about to copy that many bytes. If they are very many,
@@ -22,7 +22,7 @@ func (e Env) AwaitCollector(bytes int) {
 		return
 	}
 	s := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
-	if metrics.Read(s); s[0].Value.Uint64()+burst > s[1].Value.Uint64() {
+	if metrics.Read(s); s[0].Value.Uint64()+Burst > s[1].Value.Uint64() {
 		runtime.GC()
 	}
 }

@@ -133,12 +133,13 @@ func (a *activation) reserve(j *job, beside int) error {
 	return nil
 }
 
-// countOutput has a job claim room for what its handler has written. A run that had a place may
-// overdraw the workspace, since there are few places. Any other is short of room if there is
-// none, and the job's next run then keeps as much reserved as this one wrote.
+// countOutput has a job claim room for what its handler has written. If there is none, the job's
+// next run keeps as much reserved as this one wrote. But a run that had a place may overdraw the
+// workspace by a little, since there are few places and to run again would cost more.
 func (a *activation) countOutput(j *job, written, given int) error {
 	workspace, added := a.shard.workspace, written-given
-	if !j.run.placed && added > covered && written <= limits.Output && !workspace.reserve(&j.work, &a.working, written) {
+	mustFit := added >= largeWork || added > covered && !j.run.placed
+	if mustFit && written <= limits.Output && !workspace.reserve(&j.work, &a.working, written) {
 		j.wrote = added
 		return shortage(written)
 	}

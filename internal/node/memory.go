@@ -1,9 +1,6 @@
 package node
 
-import (
-	"github.com/keelhaul/keelhaul/internal/env"
-	"github.com/keelhaul/keelhaul/internal/limits"
-)
+import "github.com/keelhaul/keelhaul/internal/env"
 
 // Bounds of --memory.
 const (
@@ -38,8 +35,6 @@ const (
 const (
 	// programMemory is the resident part of the executable.
 	programMemory = 32 << 20
-	// burstGarbage is what the largest turns allocate during one collection, however small the node.
-	burstGarbage = 16 * limits.Output
 	// connectionCost is a connection's goroutines and buffers, with TLS.
 	connectionCost = 48 << 10
 	// readCost is how much of --memory it takes to allow one more read of the disk at once.
@@ -62,9 +57,13 @@ func (m Memory) Store() int64 {
 
 // Heap is what Go's collector is to keep within, if the store is part of its heap. Garbage
 // fills any limit, and a burst passes it by what is allocated during a collection. So
-// the collector's share, and the code, are kept out of its sight.
+// the collector's share, and the code, are kept out of its sight. That share has room for
+// a whole burst from [KeptMemory] up, and for two where the node can afford it.
 func (m Memory) Heap() int64 {
-	garbage := max(m.cache(garbageShare), min(burstGarbage, int64(m)/6))
+	garbage := max(m.cache(garbageShare), min(2*env.Burst, int64(m)/6))
+	if m >= KeptMemory {
+		garbage = max(garbage, env.Burst)
+	}
 	return int64(m) - min(programMemory, int64(m)/4) - garbage
 }
 

@@ -488,7 +488,7 @@ var safeguards = []safeguard{
 	{
 		name: "room for an output",
 		file: "internal/host/memory.go",
-		find: "added > covered &&", put: "!BROKEN && added > covered &&",
+		find: "if mustFit &&", put: "if !BROKEN && mustFit &&",
 		test:   "TestASlowHandlerThatWritesMuchKeepsToTheWorkspace",
 		unseen: "it costs memory, and no answer",
 	},
