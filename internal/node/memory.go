@@ -58,12 +58,9 @@ func (m Memory) Store() int64 {
 // Heap is what Go's collector is to keep within, if the store is part of its heap. Garbage
 // fills any limit, and a burst passes it by what is allocated during a collection. So
 // the collector's share, and the code, are kept out of its sight. That share has room for
-// a whole burst from [KeptMemory] up, and for two where the node can afford it.
+// two bursts where the node can afford it. A small one cannot: the largest turns need that memory.
 func (m Memory) Heap() int64 {
 	garbage := max(m.cache(garbageShare), min(2*env.Burst, int64(m)/6))
-	if m >= KeptMemory {
-		garbage = max(garbage, env.Burst)
-	}
 	return int64(m) - min(programMemory, int64(m)/4) - garbage
 }
 
