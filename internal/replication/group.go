@@ -54,7 +54,8 @@ type group struct {
 	doubted  tick              // since when it may be far behind, or zero; see [Store.Doubt]
 
 	lead      *Lead // while this node may propose
-	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
+	reading   bool
+	proposing bool // what Raft hands out now is a proposal's write and appends, which wait for the pacer
 	gait      gait
 	fetcher
 	election
@@ -288,7 +289,7 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	if !w.mustSync() && len(w.then) == 0 {
 		return // a new commit index only repeats the note, which is not worth waking the writer for
 	}
-	if g.writing++; g.proposing {
+	if g.writing++; g.proposing || g.reading {
 		g.store.writer.hold(w)
 	} else {
 		g.store.writer.add(w)

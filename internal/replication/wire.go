@@ -110,6 +110,15 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 	g := s.group(ident.Shard(w.Shard))
 	switch {
 	case g != nil && g.id == w.To && g.epoch == w.Epoch:
+		if toCompletion == "reader" && len(w.Entries) > 0 {
+			g.do(func() {
+				g.reading = true
+				g.receive(from, w)
+				g.reading = false
+			})
+			s.writer.round(true)
+			return
+		}
 		g.do(func() { g.receive(from, w) })
 	case raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat, raftpb.MessageType(w.Type) == raftpb.MsgPreVote:
 		s.post(from, &pb.Message{Shard: w.Shard, Epoch: w.Epoch, From: w.To, To: w.From, Missing: true})

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"os"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -48,8 +49,9 @@ type writer struct {
 
 	rounds chan round // from the first stage to the second
 
-	mu    sync.Mutex
-	queue []write
+	running sync.Mutex
+	mu      sync.Mutex
+	queue   []write
 }
 
 // round is the writes that share a batch.
@@ -113,18 +115,34 @@ func (w *writer) writeLoop() {
 		case <-w.quit:
 			return
 		}
-		r, err := w.begin()
-		if err != nil {
-			w.disk.Fail(err)
+		if !w.round(toCompletion != "") {
 			return
 		}
-		for _, wr := range r.writes {
-			if wr.g != nil {
-				wr.g.stored(wr)
-			}
-		}
-		w.rounds <- r
 	}
+}
+
+// toCompletion is "writer" for one goroutine that writes, fsyncs and acknowledges, and "reader"
+// to have a follower do all that on the connection's reader.
+var toCompletion = os.Getenv("KH_COMPLETE")
+
+func (w *writer) round(whole bool) bool {
+	w.running.Lock()
+	defer w.running.Unlock()
+	r, err := w.begin()
+	if err != nil {
+		w.disk.Fail(err)
+		return false
+	}
+	for _, wr := range r.writes {
+		if wr.g != nil {
+			wr.g.stored(wr)
+		}
+	}
+	if whole {
+		return w.acknowledge(r, nil) == nil
+	}
+	w.rounds <- r
+	return true
 }
 
 // begin puts all that is queued into the store.
@@ -150,24 +168,29 @@ func (w *writer) acknowledgeLoop() {
 	defer close(w.done)
 	var failure error
 	for r := range w.rounds {
-		// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
-		if r.sync != nil {
-			failure = cmp.Or(failure, r.sync.Wait())
-		}
-		for _, wr := range r.writes {
-			if wr.flushed != nil {
-				close(wr.flushed)
-			} else if failure == nil {
-				wr.g.do(func() {
-					wr.g.writing--
-					wr.g.written++
-					wr.g.release(wr.then...)
-					wake.Up(wr.g.progressed)
-				})
-			}
-		}
-		r.batch.Close()
+		failure = w.acknowledge(r, failure)
 	}
+}
+
+func (w *writer) acknowledge(r round, failure error) error {
+	// What a failed sync left on the disk is unknowable. Acknowledge nothing more.
+	if r.sync != nil {
+		failure = cmp.Or(failure, r.sync.Wait())
+	}
+	for _, wr := range r.writes {
+		if wr.flushed != nil {
+			close(wr.flushed)
+		} else if failure == nil {
+			wr.g.do(func() {
+				wr.g.writing--
+				wr.g.written++
+				wr.g.release(wr.then...)
+				wake.Up(wr.g.progressed)
+			})
+		}
+	}
+	r.batch.Close()
+	return failure
 }
 
 func (wr write) stage(b *disk.Batch) {
