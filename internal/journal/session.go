@@ -3,6 +3,7 @@ package journal
 import (
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
+
+var twoEntries = os.Getenv("KH_TWO") == "1"
 
 // ErrEnded means that a session is over. Its unanswered appends may or may not
 // have committed: to find out, fence again and read.
@@ -234,7 +237,7 @@ func (s *Session) await(ctx context.Context, done <-chan *pb.Meta) *pb.Meta {
 
 // propose runs under the lock, which is what keeps entries in order.
 func (s *Session) propose() {
-	for len(s.waiting) > 0 && s.inFlight < s.tempo.window() {
+	for len(s.waiting) > 0 && (s.inFlight < s.tempo.window() || twoEntries && len(s.opened)-len(s.waiting) < 2) {
 		b := s.waiting[0]
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		s.inFlight += b.weight()
