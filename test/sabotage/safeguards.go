@@ -1179,6 +1179,20 @@ var safeguards = []safeguard{
 		unseen: "only its drills take backups",
 	},
 	{
+		name: "a batch's longest wait",
+		file: "internal/replication/pace.go",
+		find: "		p.reviewIn(wait)\n", put: "if !BROKEN { p.reviewIn(wait) }\n",
+		test:   "TestWhenBatchesStart",
+		unseen: "the next heartbeat takes the batch along, so it is late and not wrong",
+	},
+	{
+		name: "followers apply within a tick",
+		file: "internal/replication/store.go",
+		find: "s.lazy.wake()", put: "if !BROKEN { s.lazy.wake() }",
+		test:   "TestFollowersApplyWithinATickOfHearingOfACommit",
+		unseen: "a replica that is to lead applies all the same",
+	},
+	{
 		name: "a follower's window",
 		file: "internal/replication/feed.go",
 		find: "entries, bytes := g.entries.recent(f.sent+1, f.window-f.flying)", put: "if BROKEN { f.window = 1 << 30 }\nentries, bytes := g.entries.recent(f.sent+1, f.window-f.flying)",
@@ -1223,7 +1237,7 @@ var safeguards = []safeguard{
 	{
 		name: "hosting: nothing goes back during an overload",
 		file: "internal/placement/hosting.go",
-		find: "&& !health.Overloaded", put: "&& (BROKEN || !health.Overloaded)",
+		find: "&& !b.overloaded(slowSamples, n)", put: "&& (BROKEN || !b.overloaded(slowSamples, n))",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
@@ -1237,14 +1251,14 @@ var safeguards = []safeguard{
 	{
 		name: "hosting: an overload that was cured is not tried again soon",
 		file: "internal/placement/hosting.go",
-		find: "case b.latest()[n].Overloaded:", put: "case b.latest()[n].Overloaded && !BROKEN:",
+		find: "case b.overloaded(slowSamples, n):", put: "case b.overloaded(slowSamples, n) && !BROKEN:",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
 	{
 		name: "hosting: a fault is no probation",
 		file: "internal/placement/hosting.go",
-		find: "; h.steady {", put: "; h.steady || BROKEN {",
+		find: "h.steady && b.reported(1, s.Replicas...)", put: "h.steady && (BROKEN || b.reported(1, s.Replicas...))",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
 	},
