@@ -223,6 +223,36 @@ func TestLargeClusters(t *testing.T) {
 	}
 }
 
+func TestAMachineSharesItsShardsWithManyOthers(t *testing.T) {
+	members := nodes(300, 1)
+	for i := range members {
+		members[i].Machine, members[i].Zone = fmt.Sprint("m", i/5), fmt.Sprint("z", i/5%3)
+	}
+	table := found(t, members, Charter{})
+	hosted := func(lost string) map[string]int {
+		var hosts []ident.Node
+		for i := range table.Shards {
+			hosts = append(hosts, Host(&table.Shards[i], func(n ident.Node) bool { return table.Member(n).Machine != lost }))
+		}
+		return census(table, hosts, machineOf)
+	}
+	before := hosted("")
+	for lost := range before {
+		for machine, after := range hosted(lost) {
+			if float64(after) > 1.15*float64(before[machine]) {
+				t.Errorf("without %s, %s hosts %d shards and not %d", lost, machine, after, before[machine])
+			}
+		}
+	}
+	shared := make(map[string]int)
+	for _, s := range table.Shards {
+		shared[fmt.Sprint(census(table, s.Replicas, machineOf))]++
+	}
+	if most, kept := slices.Max(slices.Collect(maps.Values(shared))), 3*len(table.Shards)/60; most > kept/5 {
+		t.Errorf("three machines have %d shards in common, and each keeps %d", most, kept)
+	}
+}
+
 func TestDefaultShards(t *testing.T) {
 	for nodes, want := range map[int]int{1: 8, 3: 8, 5: 32, 12: 128, 300: 4096, 1000: 8192, 4000: 16384} {
 		if got := DefaultShards(nodes); got != want {

@@ -25,10 +25,14 @@ type layout struct {
 	eligible []*site              // those that may take replicas, in order of seat
 	zones    int
 	larger   int // the zone with the most members
+
+	// The sets that freshSet has given a member on a machine, and on both of two.
+	drawn    map[int]int
+	together map[[2]int]int
 }
 
 func newLayout(t *Table, willing func(ident.Node) bool) *layout {
-	l := &layout{sites: make(map[ident.Node]*site)}
+	l := &layout{sites: make(map[ident.Node]*site), drawn: make(map[int]int), together: make(map[[2]int]int)}
 	machines, zones := make(numbering), make(numbering)
 	population := make(map[int]int)
 	for _, list := range [][]Member{t.Members, t.Retired} {
@@ -169,15 +173,37 @@ func (c *site) familiarity(set []*site) (n int) {
 
 // freshSet picks size sites: the safest, of those the least loaded, and of those
 // strangers to each other. There must be that many eligible.
+//
+// Last, their machines should be strangers too. Otherwise the nodes of three machines would
+// have nearly all their shards in common. One lost machine would then load the other two by
+// half as much again, and if all three were slow, no healthy replica could host for them.
 func (l *layout) freshSet(size int) []*site {
 	var set []*site
 	for len(set) < size {
-		set = append(set, slices.MinFunc(l.safest(set, size), func(a, b *site) int {
+		next := slices.MinFunc(l.safest(set, size), func(a, b *site) int {
 			if a.replicas != b.replicas {
 				return cmp.Compare(a.replicas, b.replicas)
 			}
-			return cmp.Compare(a.familiarity(set), b.familiarity(set))
-		}))
+			return cmp.Or(
+				cmp.Compare(a.familiarity(set), b.familiarity(set)),
+				cmp.Compare(l.overlap(a, set), l.overlap(b, set)),
+				cmp.Compare(l.drawn[a.machine], l.drawn[b.machine]), // or the last sets could choose only among a few machines
+			)
+		})
+		for _, s := range set {
+			l.together[[2]int{s.machine, next.machine}]++
+			l.together[[2]int{next.machine, s.machine}]++
+		}
+		l.drawn[next.machine]++
+		set = append(set, next)
 	}
 	return set
+}
+
+// overlap is how often c's machine has been put in a set with those of this one.
+func (l *layout) overlap(c *site, set []*site) (n int) {
+	for _, s := range set {
+		n += l.together[[2]int{c.machine, s.machine}]
+	}
+	return n
 }
