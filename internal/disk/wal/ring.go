@@ -92,8 +92,10 @@ func (r *ring) successor(present *segment, filled int64) (*segment, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	hurry := present.number < r.renewAt
-	if r.prepared == nil && (hurry || filled >= present.size/2) {
-		number, size := present.number+1, min(2*present.size, r.SegmentBytes)
+	// A free file is taken at once, for on a busy disk even a rename may take long. A new one is
+	// put off, since it may never be needed.
+	number, size := present.number+1, min(2*present.size, r.SegmentBytes)
+	if r.prepared == nil && (hurry || filled >= present.size/2 || r.findFree(size) >= 0) {
 		prepared := make(chan struct{})
 		r.prepared, r.inUse = prepared, r.inUse+size
 		go func() {
@@ -172,11 +174,16 @@ func (r *ring) createZeroed(path string, size int64) error {
 	return errors.Join(err, file.Close())
 }
 
+// findFree needs the lock.
+func (r *ring) findFree(size int64) int {
+	return slices.IndexFunc(r.ended, func(s segment) bool { return r.renewAt <= s.number && s.number < r.released && s.size >= size })
+}
+
 // takeFree takes a released segment of at least that size out of the ring.
 func (r *ring) takeFree(size int64) (number uint64, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	i := slices.IndexFunc(r.ended, func(s segment) bool { return r.renewAt <= s.number && s.number < r.released && s.size >= size })
+	i := r.findFree(size)
 	if i < 0 {
 		return 0, false
 	}
@@ -193,7 +200,7 @@ func (r *ring) release(before uint64) {
 	r.released = max(r.released, before)
 	surplus := len(r.ended) - r.Segments
 	r.ended = slices.DeleteFunc(r.ended, func(s segment) bool {
-		reusable := s.number >= r.renewAt && s.size >= r.SegmentBytes && s.size <= 2*r.SegmentBytes
+		reusable := s.number >= r.renewAt && s.size >= r.SegmentBytes && s.size <= 4*r.SegmentBytes
 		if s.number >= r.released || reusable && surplus <= 0 {
 			return false
 		}

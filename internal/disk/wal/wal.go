@@ -24,11 +24,10 @@ import (
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
+// These follow the size of a segment, but are no less than this.
 const (
-	// minBacklog is the least that may wait in memory for an fsync before appends wait too.
-	minBacklog = 4 << 20
-	// keptBuffer is the largest buffer that is kept for another frame.
-	keptBuffer = 1 << 20
+	minBacklog = 4 << 20 // how much may wait in memory for an fsync before appends wait too
+	minKept    = 1 << 20 // the largest buffer that is kept for another frame
 )
 
 // Position is a place in the log. Segments are numbered from 1, and no number is used twice.
@@ -173,7 +172,7 @@ func (l *Log) writeFrame() {
 		l.durable = l.start
 		l.written += uint64(len(frame))
 	}
-	if cap(frame) <= keptBuffer {
+	if int64(cap(frame)) <= max(l.SegmentBytes/4, minKept) { // to grow a buffer costs more than to write it
 		l.spare = frame
 	}
 	if next != nil {
