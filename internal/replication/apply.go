@@ -115,7 +115,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	g.cache = tx.Cache
 	mark := &pb.Mark{Index: e.GetIndex(), Term: e.GetTerm(), Meta: tx.Meta}
 	put(tx.Write, rowKey(g.shard, rowApplied), mark)
-	if err := tx.Write.Commit(); err != nil {
+	if err := tx.Write.CommitApplied(); err != nil {
 		return err
 	}
 
