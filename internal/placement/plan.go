@@ -40,7 +40,6 @@ func Plan(t *Table, o Outlook) Rows {
 		p.respread()
 		p.balanceReplicas()
 		if !slices.ContainsFunc(p.groups, busy) {
-			p.separateHot()
 			p.balanceHosts()
 			p.balanceHeirs()
 		}
@@ -97,7 +96,7 @@ func (p *planner) account(s *Shard, n int) {
 	}
 	goal := p.lookup(s.Goal())
 	tally(goal, n)
-	goal[0].hosts += n * s.weight()
+	goal[0].hosts += n
 	if s.Target == nil || !s.Quorate(p.present) {
 		return // a move that cannot advance must not hold up those that can
 	}
@@ -118,6 +117,9 @@ func (p *planner) aim(s *Shard, goal []*site) {
 	p.account(s, -1)
 	s.Target = target
 	s.Replicas = s.rank(s.Replicas)
+	if !slices.Contains(target, s.StandIn) {
+		s.StandIn = 0
+	}
 	p.account(s, 1)
 }
 
@@ -143,6 +145,6 @@ func (p *planner) changes() (rows Rows) {
 
 func (s *Shard) equal(o *Shard) bool {
 	return s.Range == o.Range && s.Generation == o.Generation && s.Epoch == o.Epoch &&
-		s.SplitTo == o.SplitTo && s.Recovering == o.Recovering && s.Heat == o.Heat &&
+		s.SplitTo == o.SplitTo && s.Recovering == o.Recovering && s.StandIn == o.StandIn &&
 		slices.Equal(s.Replicas, o.Replicas) && slices.Equal(s.Target, o.Target)
 }
