@@ -298,6 +298,13 @@ var safeguards = []safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
+		name: "calls share writes",
+		file: "internal/transport/calls.go",
+		find: "calls >= busyCalls", put: "!BROKEN && calls >= busyCalls",
+		test:   "TestCallsThatAreReadyTogetherShareWrites",
+		unseen: "it only costs time",
+	},
+	{
 		name: "stall in the log",
 		file: "internal/replication/store.go",
 		find: "tell(g.shard, applied, waiting)", put: "tell(g.shard, applied, waiting && !BROKEN)",
@@ -488,7 +495,7 @@ var safeguards = []safeguard{
 	{
 		name: "room for an output",
 		file: "internal/host/memory.go",
-		find: "added > covered &&", put: "!BROKEN && added > covered &&",
+		find: "if mustFit &&", put: "if !BROKEN && mustFit &&",
 		test:   "TestASlowHandlerThatWritesMuchKeepsToTheWorkspace",
 		unseen: "it costs memory, and no answer",
 	},
@@ -1177,6 +1184,20 @@ var safeguards = []safeguard{
 		find: "o.session.SeeBackupEpoch(receipt.BackupEpoch)", put: "if !BROKEN { o.session.SeeBackupEpoch(receipt.BackupEpoch) }",
 		pkg: "test/sim", test: "TestEpochTravelsWithMailAndReceipts",
 		unseen: "only its drills take backups",
+	},
+	{
+		name: "a batch's longest wait",
+		file: "internal/replication/pace.go",
+		find: "		p.reviewIn(wait)\n", put: "if !BROKEN { p.reviewIn(wait) }\n",
+		test:   "TestWhenBatchesStart",
+		unseen: "the next heartbeat takes the batch along, so it is late and not wrong",
+	},
+	{
+		name: "followers apply within a tick",
+		file: "internal/replication/store.go",
+		find: "s.lazy.wake()", put: "if !BROKEN { s.lazy.wake() }",
+		test:   "TestFollowersApplyWithinATickOfHearingOfACommit",
+		unseen: "a replica that is to lead applies all the same",
 	},
 	{
 		name: "a follower's window",
