@@ -17,14 +17,18 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/disk/files"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
-// minBacklog is the least that may wait in memory for an fsync before appends wait too.
-const minBacklog = 4 << 20
+// These follow the size of a segment, but are no less than this.
+const (
+	minBacklog = 4 << 20 // how much may wait in memory for an fsync before appends wait too
+	minKept    = 1 << 20 // the largest buffer that is kept for another frame
+)
 
 // Position is a place in the log. Segments are numbered from 1, and no number is used twice.
 type Position struct {
@@ -77,7 +81,7 @@ type Log struct {
 	segment *segment // and in which file
 	last    Position // of the last record
 	durable Position // where the frames that are not fsynced begin
-	buffers buffers
+	spare   []byte   // the buffer of an earlier frame
 	written uint64
 }
 
@@ -109,7 +113,7 @@ func (l *Log) Append(size int, fill func(record []byte)) Position {
 	}
 	l.frame = binary.AppendUvarint(l.frame, uint64(size))
 	at := len(l.frame)
-	l.frame = l.buffers.grow(l.frame, size)[:at+size]
+	l.frame = slices.Grow(l.frame, size)[:at+size]
 	fill(l.frame[at:])
 	l.last = l.start.Add(at - 1) // inside the frame, even if the record is empty
 	return l.start.Add(at)
@@ -145,7 +149,7 @@ func (l *Log) sync(p Position) error {
 // so it first settles where the next frame will lie.
 func (l *Log) writeFrame() {
 	frame, at, seg := l.frame, l.start, l.segment
-	l.frame = l.buffers.get()
+	l.frame, l.spare = append(l.spare[:0], make([]byte, headerSize)...), nil
 	l.start = at.Add(len(frame))
 	next, err := l.ring.successor(seg, l.start.Offset)
 	if next != nil {
@@ -168,7 +172,9 @@ func (l *Log) writeFrame() {
 		l.durable = l.start
 		l.written += uint64(len(frame))
 	}
-	l.buffers.put(frame)
+	if int64(cap(frame)) <= max(l.SegmentBytes/4, minKept) { // to grow a buffer costs more than to write it
+		l.spare = frame
+	}
 	if next != nil {
 		wake.Up(l.Rolled)
 	}
