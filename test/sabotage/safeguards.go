@@ -1006,6 +1006,20 @@ var safeguards = []safeguard{
 		unseen: "its disks do not damage what is synced",
 	},
 	{
+		name: "log: a bound on what waits for the disk",
+		file: "internal/disk/wal/wal.go",
+		find: "for int64(len(l.frame)) >", put: "for !BROKEN && int64(len(l.frame)) >",
+		test:   "TestLargeRecordsDoNotPileUpInOneFrame",
+		unseen: "it does not count memory",
+	},
+	{
+		name: "log: a purge renews it",
+		file: "internal/disk/wal/wal.go",
+		find: "l.ring.renew(fresh)", put: "if BROKEN { fresh = 0 }\nl.ring.renew(fresh)",
+		pkg: "internal/disk", test: "TestPurgeLeavesNothingInRecycledSegments",
+		unseen: "its clients do not read the files",
+	},
+	{
 		name: "log: an entry's checksum",
 		file: "internal/disk/entries.go",
 		find: "if err == nil && crc32", put: "if !BROKEN && err == nil && crc32",

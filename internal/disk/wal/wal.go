@@ -108,8 +108,10 @@ func Open(f Folder, o Options, after uint64) (*Log, error) {
 func (l *Log) Append(size int, fill func(record []byte)) Position {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if int64(len(l.frame)) > max(l.SegmentBytes, minBacklog) && l.sync(l.last) != nil {
-		l.frame = l.frame[:headerSize] // it will never be written
+	for int64(len(l.frame)) > max(l.SegmentBytes, minBacklog) { // others that waited may have filled the next
+		if l.sync(l.last) != nil {
+			l.frame = l.frame[:headerSize] // it will never be written
+		}
 	}
 	l.frame = binary.AppendUvarint(l.frame, uint64(size))
 	at := len(l.frame)

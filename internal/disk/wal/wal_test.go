@@ -242,6 +242,31 @@ func TestAppendsWaitForADiskThatIsFarBehind(t *testing.T) {
 	}
 }
 
+// All who wait for a slow disk are woken at once, and there is still room for only one of them.
+func TestLargeRecordsDoNotPileUpInOneFrame(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const size = minBacklog + 1
+		l := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})))
+		var appends sync.WaitGroup
+		for range 6 {
+			appends.Go(func() {
+				l.Append(size, func([]byte) {
+					if len(l.frame) > minBacklog+size {
+						t.Errorf("a frame has %d bytes", len(l.frame))
+					}
+				})
+			})
+		}
+		appends.Wait()
+		must(t, l.Close())
+	})
+}
+
 // A commit does not wait for the next segment, and the files that are kept stay few.
 func TestSegmentGrowsWhileTheNextIsLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
