@@ -86,9 +86,9 @@ soak() {
   while sleep 60 && kill -0 $load 2>/dev/null; do echo "disk_mib=$(($(metric disk_used_bytes) >> 20)) $(health)"; done
   wait $load
   # The store is empty in the first half minute. In the last third it must be full, and expiring.
-  local rates=$(awk '$1 ~ /^[0-9hm]+s$/ { rate[++n] = $2 } # a line for every ten seconds
+  local rates=$(awk '$1 ~ /^[0-9hm]+s$/ { rate[++n] = $2; if ($1 !~ /[hm]/ && $1 + 0 <= 30) first = n }
     function mean(from, to,  i, s) { for (i = from; i <= to; i++) s += rate[i]; return s / (to - from + 1) }
-    END { empty = mean(1, 3); full = mean(int(2 * n / 3) + 1, n); printf "empty=%.0f full=%.0f percent=%.0f", empty, full, 100 * full / empty }' "$work/soak")
+    END { empty = mean(1, first); full = mean(int(2 * n / 3), n - 1); printf "empty=%.0f full=%.0f percent=%.0f", empty, full, 100 * full / empty }' "$work/soak")
   echo "$rates wrong=$(figure wrong <"$work/soak") disk_mib=$(($(metric disk_used_bytes) >> 20)) $(health)"
 }
 
