@@ -67,7 +67,7 @@ func encodeShard(s placement.Shard) *pb.Shard {
 	return &pb.Shard{
 		Stamp: s.Stamp, Id: uint32(s.ID), Start: uint32(s.Range.Start), End: uint32(s.Range.End),
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: encodeNodes(s.Replicas), Target: encodeNodes(s.Target),
-		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, Heat: uint32(s.Heat),
+		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: uint64(s.StandIn),
 	}
 }
 
@@ -75,7 +75,7 @@ func decodeShard(s *pb.Shard) placement.Shard {
 	return placement.Shard{
 		Stamp: s.Stamp, ID: ident.Shard(s.Id), Range: ident.Range{Start: ident.Slice(s.Start), End: ident.Slice(s.End)},
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: decodeNodes(s.Replicas), Target: decodeNodes(s.Target),
-		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, Heat: int(min(s.Heat, placement.MaxHeat)),
+		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: ident.Node(s.StandIn),
 	}
 }
 
