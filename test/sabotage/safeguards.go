@@ -298,6 +298,13 @@ var safeguards = []safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
+		name: "calls share writes",
+		file: "internal/transport/calls.go",
+		find: "calls >= busyCalls", put: "!BROKEN && calls >= busyCalls",
+		test:   "TestCallsThatAreReadyTogetherShareWrites",
+		unseen: "it only costs time",
+	},
+	{
 		name: "stall in the log",
 		file: "internal/replication/store.go",
 		find: "tell(g.shard, applied, waiting)", put: "tell(g.shard, applied, waiting && !BROKEN)",
@@ -488,7 +495,7 @@ var safeguards = []safeguard{
 	{
 		name: "room for an output",
 		file: "internal/host/memory.go",
-		find: "added > covered &&", put: "!BROKEN && added > covered &&",
+		find: "if mustFit &&", put: "if !BROKEN && mustFit &&",
 		test:   "TestASlowHandlerThatWritesMuchKeepsToTheWorkspace",
 		unseen: "it costs memory, and no answer",
 	},
@@ -999,6 +1006,20 @@ var safeguards = []safeguard{
 		unseen: "its disks do not damage what is synced",
 	},
 	{
+		name: "log: a bound on what waits for the disk",
+		file: "internal/disk/wal/wal.go",
+		find: "for int64(len(l.frame)) >", put: "for !BROKEN && int64(len(l.frame)) >",
+		test:   "TestLargeRecordsDoNotPileUpInOneFrame",
+		unseen: "it does not count memory",
+	},
+	{
+		name: "log: a purge renews it",
+		file: "internal/disk/wal/wal.go",
+		find: "l.ring.renew(fresh)", put: "if BROKEN { fresh = 0 }\nl.ring.renew(fresh)",
+		pkg: "internal/disk", test: "TestPurgeLeavesNothingInRecycledSegments",
+		unseen: "its clients do not read the files",
+	},
+	{
 		name: "log: an entry's checksum",
 		file: "internal/disk/entries.go",
 		find: "if err == nil && crc32", put: "if !BROKEN && err == nil && crc32",
@@ -1177,6 +1198,20 @@ var safeguards = []safeguard{
 		find: "o.session.SeeBackupEpoch(receipt.BackupEpoch)", put: "if !BROKEN { o.session.SeeBackupEpoch(receipt.BackupEpoch) }",
 		pkg: "test/sim", test: "TestEpochTravelsWithMailAndReceipts",
 		unseen: "only its drills take backups",
+	},
+	{
+		name: "a batch's longest wait",
+		file: "internal/replication/pace.go",
+		find: "		p.reviewIn(wait)\n", put: "if !BROKEN { p.reviewIn(wait) }\n",
+		test:   "TestWhenBatchesStart",
+		unseen: "the next heartbeat takes the batch along, so it is late and not wrong",
+	},
+	{
+		name: "followers apply within a tick",
+		file: "internal/replication/store.go",
+		find: "s.lazy.wake()", put: "if !BROKEN { s.lazy.wake() }",
+		test:   "TestFollowersApplyWithinATickOfHearingOfACommit",
+		unseen: "a replica that is to lead applies all the same",
 	},
 	{
 		name: "a follower's window",
