@@ -61,6 +61,7 @@ type Disk struct {
 	metrics *metrics
 
 	checkpoints checkpointer
+	compactions *scheduler
 	growing     atomic.Bool // see [Disk.growBuffers]
 
 	name    string

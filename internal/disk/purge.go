@@ -95,7 +95,7 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	for _, s := range spans {
-		if err := d.db.Compact(ctx, s.Start, s.End, false); err != nil {
+		if err := d.compact(ctx, s); err != nil {
 			return false, err
 		}
 	}
@@ -107,6 +107,20 @@ func (d *Disk) purge(ctx context.Context) (more bool, err error) {
 		return false, err
 	}
 	return len(spans) == purgeSpans, finish.Commit(pebble.NoSync)
+}
+
+// compact takes a span through every level of the tree. Only the disk's closing or failure may end ctx.
+//
+// Pebble remembers a compaction that waits for its turn even if that is cancelled, and panics when
+// the turn comes. So the scheduler stops, for good, before Pebble hears of the cancellation.
+func (d *Disk) compact(ctx context.Context, s Span) error {
+	compacting, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		d.compactions.Unregister()
+		cancel()
+	})()
+	return d.db.Compact(compacting, s.Start, s.End, false)
 }
 
 // purgeRequests visits them, until visit returns false.

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -130,6 +131,26 @@ func TestPurgeOutwaitsASnapshot(t *testing.T) {
 		if inAnyFile(t, files, testDir) {
 			t.Error("the old value is still there")
 		}
+	})
+}
+
+// The disk fills up while a purge waits behind another compaction, which then ends.
+func TestDiskMayFailWhileAPurgeWaitsToCompact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := mustOpen(t, vfs.NewMem())
+		bury(t, d)
+		if synctest.Wait(); !d.compactions.reserve() {
+			t.Fatal("a compaction is running")
+		}
+		writeOut(t, d, erase)
+		time.Sleep(2 * firstPurge)
+		d.Fail(syscall.ENOSPC)
+		synctest.Wait()
+		// The place is handed on from this goroutine, so that a panic is this test's.
+		if d.compactions.running.Add(-1); d.compactions.reserve() {
+			d.db.Schedule(d.compactions)
+		}
+		must(t, d.Close())
 	})
 }
 

@@ -9,19 +9,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
-// openPebble opens a tree that compacts nothing until compact is called.
-func openPebble(dir string, options *pebble.Options) (db *pebble.DB, compact func(), err error) {
+// openPebble opens a tree that compacts nothing until its scheduler is started.
+func openPebble(dir string, options *pebble.Options) (db *pebble.DB, s *scheduler, err error) {
 	options = options.Clone()
-	s := newScheduler()
+	s = newScheduler()
 	s.held.Store(true)
 	options.Experimental.CompactionScheduler = s
 	if db, err = pebble.Open(dir, options); err != nil {
 		s.Unregister() // Pebble does not
 	}
-	return db, func() {
-		s.held.Store(false)
-		wake.Up(s.wake)
-	}, err
+	return db, s, err
 }
 
 // scheduler lets as many compactions run as the store says it needs. So does Pebble's
@@ -33,6 +30,7 @@ type scheduler struct {
 	held       atomic.Bool
 	running    atomic.Int64
 	wake, stop chan struct{}
+	stopping   sync.Once
 	granting   sync.WaitGroup
 }
 
@@ -45,8 +43,14 @@ func (s *scheduler) Register(_ int, db pebble.DBForCompaction) {
 	s.granting.Go(s.run)
 }
 
+func (s *scheduler) start() {
+	s.held.Store(false)
+	wake.Up(s.wake)
+}
+
+// Unregister returns once no further compaction can begin. It may be called again.
 func (s *scheduler) Unregister() {
-	close(s.stop)
+	s.stopping.Do(func() { close(s.stop) })
 	s.granting.Wait()
 }
 

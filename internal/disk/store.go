@@ -63,7 +63,7 @@ func (d *Disk) openStore(s settings) {
 
 // startStore opens the tree, replays the log into it, and makes a checkpoint. Compactions wait until then.
 func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
-	db, compact, err := openPebble(d.folder.store, options)
+	db, compactions, err := openPebble(d.folder.store, options)
 	if err != nil {
 		return err
 	}
@@ -91,12 +91,13 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 		if err := db.Close(); err != nil {
 			return err
 		}
-		if db, compact, err = openPebble(d.folder.store, options); err != nil {
+		if db, compactions, err = openPebble(d.folder.store, options); err != nil {
 			return err
 		}
 		d.db, d.DB.db, d.DB.reader = db, db, reader{db}
 	}
-	compact()
+	d.compactions = compactions
+	compactions.start()
 	return nil
 }
 

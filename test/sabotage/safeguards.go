@@ -961,6 +961,13 @@ var safeguards = []safeguard{
 		unseen: noRoute,
 	},
 	{
+		name: "purge stops the scheduler before it cancels",
+		file: "internal/disk/purge.go",
+		find: `d.compactions.Unregister()`, put: `if !BROKEN { d.compactions.Unregister() }`,
+		test:   "TestDiskMayFailWhileAPurgeWaitsToCompact",
+		unseen: "the node was about to stop, and to its clients a panic is one more crash",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
