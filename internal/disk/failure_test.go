@@ -140,7 +140,8 @@ func flip(t *testing.T, files vfs.FS, path string, at float64) {
 // has a lower sync number, which its peers will notice.
 func TestDamageNeverGoesUnnoticed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const store, rows = testDir + "/store-v1/", 70
+		const rows = 70
+		store := testStore
 		sound := vfs.NewCrashableMem()
 		d := mustOpen(t, sound)
 		enrol(t, d)

@@ -16,7 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-const testStore = testDir + "/store-v1/"
+var testStore = storePath(vfs.Default, testDir) + "/"
 
 // newestLog is the last segment that has been written to.
 func newestLog(t *testing.T, files vfs.FS) string {

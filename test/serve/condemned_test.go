@@ -106,7 +106,7 @@ func condemn(t *testing.T, n *cluster.Node) {
 
 // damage inverts a byte at a fraction of what is written in a node's last file of that kind.
 func damage(t *testing.T, n *cluster.Node, pattern string, at float64) {
-	paths, _ := filepath.Glob(filepath.Join(n.Data(), "store-v1", pattern))
+	paths, _ := filepath.Glob(filepath.Join(n.Data(), "store-v*", pattern))
 	path := slices.Max(paths)
 	data, err := os.ReadFile(path)
 	must.Do(t, err)

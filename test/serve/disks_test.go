@@ -153,7 +153,7 @@ func corruptTables(t *testing.T, c *cluster.Cluster, n *cluster.Node) {
 	must.Do(t, n.Start())
 	awaitWhole(t, c)
 	n.Kill()
-	tables, _ := filepath.Glob(filepath.Join(n.Data(), "store-v1", "*.sst"))
+	tables, _ := filepath.Glob(filepath.Join(n.Data(), "store-v*", "*.sst"))
 	for _, path := range tables {
 		table, err := os.ReadFile(path)
 		must.Do(t, err)
