@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -171,11 +172,15 @@ func TestOpenRefusesTheWrongFolder(t *testing.T) {
 		_, err = tryOpen(files, "n2")
 		wantError(t, err, `belongs to node "n1", not "n2"`)
 
-		must(t, files.MkdirAll(testDir+"/store-v2", 0o700))
-		_, err = tryOpen(files, "n1")
-		wantError(t, err, "run the newer version")
+		// Beside a store of an older format, a node would start as if its disk were lost.
+		for _, other := range []int{format - 1, format + 1} {
+			store := fmt.Sprint(testDir, "/", storePrefix, other)
+			must(t, files.MkdirAll(store, 0o700))
+			_, err = tryOpen(files, "n1")
+			wantError(t, err, "run the version that wrote it")
+			must(t, files.RemoveAll(store))
+		}
 
-		must(t, files.RemoveAll(testDir+"/store-v2"))
 		again := mustOpen(t, files)
 		defer again.Close()
 		if again.Node() != d.Node() {

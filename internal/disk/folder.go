@@ -32,8 +32,8 @@ const (
 )
 
 const (
-	// format rises when an older program could misread the store.
-	format = 1
+	// format rises when one program could misread another's store, or take it for a corrupt one.
+	format = 2
 	// keptAside is how many of the last condemned stores stay even when they are superseded.
 	keptAside = 2
 
@@ -101,8 +101,8 @@ func (f *folder) readNames() error {
 	}
 	for _, name := range names {
 		version, ok := strings.CutPrefix(name, storePrefix)
-		if v, _ := strconv.Atoi(version); ok && v > format {
-			return fmt.Errorf("it is in format %d and this program knows only up to %d; run the newer version that wrote it", v, format)
+		if v, err := strconv.Atoi(version); ok && err == nil && v != format {
+			return fmt.Errorf("it is in format %d and this program reads only format %d; run the version that wrote it", v, format)
 		}
 		id, ok := strings.CutPrefix(name, clusterPrefix)
 		if c, err := strconv.ParseUint(id, 16, 64); ok && err == nil {

@@ -968,6 +968,13 @@ var safeguards = []safeguard{
 		unseen: "the node was about to stop, and to its clients a panic is one more crash",
 	},
 	{
+		name: "a store of an older format is refused",
+		file: "internal/disk/folder.go",
+		find: `v != format`, put: `(v > format || !BROKEN && v < format)`,
+		test:   "TestOpenRefusesTheWrongFolder",
+		unseen: "all of its stores are of one format",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
