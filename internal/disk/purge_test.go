@@ -146,11 +146,16 @@ func TestDiskMayFailWhileAPurgeWaitsToCompact(t *testing.T) {
 		time.Sleep(2 * firstPurge)
 		d.Fail(syscall.ENOSPC)
 		synctest.Wait()
-		// The place is handed on from this goroutine, so that a panic is this test's.
+		// The place is handed on from this goroutine, where a panic can be reported.
+		defer func() {
+			if p := recover(); p != nil {
+				t.Error(p)
+			}
+			must(t, d.Close())
+		}()
 		if d.compactions.running.Add(-1); d.compactions.reserve() {
 			d.db.Schedule(d.compactions)
 		}
-		must(t, d.Close())
 	})
 }
 
