@@ -8,25 +8,34 @@
 //
 // So a connection starts here. If one read yields exactly one request, in the
 // narrow form that [parser.parse] knows, the server's handler is called with it.
-// At the first thing that is anything else, the connection and the bytes just
-// read go to net/http, for good. This package therefore never waits for part of
-// a request, and never rejects one: all that is slow, odd or hostile meets the
-// standard library, as if we were not here.
+// The rest of a body may follow within moments. At the first thing that is anything
+// else, the connection and the bytes just read go to net/http, for good. This package
+// therefore never waits long for part of a request, and never rejects one: all that is
+// slow, odd or hostile meets the standard library, as if we were not here.
 package express
 
 import (
 	"context"
 	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// maxRequest is the size of the largest request, head and body, that is served here.
-const maxRequest = 4 << 10
+const (
+	// ownBuffer is what each connection keeps for its requests, and so bounds a head.
+	ownBuffer = 4 << 10
+	// maxRequest is the size of the largest request, head and body, that is served here.
+	maxRequest = 16 << 10
+	// bodyGrace is how long a body may trail its head. Many clients write the two apart.
+	bodyGrace = 10 * time.Millisecond
+)
 
 // Lane serves what it can of a listener's connections, and is itself a listener
 // that yields the rest.
@@ -186,7 +195,7 @@ func (l *Lane) serve(ctx context.Context, c net.Conn) (rest net.Conn) {
 	}
 	p := newParser(ctx, c.RemoteAddr().String())
 	w := &response{conn: c, header: http.Header{}, closing: &l.closing, patience: l.server.IdleTimeout}
-	buffer := make([]byte, maxRequest)
+	buffer := make([]byte, ownBuffer)
 	// Close sets closing and then the deadline, and we do it the other way round,
 	// so no read outlasts it.
 	for !l.closing.Load() {
@@ -194,18 +203,34 @@ func (l *Lane) serve(ctx context.Context, c net.Conn) (rest net.Conn) {
 		if n == 0 && err != nil {
 			return nil
 		}
-		r := p.parse(buffer[:n])
+		w.detached.Wait()
+		data := buffer[:n]
+		r, missing := p.parse(data)
+		if useRest && missing > 0 && n+missing <= maxRequest {
+			data = readMore(c, data, missing)
+			r, _ = p.parse(data)
+		}
 		if r == nil || !l.takes(r) {
 			_ = c.SetDeadline(time.Time{})
-			return &rewound{Conn: c, unread: buffer[:n], headBy: headBy}
+			return &rewound{Conn: c, unread: data, headBy: headBy}
 		}
 		l.server.Handler.ServeHTTP(w, r)
-		if !w.finish() {
+		if w.left {
+			w.left = false
+		} else if !w.finish() {
 			return nil
 		}
 		headBy = time.Time{}
 	}
 	return nil
+}
+
+// readMore appends up to n bytes, as many as come within [bodyGrace].
+func readMore(c net.Conn, data []byte, n int) []byte {
+	_ = c.SetReadDeadline(time.Now().Add(bodyGrace))
+	data = slices.Grow(data, n)
+	n, _ = io.ReadFull(c, data[len(data):len(data)+n]) // net/http will meet any error that lasts
+	return data[:len(data)+n]
 }
 
 // rewound is a connection with some bytes put back.
@@ -255,3 +280,5 @@ func (c *rewound) CloseWrite() error {
 
 // NetConn returns the connection underneath, as that of a [tls.Conn] does.
 func (c *rewound) NetConn() net.Conn { return c.Conn }
+
+var useRest = os.Getenv("KEELHAUL_TRY_REST") != ""

@@ -122,9 +122,27 @@ func TestPlainRequestsStayInTheLane(t *testing.T) {
 	})
 }
 
+func TestABodyThatFollowsAtOnceStaysInTheLane(t *testing.T) {
+	withLane(t, func(_ *express.Lane, dial func() *client) {
+		c := dial()
+		for _, body := range []string{"short", strings.Repeat("long", 4000), "short again"} {
+			request := post("/slow", body)
+			_, _ = io.WriteString(c.conn, strings.TrimSuffix(request, body))
+			time.Sleep(time.Millisecond)
+			c.send(body).expect(200, "lane "+body)
+		}
+		// What comes with the end of a body is the next request.
+		request := post("/", "first")
+		_, _ = io.WriteString(c.conn, request[:len(request)-1])
+		time.Sleep(time.Millisecond)
+		c.send("t"+post("/", "second")).expect(200, "lane first")
+		c.expect(200, "lane second")
+	})
+}
+
 func TestAllElseGoesToTheStandardServerWithNoByteLost(t *testing.T) {
 	withLane(t, func(_ *express.Lane, dial func() *client) {
-		request, long := post("/", "body"), strings.Repeat("x", 5000)
+		request, long := post("/", "body"), strings.Repeat("x", 17_000)
 		for cut := 1; cut < len(request); cut++ {
 			c := dial()
 			c.send(request).expect(200, "lane body")

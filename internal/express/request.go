@@ -32,22 +32,24 @@ func newParser(ctx context.Context, remote string) *parser {
 // room for two readings: GET or POST of a path by HTTP/1.1, printable ASCII in
 // lines that end with CRLF, no field twice, and no field that changes how the
 // connection works. FuzzParse holds the result to be what net/http would have made.
-func (p *parser) parse(data []byte) *http.Request {
+//
+// If all that is wrong is that the body has not ended, missing is how much of it is to come.
+func (p *parser) parse(data []byte) (r *http.Request, missing int) {
 	end := bytes.Index(data, []byte("\r\n\r\n"))
 	if end < 0 {
-		return nil
+		return nil, 0
 	}
 	line, fields, _ := strings.Cut(string(data[:end+2]), "\r\n")
 	if !p.parseLine(line) || !p.parseFields(fields) {
-		return nil
+		return nil, 0
 	}
 	r, content := p.request, data[end+4:]
 	if r.ContentLength != int64(len(content)) {
-		return nil
+		return nil, max(int(r.ContentLength)-len(content), 0)
 	}
 	p.body.Reset(content)
 	r.Body = &p.body
-	return r
+	return r, 0
 }
 
 func (p *parser) parseLine(line string) bool {

@@ -36,10 +36,10 @@ func oddRequests() []string {
 func TestOnlyPlainRequestsAreParsed(t *testing.T) {
 	p := newParser(t.Context(), "")
 	for _, odd := range oddRequests() {
-		if p.parse([]byte(odd)) != nil {
+		if r, _ := p.parse([]byte(odd)); r != nil {
 			t.Errorf("parsed %q", odd)
 		}
-		if p.parse([]byte(plain)) == nil {
+		if r, _ := p.parse([]byte(plain)); r == nil {
 			t.Fatalf("did not parse the plain request after %q", odd)
 		}
 	}
@@ -53,7 +53,7 @@ func FuzzParse(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := newParser(t.Context(), "")
 		p.parse([]byte(plain)) // of which nothing may be left
-		ours := p.parse(data)
+		ours, _ := p.parse(data)
 		if ours == nil {
 			return
 		}

@@ -27,6 +27,9 @@ type response struct {
 	date   []byte // the Date field, as of second
 	second int64
 
+	detached sync.WaitGroup
+	left     bool
+
 	// For one request.
 	header   http.Header
 	status   int
@@ -116,4 +119,15 @@ func (w *response) finish() bool {
 	}
 	w.status, w.deadline, w.begun = 0, time.Time{}, false
 	return again
+}
+
+// Detach lets the handler return at once, and another goroutine answer. It is a prototype:
+// that goroutine blocks if the client does not read.
+func (w *response) Detach() (finish func()) {
+	w.left = true
+	w.detached.Add(1)
+	return func() {
+		w.finish()
+		w.detached.Done()
+	}
 }

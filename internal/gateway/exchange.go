@@ -47,6 +47,7 @@ type exchange struct {
 
 	unread    bool // some of the request's body is still to come
 	status    int  // of the response, once written
+	detached  bool
 	streaming bool // the response is a watcher's
 }
 

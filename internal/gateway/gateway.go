@@ -94,14 +94,20 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.serve(w,
 
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time) {
 	x := &exchange{w: w, r: r, start: start, demand: &g.demand}
-	defer x.memory.release()
+	defer func() {
+		if !x.detached {
+			x.memory.release()
+		}
+	}()
 
 	route, err := g.receive(x)
 	if err == nil {
 		g.openFootprint(x)
 		err = route.serve(x)
 	}
-	if err != nil {
+	if x.detached {
+		return
+	} else if err != nil {
 		x.fail(err)
 	}
 	if x.shed || x.status == http.StatusTooManyRequests {

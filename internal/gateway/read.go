@@ -28,6 +28,9 @@ func (g *Gateway) read(x *exchange) error {
 	if err := g.admit(x, 0); err != nil {
 		return err
 	}
+	if x.mayDetach() {
+		return g.readDetached(x)
+	}
 	result := g.readState(x)
 	x.waited += result.Waited
 	if x.nameHost(result.Host); result.Err != nil {

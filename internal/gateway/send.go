@@ -18,6 +18,9 @@ var errReplyLeftOut = api.Errorf(api.CodeUnavailable, "other replies left no roo
 
 // send serves POST /v1/actors/{type}/{key}/{message}.
 func (g *Gateway) send(x *exchange) error {
+	if x.mayDetach() {
+		return g.sendDetached(x)
+	}
 	result := g.sendOne(x)
 	g.metrics.countSends(result)
 	x.nameHost(result.Host)

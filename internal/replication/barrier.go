@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"encoding/binary"
+	"os"
 	"slices"
 	"time"
 
@@ -20,10 +21,11 @@ import (
 
 const (
 	// hedgeAfter is how long a barrier waits for its usual followers before it asks them all.
-	hedgeAfter = 3 * time.Millisecond
 	// raceEvery is how often a barrier asks all followers at once, to find the quickest anew.
 	raceEvery = 2 * beat
 )
+
+var hedgeAfter, _ = time.ParseDuration(os.Getenv("KEELHAUL_TRY_HEDGE"))
 
 // barrier is one ReadIndex, shared by all the readers who came before it was sent.
 type barrier struct {
@@ -100,7 +102,7 @@ func (bs *barriers) ask() {
 	}
 	g, b := bs.lead.g, bs.next
 	bs.asked, bs.next = b, nil
-	if len(bs.quickest) == 0 || g.store.now()-bs.racedAt >= raceEvery {
+	if hedgeAfter == 0 || len(bs.quickest) == 0 || g.store.now()-bs.racedAt >= raceEvery {
 		bs.askAll()
 		return
 	}

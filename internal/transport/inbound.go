@@ -2,7 +2,9 @@ package transport
 
 import (
 	"context"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -23,6 +25,7 @@ type inbound struct {
 	conn   *conn
 	from   ident.Node
 	queued signal
+	open   atomic.Int32
 	// answers are those in the queue and those being written.
 	answers admission.Holder
 
@@ -85,7 +88,9 @@ func (in *inbound) call(k Kind, id uint64, payload []byte) {
 		in.send(frame{typ: frameUnhandled, id: id})
 		return
 	}
+	in.open.Add(1)
 	handle(in.from, payload, func(answer []byte) {
+		in.open.Add(-1)
 		in.send(frame{typ: frameAnswer, kind: k, id: id, payload: answer})
 	})
 }
@@ -144,6 +149,9 @@ func (in *inbound) write(ctx context.Context) {
 		case <-in.queued:
 		case <-ctx.Done():
 			return
+		}
+		if yieldAt > 0 && int(in.open.Load()) >= yieldAt {
+			runtime.Gosched()
 		}
 		in.mu.Lock()
 		b := in.queue.take()

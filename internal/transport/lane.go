@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"runtime"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -258,6 +261,14 @@ func (l *lane) write(ctx context.Context, c *conn) error {
 		}
 		select {
 		case <-l.queued:
+			if yieldAt > 0 {
+				l.mu.Lock()
+				busy := len(l.calls.waiting) >= yieldAt
+				l.mu.Unlock()
+				if busy {
+					runtime.Gosched()
+				}
+			}
 		case <-ctx.Done():
 		case <-idle.C:
 			if l.unused() {
@@ -315,3 +326,5 @@ func (l *lane) read(c *conn) error {
 		}
 	}
 }
+
+var yieldAt, _ = strconv.Atoi(os.Getenv("KEELHAUL_TRY_YIELD"))
