@@ -151,5 +151,8 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [128](128-where-an-event-goes.md) Where an event's processor time goes: timer slack, and defaults that made no difference.
 - [129](129-group-commit-across-shards.md) Group commit across a leader's shards, paced by its commits.
 - [130](130-hand-offs-that-cost-nothing.md) Hand-offs between goroutines that cost nothing, and followers that apply in bulk.
+- [136](136-what-the-extra-hop-costs.md) What the extra hop costs: packets, and not the processor.
+- [137](137-cheap-reads.md) Cheap reads: no goroutine of their own, and one follower's confirmation.
+- [138](138-designs-for-the-hop.md) Designs for the hop: datagrams, running to completion, and a writer that yields.
 - [139](139-python-and-typescript-find-the-host.md) The Python and TypeScript clients find the host and batch: when a request leaves, and what a stuck actor costs its batch.
 - [140](140-two-ways-a-client-slowed-itself.md) Two ways in which a client slowed itself: a queue for a lock in Python, and handshakes in Node.js.
