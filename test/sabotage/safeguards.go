@@ -298,6 +298,13 @@ var safeguards = []safeguard{
 		unseen: "it does not measure memory",
 	},
 	{
+		name: "calls share writes",
+		file: "internal/transport/calls.go",
+		find: "calls >= busyCalls", put: "!BROKEN && calls >= busyCalls",
+		test:   "TestCallsThatAreReadyTogetherShareWrites",
+		unseen: "it only costs time",
+	},
+	{
 		name: "stall in the log",
 		file: "internal/replication/store.go",
 		find: "tell(g.shard, applied, waiting)", put: "tell(g.shard, applied, waiting && !BROKEN)",
@@ -997,6 +1004,20 @@ var safeguards = []safeguard{
 		find: "} else if found {", put: "} else if found && !BROKEN {",
 		pkg: "internal/disk", test: "TestDamageToTheNewestLogIsNoTornWrite",
 		unseen: "its disks do not damage what is synced",
+	},
+	{
+		name: "log: a bound on what waits for the disk",
+		file: "internal/disk/wal/wal.go",
+		find: "for int64(len(l.frame)) >", put: "for !BROKEN && int64(len(l.frame)) >",
+		test:   "TestLargeRecordsDoNotPileUpInOneFrame",
+		unseen: "it does not count memory",
+	},
+	{
+		name: "log: a purge renews it",
+		file: "internal/disk/wal/wal.go",
+		find: "l.ring.renew(fresh)", put: "if BROKEN { fresh = 0 }\nl.ring.renew(fresh)",
+		pkg: "internal/disk", test: "TestPurgeLeavesNothingInRecycledSegments",
+		unseen: "its clients do not read the files",
 	},
 	{
 		name: "log: an entry's checksum",
