@@ -14,6 +14,8 @@ had not, up to `9051424`. The question was whether what users see is tested as s
 
 ## Still looser
 
+The second and the third were [made strict later](118-two-tests-made-strict-again.md).
+
 - **One actor's backlog may take 62 requests, where 15 were allowed** (`2c2a4b4`). Fifteen need batches that wait 400 ms, and the window aims at 100, so both cannot hold.
   It does cost something. In virtual time, 6 s of work took 6.0 s from 2 ms away and now takes 6.1; from 20 ms, 6.2 and now 7.2; from 200 ms, 9.0 and now 9.8 to 10.3.
   A new test holds the first two to 97% and 80% of the host's rate.

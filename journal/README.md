@@ -145,6 +145,9 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [113](113-when-to-refuse.md) When to refuse: a prompt 429 is nearly free for a batch, and costs single sends a third of the rate.
 - [114](114-shares-and-time-outs.md) Shares and time-outs on a slow machine.
 - [116](116-a-lease-that-was-read-too-seldom.md) A lease that was read too seldom: how a starved node answered 5.8 s after a cut.
+- [117](117-a-margin-for-memory.md) A margin for memory: slow handlers that all write at once, and whether to wait for the collector.
+- [118](118-two-tests-made-strict-again.md) Two tests made strict again: a send whose predecessor was refused, and changes of host in a split.
+- [119](119-which-mechanisms-are-needed.md) Which mechanisms are needed: each of the smaller ones switched off under the load that it was made for.
 
 ## Close to the floor
 
