@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -99,6 +100,33 @@ func TestABusyActorKnowsEveryIDWhileItLearnsThem(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// A range is read from all partitions at once, while some of those fill and others expire.
+func TestRangesHaveTheIDsOfEveryPartition(t *testing.T) {
+	for order, id := range idOrders {
+		t.Run(order, func(t *testing.T) {
+			inWorld(t, 1, func(t *testing.T, w world) {
+				const perEra = 300
+				b := &busyActor{world: w, id: id}
+				b.s, b.log = w.host(w.Nodes[0], sevenEras)
+				b.a = w.activate(b.s, box)
+				for eras := range 14 {
+					if eras%2 == 0 {
+						b.s.TrimFilter(0)
+					}
+					b.send(perEra)
+					for n := range b.sent {
+						mustKnow := n%2 == 1 || n/perEra >= eras-7 // every other one is kept for life
+						if r, err := b.a.Receipt(id(n)); mustKnow && r.GetPosition() != uint64(n+1) || err != nil {
+							t.Fatalf("after %d eras, id %d got %v, %v", eras, n, r, err)
+						}
+					}
+					time.Sleep(era)
+				}
+			})
+		})
 	}
 }
 

@@ -968,6 +968,13 @@ var safeguards = []safeguard{
 		unseen: "the node was about to stop, and to its clients a panic is one more crash",
 	},
 	{
+		name: "a range of ids is read from the older partitions too",
+		file: "internal/journal/receipts.go",
+		find: `kinds: a.s.receiptKinds(),`, put: `kinds: map[bool][]kind{false: a.s.receiptKinds(), true: {a.s.receiptKinds()[0], kindReceipt}}[BROKEN],`,
+		test:   "TestRangesHaveTheIDsOfEveryPartition",
+		unseen: "its actors are not busy in two partitions",
+	},
+	{
 		name: "a store of an older format is refused",
 		file: "internal/disk/folder.go",
 		find: `v != format`, put: `(v > format || !BROKEN && v < format)`,
