@@ -104,16 +104,15 @@ func TestABusyActorKnowsEveryIDWhileItLearnsThem(t *testing.T) {
 
 func TestActorsDoNotShareRangesOfIDs(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
-		first := &busyActor{world: w, id: idOrders["rising"]}
-		first.takeOver(1 << 20)
-		second := *first
-		second.id, second.a = idOrders["falling"], w.activate(first.s, acme)
-		for range 3 {
-			first.send(300)
-			second.send(300)
-		}
-		first.wantAll()
-		second.wantAll()
+		b := &busyActor{world: w, id: idOrders["rising"]}
+		b.takeOver(1 << 20)
+		b.send(300)
+
+		b.takeOver(1 << 20)
+		other := *b
+		other.a = w.activate(b.s, acme)
+		other.send(200) // which gives it a range without bounds, and box has none
+		b.wantAll()
 	})
 }
 
@@ -145,17 +144,22 @@ func TestANewHostSeldomAsksTheStoreAboutNewIDs(t *testing.T) {
 	}
 }
 
+// countingReader counts searches for new ids, by the kind in which each of them ends.
 type countingReader struct {
 	disk.Reader
 	gets, scans int
 }
 
 func (r *countingReader) Get(key []byte) ([]byte, io.Closer, error) {
-	r.gets++
+	if key[0] == journal.KindReceipt {
+		r.gets++
+	}
 	return r.Reader.Get(key)
 }
 
 func (r *countingReader) NewIter(s disk.Span) (*disk.Iterator, error) {
-	r.scans++
+	if s.Start[0] == journal.KindReceipt {
+		r.scans++
+	}
 	return r.Reader.NewIter(s)
 }
