@@ -64,7 +64,7 @@ func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
 	defer d.governor.CompareAndSwap(g, nil)
 	var watching sync.WaitGroup
 	defer watching.Wait()
-	watching.Go(func() { g.watchHeat(ctx) })
+	watching.Go(func() { g.balanceHosting(ctx) })
 	for {
 		err := g.load(ctx)
 		if err == nil {
@@ -224,6 +224,7 @@ func (g *governor) announce(old, next *placement.Table) {
 	for _, m := range rows.Members {
 		g.Env.Log.Info("the roster changed", "name", m.Name, "id", m.ID, "state", m.State, "address", m.Addr, "version", next.Version)
 	}
+	g.logStandIns(old, next, rows.Shards)
 	var concerned []ident.Node
 	begun := 0
 	for _, s := range rows.Shards {

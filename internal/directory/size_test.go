@@ -26,7 +26,7 @@ func TestLargestTableFitsInAnEntry(t *testing.T) {
 	nodes := slices.Repeat([]uint64{huge}, 10) // two sets of five, in the middle of a move
 	shard := &pb.Shard{
 		Stamp: huge, Id: large, Start: large, End: large, Generation: huge, Epoch: large,
-		Replicas: nodes, Target: nodes, SplitTo: large, Recovering: true, Heat: large,
+		Replicas: nodes, Target: nodes, SplitTo: large, Recovering: true, StandIn: huge,
 	}
 	table := &pb.Update{
 		Settings: &pb.Settings{Backup: strings.Repeat("b", maxBackupName)},
