@@ -26,7 +26,7 @@ to write one value in two ways, as a set or an encrypted field does, in which ca
 
 Both were taken on a busy machine, with the benchmark of [94](94-values-that-come-back.md). We had guessed that the walk would cost little
 beside the decoding, and it added more than a third. The fast path only ever accepts, so the two decoders cannot disagree about an error, and
-`FuzzFastPath` checks that they agree on what it does accept. JSON with a null in it takes the long way.
+`FuzzFastPath` checks that they agree on what it does accept. JSON with a null in it took the long way, until [143](143-what-a-large-state-costs.md).
 
 ## Whose mistake it is
 

@@ -159,4 +159,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [138](138-designs-for-the-hop.md) Designs for the hop: datagrams, running to completion, and a writer that yields.
 - [139](139-python-and-typescript-find-the-host.md) The Python and TypeScript clients find the host and batch: when a request leaves, and what a stuck actor costs its batch.
 - [140](140-two-ways-a-client-slowed-itself.md) Two ways in which a client slowed itself: a queue for a lock in Python, and handshakes in Node.js.
+- [141](141-restates-other-two-nodes.md) Restate's other two nodes: we had timed only the failover of its worst.
+- [142](142-a-filter-for-any-number-of-ids.md) A filter for any number of ids: a cache of ranges, in place of one that gave up at 700,000.
+- [143](143-what-a-large-state-costs.md) What a large state costs: a nil slice, and replicating only what changed.
 - [144](144-reading-the-new-core-as-an-enemy.md) Reading the new core as an enemy: a purge that could panic, an old folder taken for a corrupt one, and what was ruled out.
