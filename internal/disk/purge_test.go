@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -129,6 +130,31 @@ func TestPurgeOutwaitsASnapshot(t *testing.T) {
 		time.Sleep(time.Minute)
 		if inAnyFile(t, files, testDir) {
 			t.Error("the old value is still there")
+		}
+	})
+}
+
+// The disk fills up while a purge waits behind another compaction, which then ends.
+func TestDiskMayFailWhileAPurgeWaitsToCompact(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := mustOpen(t, vfs.NewMem())
+		bury(t, d)
+		if synctest.Wait(); !d.compactions.reserve() {
+			t.Fatal("a compaction is running")
+		}
+		writeOut(t, d, erase)
+		time.Sleep(2 * firstPurge)
+		d.Fail(syscall.ENOSPC)
+		synctest.Wait()
+		// The place is handed on from this goroutine, where a panic can be reported.
+		defer func() {
+			if p := recover(); p != nil {
+				t.Error(p)
+			}
+			must(t, d.Close())
+		}()
+		if d.compactions.running.Add(-1); d.compactions.reserve() {
+			d.db.Schedule(d.compactions)
 		}
 	})
 }

@@ -961,6 +961,27 @@ var safeguards = []safeguard{
 		unseen: noRoute,
 	},
 	{
+		name: "purge stops the scheduler before it cancels",
+		file: "internal/disk/purge.go",
+		find: `d.compactions.Unregister()`, put: `if !BROKEN { d.compactions.Unregister() }`,
+		test:   "TestDiskMayFailWhileAPurgeWaitsToCompact",
+		unseen: "the node was about to stop, and to its clients a panic is one more crash",
+	},
+	{
+		name: "a range of ids is read from the older partitions too",
+		file: "internal/journal/receipts.go",
+		find: `kinds: a.s.receiptKinds(),`, put: `kinds: map[bool][]kind{false: a.s.receiptKinds(), true: {a.s.receiptKinds()[0], kindReceipt}}[BROKEN],`,
+		test:   "TestRangesHaveTheIDsOfEveryPartition",
+		unseen: "its actors are not busy in two partitions",
+	},
+	{
+		name: "a store of an older format is refused",
+		file: "internal/disk/folder.go",
+		find: `v != format`, put: `(v > format || !BROKEN && v < format)`,
+		test:   "TestOpenRefusesTheWrongFolder",
+		unseen: "all of its stores are of one format",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
@@ -1004,6 +1025,20 @@ var safeguards = []safeguard{
 		find: "} else if found {", put: "} else if found && !BROKEN {",
 		pkg: "internal/disk", test: "TestDamageToTheNewestLogIsNoTornWrite",
 		unseen: "its disks do not damage what is synced",
+	},
+	{
+		name: "log: a bound on what waits for the disk",
+		file: "internal/disk/wal/wal.go",
+		find: "for int64(len(l.frame)) >", put: "for !BROKEN && int64(len(l.frame)) >",
+		test:   "TestLargeRecordsDoNotPileUpInOneFrame",
+		unseen: "it does not count memory",
+	},
+	{
+		name: "log: a purge renews it",
+		file: "internal/disk/wal/wal.go",
+		find: "l.ring.renew(fresh)", put: "if BROKEN { fresh = 0 }\nl.ring.renew(fresh)",
+		pkg: "internal/disk", test: "TestPurgeLeavesNothingInRecycledSegments",
+		unseen: "its clients do not read the files",
 	},
 	{
 		name: "log: an entry's checksum",
