@@ -18,9 +18,17 @@ The first two, on three nodes with 32 cores of a busy machine, at 800 events a s
 | Sending at once (another run met a stall of the disk) | 1,899 | 35 |
 | and applying at once | 1,857, 1,961 | 37, 35 |
 
+The other two, on the log of our own, where the fsync runs on the goroutine that waits for it. Three nodes at 800 events a second, in turn, on the same busy machine:
 
+| CPU an event, µs; context switches | A core each, by the Go client | 32 cores and no timer slack, by plain HTTP |
+| --- | --- | --- |
+| With the hand-offs | 1,173-1,290; 24 | 2,773, 2,774; 51 |
+| One goroutine for a round | 1,219-1,264; 25 | 2,663, 2,689; 49 |
+| The follower's reader does it | 1,129-1,291; 25 | 2,460, 2,630; 50 |
 
-**None is in.** Our guess was wrong because a hand-off is not a wake-up. On one core it is a switch inside Go, and it is what lets messages share a packet. On many, Go wakes one helper thread for a whole chain of them.
+While others kept that disk busy, the last fell seconds behind in three runs of three (a median of 1 to 5 s, against 30 to 53 ms), since it fsyncs each append by itself.
+
+**None is in.** The best saves nothing on one core, and 5 to 11% on many. Our guess was wrong because a hand-off is not a wake-up. On one core it is a switch inside Go, and it is what lets messages share a packet. On many, Go wakes one helper thread for a whole chain of them.
 What wakes a thread is a packet or the end of an fsync, and those were as many as before. Nor is there a packet that only announces a commit: that news already [rides on the next append](../internal/replication/feed.go).
 
 ## Followers apply in bulk
