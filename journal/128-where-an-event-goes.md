@@ -40,6 +40,23 @@ Our reading of Go's scheduler: a thread that looks for work sleeps for 3 µs bef
 
 **So `serve` sets the slack on fewer than eight cores, and leaves it alone from eight up.** We measured one core and eight, and nothing between. Slack for the monitor alone might be best of both, but takes a privilege.
 
+### The price on a large machine
+
+The code as it then stood, with the log of our own (`2118744`), on the quiet 32-core machine, three runs each in turn. The floor had a p99 of 2.2 ms, and took 1,075 to 1,088 µs.
+
+| CPU an event, µs; p99, ms | 12 nodes, 3,200/s by plain HTTP | 3 nodes, 80,000/s on a fresh store, for 6 s |
+| --- | --- | --- |
+| **Default settings** | **2,689-2,850; 4.9-5.4** | **205-224; 21, 29, 41** |
+| A slack of 200 µs | 2,458-2,578; 4.9-5.5 | 202-207; 23, 25, 28 |
+| A slack of 1 ms | 2,127-2,276; 5.0-5.8 | |
+| No [batching](129-group-commit-across-shards.md) | | 208-217; 22, 22, 29 |
+| Two entries under way on a busy shard, and not one | | 220-231; 21, 21, 24 |
+
+**Twelve nodes miss twice the floor**, with 2.6 times its CPU and 2.4 times its p99. They make 7.1 packets an event where the floor makes 4, since most sends are forwarded, and they also serve the client. A slack of 1 ms would bring the CPU to 2.1 times,
+but a node cannot know as it starts whether it will have the machine to itself. `d9f558c`, in the sitting below, took less CPU (2,290 to 2,396 µs) and had twice the p99 (10.1 to 10.7 ms), because it worked in rounds.
+
+A slack of 200 µs did no harm here, but seemed to on the eight-core machines, so it is not in. Two entries under way took 1 ms off the median for 7% more CPU. We did not measure that at saturation, and it is not in either.
+
 ## Defaults that we left alone
 
 On the quiet 32-core machine, at `3777dbb`, with the slack at 1 ms, three runs each. The floor there had a p99 of 2.1 to 2.3 ms, and took 980 to 1,101 µs.

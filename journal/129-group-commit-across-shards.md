@@ -1,7 +1,7 @@
 # Group commit across a leader's shards
 
 **Problem.** An entry that travels alone costs three fsyncs and four packets, and that is [most of an event](128-where-an-event-goes.md). [55](55-the-tail.md) had nodes work in rounds of 4 ms, but only with more than four peers,
-and only while Linux said that their threads waited for a processor. That gauge guessed badly. On a quiet 32-core machine with 12 nodes and most cores idle the nodes worked in rounds, to judge by their fsyncs, and p99 was 10.1 to 10.7 ms. With what follows it was 4.3 to 4.6.
+and only while Linux said that their threads waited for a processor. That gauge guessed badly. On a quiet 32-core machine with 12 nodes and most cores idle the nodes worked in rounds, to judge by their fsyncs, and p99 was 10.1 to 10.7 ms. With what follows, and a timer slack, it was 4.3 to 4.6.
 
 ## The options
 
