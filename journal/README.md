@@ -151,6 +151,9 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 ## Close to the floor
 
+- [124](124-partitions-that-expire-whole.md) Partitions that expire whole: a full store was slow not for its many rows, but because new ones fell among old.
+- [125](125-a-feed-that-splits.md) A shard's turns in commit order, by an index that splits with its slices.
+- [126](126-erasing-an-actor.md) Erasing an actor, and where its bytes hid.
 - [128](128-where-an-event-goes.md) Where an event's processor time goes: timer slack, and defaults that made no difference.
 - [129](129-group-commit-across-shards.md) Group commit across a leader's shards, paced by its commits.
 - [130](130-hand-offs-that-cost-nothing.md) Hand-offs between goroutines that cost nothing, and followers that apply in bulk.
