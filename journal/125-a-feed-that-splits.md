@@ -22,7 +22,7 @@ The last. Replicas number the turns that ask for it, and write one small row for
 split and expired with the turn by code that knows nothing of it. A turn that does not ask costs nothing.
 
 Numbers have no gaps, so `Session.Feed` needs no merge. It takes the next thousand numbers, say, from each slice and sorts them. That is a seek for each slice that has history:
-7 for a shard of a 300-node cluster, and up to 2,048 on three nodes, where pages should therefore be large. A reader that has caught up makes no seek. We have not measured its speed.
+7 if a cluster has 2,400 shards, and 2,048 if it has 8, where pages should therefore be large. A reader that has caught up makes no seek. We have not measured its speed.
 
 A cursor is a range of slices, a number, and the shard's count of forced recoveries. Both halves of a split count on from the same number, so one cursor is good in each.
 A cursor before turns that have expired, or from before a recovery or a restore, gets an error and never a gap. A backup leaves the index out, so a restored cluster's feed begins empty.
