@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +17,10 @@ const (
 	slowSamples = int(12 * time.Second / SampleEvery)
 	// A shard's rate is the median of so many, so that a burst is over before anything moves for it.
 	rateSamples = int(30 * time.Second / SampleEvery)
+
+	// A node takes no more shards from slow ones once it hosts maxTaken times the usual load. Its health would
+	// show the excess only after it had taken them, and where machines differ the fastest would get nearly all.
+	maxTaken = 1.5
 
 	// A node that hosts nothing may look well for that reason alone. So the wait before it gets
 	// its shards back is four times longer for each time that it has lost them again.
@@ -45,6 +50,7 @@ type HostBalancer struct {
 	now     int                 // counts samples
 	samples []Sample            // the last rateSamples, oldest first
 	calm    map[ident.Shard]int // how much of the probation each shard with a stand-in has served
+	slow    map[ident.Node]bool // those that have lost shards for that, and not for their load
 	records map[ident.Node]record
 }
 
@@ -71,10 +77,11 @@ func (changes StandIns) Rows(t *Table) (rows Rows) {
 // Next takes the latest sample, and returns what should change.
 func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	if b.now++; b.records == nil {
-		b.records = make(map[ident.Node]record)
+		b.slow, b.records = make(map[ident.Node]bool), make(map[ident.Node]record)
 	}
 	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSamples):], sample)
 	h := b.survey(t)
+	maps.DeleteFunc(b.slow, func(n ident.Node, _ bool) bool { return !h.shed[n] })
 	changes := make(StandIns)
 	b.dismiss(t, h, changes)
 	for _, m := range t.Members {
@@ -143,6 +150,7 @@ func (b *HostBalancer) relieve(from ident.Node, h hosting, changes StandIns) {
 		to := slices.MinFunc(takers, func(x, y ident.Node) int { return cmp.Compare(h.load[x], h.load[y]) })
 		changes[s.ID] = to
 		h.move(s, from, to)
+		b.slow[from] = b.slow[from] || b.slower(from, to)
 		b.noteLoss(from)
 		if left--; left == 0 {
 			return
@@ -166,22 +174,27 @@ func (b *HostBalancer) noteLoss(n ident.Node) {
 
 // hostsBetter reports whether a replica should stand in for a shard's first.
 func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
-	from, m := s.Replicas[0], wide
-	if h.shed[from] {
-		m = narrow
-	}
-	latest := b.latest()
+	from, latest := s.Replicas[0], b.latest()
 	switch {
 	case !b.reported(slowSamples, from, to) || latest[to].Overloaded:
 		return false
 	case h.shed[to] && !b.overloaded(rateSamples, from):
 		return false // it has room only because it was relieved, and that is kept for real need
-	case b.always(slowSamples, func(of healths) bool { return m.slower(of[from], of[to]) }):
-		return true
+	case b.slower(from, to):
+		return h.load[to] <= maxTaken*meanOf(h.usual, s.Replicas)
 	}
 	// After the move the two must be nearer than before, by enough to be worth it.
 	return b.reported(rateSamples, s.Replicas...) && !narrow.slower(latest[to], latest[from]) &&
 		wide.busier(h.load[from], meanOf(h.load, s.Replicas)) && h.load[to]+1.5*h.rate[s.ID] <= h.load[from]
+}
+
+// slower reports whether one node has been lastingly slower than another.
+func (b *HostBalancer) slower(node, than ident.Node) bool {
+	m := wide
+	if b.slow[node] {
+		m = narrow
+	}
+	return b.always(slowSamples, func(of healths) bool { return m.slower(of[node], of[than]) })
 }
 
 // dismiss gives shards back whose first replicas have served their probation. Time does not count during a
