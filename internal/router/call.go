@@ -82,7 +82,7 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 		if a.Outcome == pb.Outcome_DROPPED {
 			a = answerDropped(c.request)
 		}
-		if leave(waitOf(a), a.Outcome == pb.Outcome_DONE); a.Outcome == pb.Outcome_DONE {
+		if leave(max(waitOf(a), time.Since(c.tried)), a.Outcome == pb.Outcome_DONE || a.Outcome == pb.Outcome_LOST); a.Outcome == pb.Outcome_DONE {
 			if err := r.Ready(); err != nil { // a starved node may come to an answer long after its lease has ended
 				c.fail(err)
 				return
