@@ -20,3 +20,5 @@ The drill has since run on 300 nodes too: from 14 shards to 1, with no wait over
 
 **Nobody could see it.** The first drills of joining and draining under an uneven load missed their target for balance, by up to six shards, and neither the status nor a log
 said why. Now `keelhaul status` calls a node hot. Five to nine of 32 were, and the others were within one shard of their mean. Under load the drill now lets a hot node host fewer, but no more.
+
+Heat has since been replaced by [one rule for busy and for slow nodes](133-the-healthiest-replica-hosts.md).

@@ -154,6 +154,9 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [128](128-where-an-event-goes.md) Where an event's processor time goes: timer slack, and defaults that made no difference.
 - [129](129-group-commit-across-shards.md) Group commit across a leader's shards, paced by its commits.
 - [130](130-hand-offs-that-cost-nothing.md) Hand-offs between goroutines that cost nothing, and followers that apply in bulk.
+- [132](132-cells-that-lost.md) Cells of three nodes: what they save, and the heals that they break.
+- [133](133-the-healthiest-replica-hosts.md) The healthiest replica hosts, and no shard goes round.
+- [134](134-three-machines-with-the-same-shards.md) Three machines that had nearly all their shards in common.
 - [136](136-what-the-extra-hop-costs.md) What the extra hop costs: packets, and not the processor.
 - [137](137-cheap-reads.md) Cheap reads: no goroutine of their own, and one follower's confirmation.
 - [138](138-designs-for-the-hop.md) Designs for the hop: datagrams, running to completion, and a writer that yields.
