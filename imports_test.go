@@ -36,7 +36,7 @@ var layers = [][]string{
 	{"internal/keys", "internal/admission"},
 	{"internal/schema"},
 	{"internal/api", "internal/app", "internal/env"},
-	{"internal/disk/files", "internal/ident", "internal/window", "internal/codec", "internal/wake"},
+	{"internal/disk/files", "internal/ident", "internal/window", "internal/codec", "internal/delta", "internal/wake"},
 	{"internal/limits"},
 }
 

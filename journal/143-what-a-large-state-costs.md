@@ -5,7 +5,7 @@
 Every figure that we had published was for a state of 100 bytes. A turn decodes all of its state, encodes all of it, and replicates and writes all of it, and we could not say what that costs.
 So Parcelwise's shipments can now carry a manifest, and the benchmark has [harsher forms](../docs/benchmarking.md#harsher-forms). The manifest is a list of records: one long string would have cost almost nothing to decode.
 
-[The table](../docs/actors.md#what-a-turn-costs) comes to about 45 µs of CPU for each kB. We had expected JSON to be most of it. In a profile of three nodes at 64 kB, it was a quarter.
+[A turn](../docs/actors.md#what-a-turn-costs) came to about 45 µs of CPU for each kB. We had expected JSON to be most of it. In a profile of three nodes at 64 kB, it was a quarter.
 Most of the rest moves the bytes: system calls were 21%, and plain copies 12%. Two things were needlessly proportional to the state.
 
 ## A nil slice
@@ -30,7 +30,7 @@ Medians of three runs of `bench/compare.sh state:BYTES`, in turn, on a busy mach
 | One actor's turns a second | 3,800 and 4,000 | 1,190 and 1,390 | 22 and 23 |
 
 The delta takes the state off the network, and halves what is written. Each replica still reads and writes the whole row, and one actor's rate hardly moves, since JSON bounds it.
-It is not switched in: it changes what a replica applies, and that code was being rebuilt at the time.
+We kept the second. A turn still counts as its whole state towards the size of an entry, since that is what a replica holds while it applies one.
 
 ## Not built
 

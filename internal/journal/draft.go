@@ -70,7 +70,7 @@ func (d *Draft) finish(readErr error) (*Draft, error) {
 		return nil, ErrEnded
 	}
 	d.turn.Names = d.actor.names.hashes
-	if d.size = sizeInEntry(d.turn.SizeVT()); d.size > limits.Change {
+	if d.size += sizeInEntry(d.turn.SizeVT()); d.size > limits.Change {
 		return nil, fmt.Errorf("%w: %d bytes, and the limit is %d", ErrTooLarge, d.size, limits.Change)
 	}
 	return d, nil
@@ -79,7 +79,7 @@ func (d *Draft) finish(readErr error) (*Draft, error) {
 // sizeInEntry adds a field's tag and length to the size of its message.
 func sizeInEntry(size int) int { return 1 + protowire.SizeBytes(size) }
 
-// Size is how many bytes the draft adds to its entry.
+// Size is how many bytes the draft adds to its entry, or would if its state were whole.
 func (d *Draft) Size() int { return d.size }
 
 // Append adds the draft to its actor's journal. It calls done, on another goroutine,

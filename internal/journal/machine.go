@@ -167,7 +167,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	last, known := a.tips.get(key)
 	at, changed := a.headAt[key]
 	var stored *pb.Head
-	if !changed && (!known || t.KeepsState) {
+	if !changed && (!known || needsOldState(t)) {
 		stored = new(pb.Head)
 		a.key = o.appendKey(a.key[:0], kindHead, nil, nil)
 		if _, err := get(a.Read, a.key, stored); err != nil {
@@ -190,10 +190,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	}
 	head := a.heads[at]
 	head.Position, head.Activation, head.Names = t.Position, t.Activation, t.Names
-	if !t.KeepsState {
-		head.StateVersion, head.State = t.StateVersion, t.State
-	}
-	return nil, a.rows(o, t)
+	return nil, errors.Join(applyState(&head.Head, t), a.rows(o, t))
 }
 
 func (a *appender) rows(o owner, t *pb.Turn) error {

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -47,12 +46,8 @@ func (a *Actor) Prepare(t *Turn) (*Draft, error) {
 		Actor: a.address, Position: uint64(t.Position), Activation: a.activation, Follows: a.follows,
 		Record: codec.Encode(t.Record), Feed: t.Feed,
 	}}
-	if state := t.Output.State; state.Version == a.state.Version && bytes.Equal(state.Data, a.state.Data) {
-		d.turn.KeepsState, t.Output.State = true, a.state // or each unsaved turn would hold a copy that its size does not show
-	} else {
-		d.turn.StateVersion, d.turn.State = state.Version, state.Data
-	}
-	d.state = t.Output.State
+	d.setState(t.Output.State)
+	t.Output.State = d.state
 	return d.finish(errors.Join(d.changeItems(&t.Output), d.consume(t), d.setTimers(t), d.send(t)))
 }
 

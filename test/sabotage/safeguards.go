@@ -161,6 +161,13 @@ var safeguards = []safeguard{
 		unseen: "two busy actors of one shard must have ids that sort together",
 	},
 	{
+		name: "state that a delta applies to",
+		file: "internal/journal/state.go",
+		find: "t.KeepsState || len(t.StateDelta) > 0", put: "t.KeepsState || !BROKEN && len(t.StateDelta) > 0",
+		test:   "TestALargeStateTravelsAsItsChanges",
+		unseen: "a turn must change a small part of a large state",
+	},
+	{
 		name: "predecessor check",
 		file: "internal/journal/machine.go",
 		find: "t.Follows != last.activation", put: "!BROKEN && t.Follows != last.activation",

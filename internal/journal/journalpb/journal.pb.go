@@ -363,7 +363,8 @@ type Turn struct {
 	KeepsState    bool                   `protobuf:"varint,5,opt,name=keeps_state,json=keepsState,proto3" json:"keeps_state,omitempty"`
 	StateVersion  uint32                 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	State         []byte                 `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
-	Record        []byte                 `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"` // a Record
+	StateDelta    []byte                 `protobuf:"bytes,30,opt,name=state_delta,json=stateDelta,proto3" json:"state_delta,omitempty"` // from the state before, in place of state
+	Record        []byte                 `protobuf:"bytes,8,opt,name=record,proto3" json:"record,omitempty"`                            // a Record
 	Writes        []*Write               `protobuf:"bytes,9,rep,name=writes,proto3" json:"writes,omitempty"`
 	Names         []byte                 `protobuf:"bytes,10,opt,name=names,proto3" json:"names,omitempty"`
 	Aside         bool                   `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
@@ -448,6 +449,13 @@ func (x *Turn) GetStateVersion() uint32 {
 func (x *Turn) GetState() []byte {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *Turn) GetStateDelta() []byte {
+	if x != nil {
+		return x.StateDelta
 	}
 	return nil
 }
@@ -1672,7 +1680,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\bR\x04last\"\"\n" +
 	"\x05Fence\x12\x19\n" +
-	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\xf8\x02\n" +
+	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\x99\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -1683,7 +1691,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\vkeeps_state\x18\x05 \x01(\bR\n" +
 	"keepsState\x12#\n" +
 	"\rstate_version\x18\x06 \x01(\rR\fstateVersion\x12\x14\n" +
-	"\x05state\x18\a \x01(\fR\x05state\x12\x16\n" +
+	"\x05state\x18\a \x01(\fR\x05state\x12\x1f\n" +
+	"\vstate_delta\x18\x1e \x01(\fR\n" +
+	"stateDelta\x12\x16\n" +
 	"\x06record\x18\b \x01(\fR\x06record\x12/\n" +
 	"\x06writes\x18\t \x03(\v2\x17.keelhaul.journal.WriteR\x06writes\x12\x14\n" +
 	"\x05names\x18\n" +
