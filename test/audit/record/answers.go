@@ -174,6 +174,7 @@ type Member struct {
 	Name   string `json:"name"`
 	State  string `json:"state"`
 	Behind bool   `json:"behind,omitempty"`
+	Shed   int    `json:"shed,omitempty"`
 }
 
 // JSON is a document in one spelling, so that == compares meanings. It leaves out

@@ -50,6 +50,8 @@ var Plans = []Plan{
 	{Name: "pauses", nodes: 3, shards: 4, play: pauses},
 	{Name: "workflows", nodes: 5, shards: 12, depot: true, play: workflows},
 	{Name: "libraries", nodes: 3, play: libraries},
+	{Name: "deltas", nodes: 3, shards: 12, depot: true, flags: given("--memory 512MiB"), play: deltas},
+	{Name: "many-ids", nodes: 3, shards: 12, play: manyIDs},
 	{Name: "upgrade", nodes: 3, shards: 12, depot: true, play: upgrade},
 	{Name: "backup-s3", nodes: 4, spares: 1, shards: 12, depot: true, play: backupToS3},
 	{Name: "backup", nodes: 4, spares: 1, shards: 12, rest: 1, play: backupToFolder},
@@ -70,6 +72,7 @@ var Plans = []Plan{
 	{Name: "watchers", nodes: 3, shards: 12, play: func(s *stage) { manyWatchers(s, 8192) }}, // on a machine with 6 GiB or more
 	{Name: "watchers-2gib", nodes: 3, shards: 12, flags: given("--memory 2GiB"), play: func(s *stage) { manyWatchers(s, 4096) }},
 	{Name: "single", nodes: 1, depot: true, play: single},
+	{Name: "slow-host", Alone: true, nodes: 3, shards: 12, play: slowHost},
 	{Name: "flood", Alone: true, nodes: 3, shards: 12, depot: true, flags: given("--memory 256MiB"), play: flooded(manySends)},
 	{Name: "flood-large", Alone: true, nodes: 3, shards: 12, depot: true, flags: given("--memory 256MiB"), play: flooded(largeReplies)},
 	{Name: "contract", Alone: true, nodes: 3, flags: given("--memory 256MiB"), play: contract},
