@@ -52,8 +52,8 @@ In the planner's model 300 nodes were again all in pure cells after each of thos
 | `split-starved` | **As it is** | 6.3% | 3.2 | 10 |
 | | Cells | 25% | 7.9 | **60** |
 
-The limit is 15. Two nodes that are cut off strand *all* the shards of their cell, and the whole backlog then returns to three nodes, none of which has a shard elsewhere. With narrow links the retries
-filled those links, connections broke, and the shards kept losing their hosts. A window can only shrink once answers come back, so counting the round trip did not cure it.
+The limit is 15. Two nodes that are cut off strand *all* the shards of their cell, and the whole backlog then returns to three nodes, none of which has a shard elsewhere. With narrow links the logs show
+connections breaking and the shards losing their hosts again and again; we take it that the retries filled the links. A window that counts the round trip helped, and not enough.
 
 ## What we learnt
 

@@ -14,7 +14,7 @@ It replaces heat. [Running a cluster](../docs/cluster.md#which-replica-hosts) ha
 ## What went wrong on the way
 
 - **Waiting threads did not show the cut-down machine.** On six five-core machines, the one kept to two cores had 0.9 and 1.3 threads waiting for each node, and the others 0.3 to 1.2. So a node also reports the idle time of the processors that it may use.
-- **Shards moved a third time.** A property test found it with steady rates and machines: several went back at once, overloaded their first replica, and left again. Returns are now decided one by one, and only where they even the load.
+- **Shards moved a third time.** A property test found it with steady rates and machines: a shard went back, and left again. Returns are now decided one by one, and only where they even the load and leave the first replica no busier than its fellows. 4,000 drawn cases then passed.
 - **The fastest machine got too much.** In the third heal below it hosted 142 shards, where 57 is the share, and a healthy one 13. A node that had shed one shard for its load was judged by the narrow margin from then on,
   and nothing limited a taker. Both are changed (`7fb0fee`), **after the runs below**, which have not been repeated.
 
@@ -32,7 +32,7 @@ One run each, and no wrong answer; [raw](../bench/results/hosting.jsonl).
 **All three were within 15 s, so this size does not show the miss, nor that it is mended.** That needs the run on 60 machines.
 
 Under a steady load, 30 nodes on six machines that differed only by chance, alternately: p99 was 37 and 20 ms with the balancer, and 32 and 55 without. That is too noisy to claim a gain.
-In both runs it emptied, or nearly, the machine whose syncs took 2 to 3 ms where the others' took 1 or less.
+In both runs it emptied, or nearly, the machine whose syncs took 2 to 3 ms where the others' took 1 or less. But a second machine kept only 7 shards too, and the fastest hosted twice its share.
 
 Three times saturation on three equal nodes (`drill flood http` and `client`) changed no host.
 
