@@ -17,6 +17,9 @@ type Health struct {
 	Turns float64
 }
 
+// fewTurns is a difference, in turns a second, that is not worth a move however light the load.
+const fewTurns = 100
+
 // ampleIdle is as many idle processors as are of any use. A larger machine is no healthier for having more.
 const ampleIdle = 4
 
@@ -27,15 +30,14 @@ type margin struct {
 	waiting, idle float64
 	sync          time.Duration
 
-	load  float64 // a factor, of the mean over a shard's replicas
-	turns float64 // a second
+	load float64 // a factor, of the mean over a shard's replicas
 }
 
 // A node begins to lose shards when it stands out by the wide margin. It goes on losing them, and
 // gets none back, for as long as it stands out by the narrow one. The gap is the hysteresis.
 var (
-	wide   = margin{slowness: 2, waiting: 0.2, idle: 0.25, sync: time.Millisecond, load: 1.25, turns: 100}
-	narrow = margin{slowness: 1.25, waiting: 0.1, idle: 0.125, sync: time.Millisecond / 2, load: 1.15, turns: 50}
+	wide   = margin{slowness: 2, waiting: 0.2, idle: 0.25, sync: time.Millisecond, load: 1.25}
+	narrow = margin{slowness: 1.25, waiting: 0.1, idle: 0.125, sync: time.Millisecond / 2, load: 1.15}
 )
 
 // slower reports whether a is worse than b in some way, and better in none. The replicas
@@ -48,9 +50,9 @@ func (m margin) worse(a, b Health) bool {
 	// The last two say little by themselves: near saturation, one shard more makes all the
 	// difference. They count only against a node that does as much work, or far more.
 	cramped := a.Idle != nil && b.Idle != nil && min(*b.Idle, ampleIdle) > m.slowness*(*a.Idle)+m.idle && b.Turns >= 0.75*a.Turns
-	outrun := a.Overloaded && !b.Overloaded && b.Turns > m.slowness*a.Turns+m.turns
+	outrun := a.Overloaded && !b.Overloaded && b.Turns > m.slowness*a.Turns+fewTurns
 	return crowded || slowDisk || cramped || outrun
 }
 
 // busier reports whether a load stands out from the mean of its fellows', itself included.
-func (m margin) busier(load, mean float64) bool { return load > m.load*mean && load > mean+m.turns }
+func (m margin) busier(load, mean float64) bool { return load > m.load*mean && load > mean+fewTurns }

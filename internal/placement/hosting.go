@@ -232,9 +232,7 @@ func (b *HostBalancer) needless(s *Shard, h hosting) bool {
 	if !b.reported(1, s.Replicas...) || narrow.slower(latest[first], latest[s.StandIn]) {
 		return false
 	}
-	then := h.load[first] + h.rate[s.ID]
-	return then <= h.load[s.StandIn]+narrow.turns && !narrow.busier(then, meanOf(h.load, s.Replicas)) &&
-		!narrow.busier(h.usual[first], meanOf(h.usual, s.Replicas))
+	return !narrow.busier(h.usual[first], meanOf(h.usual, s.Replicas)) && !narrow.busier(h.load[first]+h.rate[s.ID], meanOf(h.load, s.Replicas))
 }
 
 type healths = map[ident.Node]Health
