@@ -17,6 +17,8 @@ It replaces heat. [Running a cluster](../docs/cluster.md#which-replica-hosts) ha
 - **Shards moved a third time.** A property test found it with steady rates and machines: a shard went back, and left again. Returns are now decided one by one, and only where they even the load and leave the first replica no busier than its fellows. 4,000 drawn cases then passed.
 - **The fastest machine got too much.** In the third heal below it hosted 142 shards, where 57 is the share, and a healthy one 13. A node that had shed one shard for its load was judged by the narrow margin from then on,
   and nothing limited a taker. Both are changed (`7fb0fee`), **after the runs below**, which have not been repeated.
+- **A node that stayed a little busier never got its shards back**, and `drill hot` failed for that. The least difference in load that counts is now the same in both directions. In the next run it shed after 27 s and had all back two minutes after it cooled.
+  That run, on a busy machine, missed the drill's 500 ms: all actors stalled for up to 1.2 s, over a minute from any move.
 
 ## Measured
 
