@@ -3,6 +3,7 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -48,6 +49,27 @@ func (cs *claims) load(db *pebble.DB) error {
 		cs.latest[peer] = Claim{syncs, page}
 		return err
 	})
+}
+
+// eachPeer decodes the rows whose keys are the prefix and a peer's identity.
+func eachPeer(db *pebble.DB, prefix []byte, decode func(peer ident.Node, row []byte) error) error {
+	end := slices.Clone(prefix)
+	end[len(end)-1]++
+	it, err := db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	defer it.Close()
+	for it.First(); it.Valid(); it.Next() {
+		peer := it.Key()[len(prefix):]
+		if len(peer) != 8 {
+			return fmt.Errorf("%w: row %q names no peer", ErrCorrupt, it.Key())
+		}
+		if err := decode(ident.Node(binary.BigEndian.Uint64(peer)), it.Value()); err != nil {
+			return fmt.Errorf("%w: row %q: %w", ErrCorrupt, it.Key(), err)
+		}
+	}
+	return it.Error()
 }
 
 // Rule records a peer's claim, and says whether it is granted. A ruling must outlive

@@ -50,6 +50,9 @@ func (s *Store) apply(b *Batch, at wal.Position) error {
 		s.entries.note(w, at.Add(offset), b)
 		offset += len(w.value)
 	}
+	if b.rows.Empty() {
+		return nil
+	}
 	if at.Segment != 0 {
 		_ = b.rows.Merge(reachKey, encodePosition(at), nil)
 	}

@@ -34,10 +34,8 @@ import (
 // The rows of [KindDisk].
 var (
 	identityKey = []byte{KindDisk, 'i'}
-	syncsKey    = []byte{KindDisk, 's'}
 	lineageKey  = []byte{KindDisk, 'l'}
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
-	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
 
 	replayKey       = []byte{KindDisk, 'p'} // see [replayStart]
 	reachKey        = []byte{KindDisk, 'r'} // the position of the last record that the tree has
@@ -167,19 +165,20 @@ type Identity struct {
 	Syncs   uint64
 }
 
-func loadIdentity(r pebble.Reader) (Identity, error) {
+func loadIdentity(s *Store) (Identity, error) {
 	var syncs uint64
-	if err := get(r, syncsKey, func(row []byte) error {
-		if len(row) != 8 {
-			return errors.New("it is no number")
-		}
-		syncs = binary.BigEndian.Uint64(row)
-		return nil
-	}); err != nil {
+	r := s.Entries(syncsLog)
+	defer r.Close()
+	switch value, err := r.Get(0); {
+	case err == nil && len(value) == 8:
+		syncs = binary.BigEndian.Uint64(value)
+	case err == nil:
+		return Identity{}, fmt.Errorf("%w: its sync number is malformed", ErrCorrupt)
+	case !errors.Is(err, ErrNotFound):
 		return Identity{}, err
 	}
 	var id diskpb.Identity
-	err := get(r, identityKey, id.UnmarshalVT)
+	err := get(s.db, identityKey, id.UnmarshalVT)
 	return Identity{id.Name, ident.Node(id.Node), ident.Cluster(id.Cluster), syncs}, err
 }
 
@@ -187,7 +186,7 @@ var errNoIdentity = fmt.Errorf("%w: it held a cluster, and now has no identity",
 
 // load reads the disk's own rows.
 func (d *Disk) load() error {
-	id, err := loadIdentity(d.db)
+	id, err := loadIdentity(d.DB)
 	switch {
 	case err != nil:
 		return err
@@ -207,7 +206,7 @@ func (d *Disk) load() error {
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
 	}
-	return errors.Join(d.marks.load(d.db), d.claims.load(d.db))
+	return errors.Join(d.marks.load(d.DB), d.claims.load(d.db))
 }
 
 // get decodes the row at key, if there is one.

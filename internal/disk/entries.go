@@ -26,6 +26,13 @@ import (
 // copied to the tree, as a row of [KindLog]. So no group ever keeps the log from being recycled,
 // and the index never covers more than a few segments.
 
+// The sync number and the marks change with nearly every fsync, and only a start reads them. So
+// they are kept as entries too, of logs that belong to no shard. Most commits then leave the tree alone.
+const (
+	syncsLog ident.Shard = math.MaxUint32 - iota // its one entry is the sync number
+	marksLog                                     // its indexes are peers' identities
+)
+
 const (
 	// largeEntry is the size above which an entry goes into the tree at once. Its writer has
 	// set memory aside for it, and whoever spilled it later would have none.

@@ -1,14 +1,10 @@
 package disk
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/wake"
@@ -90,44 +86,25 @@ func (m *marks) due(all bool) bool {
 func (m *marks) drain(b *Batch) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	var key, value [16]byte
 	for peer := range m.urgent {
-		b.Set(
-			binary.BigEndian.AppendUint64(append(key[:0], markPrefix...), uint64(peer)),
-			binary.BigEndian.AppendUint64(value[:0], m.highest[peer]))
+		b.SetEntry(marksLog, uint64(peer), encodePair(uint64(peer), m.highest[peer]))
 	}
 	clear(m.urgent)
 }
 
-func (m *marks) load(db *pebble.DB) error {
-	return eachPeer(db, markPrefix, func(peer ident.Node, row []byte) error {
-		if len(row) != 8 {
-			return errors.New("it is no mark")
+func (m *marks) load(s *Store) error {
+	r := s.Entries(marksLog)
+	defer r.Close()
+	var malformed error
+	err := r.Scan(0, func(value []byte) bool {
+		peer, syncs, err := decodePair(value)
+		if err != nil {
+			malformed = fmt.Errorf("%w: a mark: %w", ErrCorrupt, err)
 		}
-		m.highest[peer] = binary.BigEndian.Uint64(row)
-		return nil
+		m.highest[ident.Node(peer)] = syncs
+		return err == nil
 	})
-}
-
-// eachPeer decodes the rows whose keys are the prefix and a peer's identity.
-func eachPeer(db *pebble.DB, prefix []byte, decode func(peer ident.Node, row []byte) error) error {
-	end := slices.Clone(prefix)
-	end[len(end)-1]++
-	it, err := db.NewIter(&pebble.IterOptions{LowerBound: prefix, UpperBound: end})
-	if err != nil {
-		return err
-	}
-	defer it.Close()
-	for it.First(); it.Valid(); it.Next() {
-		peer := it.Key()[len(prefix):]
-		if len(peer) != 8 {
-			return fmt.Errorf("%w: row %q names no peer", ErrCorrupt, it.Key())
-		}
-		if err := decode(ident.Node(binary.BigEndian.Uint64(peer)), it.Value()); err != nil {
-			return fmt.Errorf("%w: row %q: %w", ErrCorrupt, it.Key(), err)
-		}
-	}
-	return it.Error()
+	return errors.Join(err, malformed)
 }
 
 // saveMarks saves the marks that no other sync picks up. Its syncs take no

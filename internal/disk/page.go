@@ -140,7 +140,7 @@ func (d *Disk) HasPage() bool { return d.lineage.unmap != nil }
 func (d *Disk) Designate(peer ident.Node) { d.lineage.designate.Store(uint64(peer)) }
 
 func encodePair(a, b uint64) []byte {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a), b)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), a), b)
 }
 
 func decodePair(row []byte) (a, b uint64, err error) {

@@ -75,7 +75,7 @@ func checkIngested(r pebble.Reader) error {
 	return err
 }
 
-// keepGreatest is the store's only merge operator. Its name is part of the format. Every batch
+// keepGreatest is the store's only merge operator. Its name is part of the format. Every batch with rows
 // merges its position into the row at [reachKey], since batches reach the tree in any order.
 var keepGreatest = &pebble.Merger{
 	Name: "keelhaul.greatest",

@@ -70,7 +70,7 @@ func (r *Remains) load() error {
 	if err := checkIngested(db); err != nil {
 		return err
 	}
-	r.Identity, err = loadIdentity(db)
+	r.Identity, err = loadIdentity(r.rows)
 	return err
 }
 

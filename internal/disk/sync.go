@@ -47,7 +47,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	if numbered {
 		d.numbered++
 		d.lineage.drain(b)
-		b.Set(syncsKey, binary.BigEndian.AppendUint64(nil, d.numbered))
+		b.SetEntry(syncsLog, 0, binary.BigEndian.AppendUint64(nil, d.numbered))
 	}
 	at, err := d.DB.commit(b)
 	if err != nil {
