@@ -195,7 +195,11 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 		}
 		synctest.Wait()
 		w.holds(d.DB, "running", uint64(step))
-		for _, c := range cuts {
+		mu.Lock()
+		taken := cuts
+		cuts = nil
+		mu.Unlock()
+		for _, c := range taken {
 			what := fmt.Sprint("a cut before operation ", c.before.Kind, " on ", c.before.Path)
 			if checked++; checked%8 == 0 && c.synced > 0 {
 				remains, err := openRemains(c.files, testStore)
@@ -211,7 +215,6 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 			w.holds(crashed.DB, what, c.synced)
 			must(t, crashed.Close())
 		}
-		cuts = nil
 	}
 	flushes := d.db.Metrics().Flush.Count
 	must(t, d.Close())
