@@ -54,3 +54,5 @@ to look in two places. It is the next thing to try.
 Huge pages for the heap, forced on from inside the process, gave 2%, 5% and 19% more
 throughput in three pairs of runs on a busy machine: the skip lists miss the TLB. We left
 that to the operator's `transparent_hugepage` setting.
+
+Later the entries [did leave the tree](120-a-log-of-our-own.md), while keeping one write-ahead log.

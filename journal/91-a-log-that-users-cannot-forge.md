@@ -65,3 +65,5 @@ opened, and its later logs are encrypted. A program from before cannot read such
 
 This table comes from reading the code. The manifest is not encrypted, so the fourth attack applies to it in principle. It would
 need a power cut during a manifest's write, and a sector that holds nothing but a user's key.
+
+Pebble's log has since given way to [our own](120-a-log-of-our-own.md), which meets the same attacks with a MAC on each frame.

@@ -148,6 +148,9 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 ## Close to the floor
 
+- [120](120-a-log-of-our-own.md) A write-ahead log of our own: recycled segments, entries that stay out of the tree, and checkpoints.
+- [121](121-logging-applied-rows.md) Why applied rows are logged, though leaving them out is faster.
+- [122](122-power-loss-and-the-new-log.md) Power loss and the new log: in a model, in the simulator and on real machines.
 - [128](128-where-an-event-goes.md) Where an event's processor time goes: timer slack, and defaults that made no difference.
 - [129](129-group-commit-across-shards.md) Group commit across a leader's shards, paced by its commits.
 - [130](130-hand-offs-that-cost-nothing.md) Hand-offs between goroutines that cost nothing, and followers that apply in bulk.
