@@ -161,6 +161,13 @@ var safeguards = []safeguard{
 		unseen: "two busy actors of one shard must have ids that sort together",
 	},
 	{
+		name: "state that a delta applies to",
+		file: "internal/journal/state.go",
+		find: "t.KeepsState || len(t.StateDelta) > 0", put: "t.KeepsState || !BROKEN && len(t.StateDelta) > 0",
+		test:   "TestALargeStateTravelsAsItsChanges",
+		unseen: "a turn must change a small part of a large state",
+	},
+	{
 		name: "predecessor check",
 		file: "internal/journal/machine.go",
 		find: "t.Follows != last.activation", put: "!BROKEN && t.Follows != last.activation",
@@ -959,6 +966,27 @@ var safeguards = []safeguard{
 		find: `_ = mark.RangeKeyDelete(s.Start, s.End, nil)`, put: `if !BROKEN { _ = mark.RangeKeyDelete(s.Start, s.End, nil) }`,
 		test:   "TestPurgeOutwaitsASnapshot",
 		unseen: noRoute,
+	},
+	{
+		name: "purge stops the scheduler before it cancels",
+		file: "internal/disk/purge.go",
+		find: `d.compactions.Unregister()`, put: `if !BROKEN { d.compactions.Unregister() }`,
+		test:   "TestDiskMayFailWhileAPurgeWaitsToCompact",
+		unseen: "the node was about to stop, and to its clients a panic is one more crash",
+	},
+	{
+		name: "a range of ids is read from the older partitions too",
+		file: "internal/journal/receipts.go",
+		find: `kinds: a.s.receiptKinds(),`, put: `kinds: map[bool][]kind{false: a.s.receiptKinds(), true: {a.s.receiptKinds()[0], kindReceipt}}[BROKEN],`,
+		test:   "TestRangesHaveTheIDsOfEveryPartition",
+		unseen: "its actors are not busy in two partitions",
+	},
+	{
+		name: "a store of an older format is refused",
+		file: "internal/disk/folder.go",
+		find: `v != format`, put: `(v > format || !BROKEN && v < format)`,
+		test:   "TestOpenRefusesTheWrongFolder",
+		unseen: "all of its stores are of one format",
 	},
 	{
 		name: "unparked mail leaves the list",
