@@ -151,6 +151,9 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 ## Close to the floor
 
+- [120](120-a-log-of-our-own.md) A write-ahead log of our own: recycled segments, entries that stay out of the tree, and checkpoints.
+- [121](121-logging-applied-rows.md) Why applied rows are logged, though leaving them out is faster.
+- [122](122-power-loss-and-the-new-log.md) Power loss and the new log: in a model, in the simulator and on real machines.
 - [124](124-partitions-that-expire-whole.md) Partitions that expire whole: a full store was slow not for its many rows, but because new ones fell among old.
 - [125](125-a-feed-that-splits.md) A shard's turns in commit order, by an index that splits with its slices.
 - [126](126-erasing-an-actor.md) Erasing an actor, and where its bytes hid.
