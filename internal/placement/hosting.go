@@ -95,6 +95,8 @@ type hosting struct {
 	rate   map[ident.Shard]float64
 	load   map[ident.Node]float64  // the rates of what each node hosts
 	usual  map[ident.Node]float64  // the same, if there were no stand-ins
+	peak   map[ident.Node]float64  // the rate of the busiest shard that each hosts
+	mean   float64                 // load, of the nodes that are in every sample, so that a cut does not lower it
 	own    map[ident.Node][]*Shard // the resting shards that it hosts as their first replica
 	shed   map[ident.Node]bool     // whether any replica stands in for it
 	steady bool                    // every node that keeps a replica is in the latest sample, and none is lastingly overloaded
@@ -104,12 +106,19 @@ type hosting struct {
 func (h hosting) move(s *Shard, from, to ident.Node) {
 	h.load[from] -= h.rate[s.ID]
 	h.load[to] += h.rate[s.ID]
+	h.peak[to] = max(h.peak[to], h.rate[s.ID])
+}
+
+// busier reports whether a shard's first replica stands out, at that load. One that hosts a busy shard is
+// held to the whole cluster's mean too, since the replicas' own mean rises with all that it gives them.
+func (h hosting) busier(m margin, s *Shard, load float64) bool {
+	return m.busier(load, meanOf(h.load, s.Replicas)) || h.peak[s.Replicas[0]] >= fewTurns && load > m.load*h.mean
 }
 
 func (b *HostBalancer) survey(t *Table) hosting {
 	h := hosting{
 		rate: make(map[ident.Shard]float64, len(t.Shards)), load: make(map[ident.Node]float64), usual: make(map[ident.Node]float64),
-		own: make(map[ident.Node][]*Shard), shed: make(map[ident.Node]bool), steady: true,
+		peak: make(map[ident.Node]float64), own: make(map[ident.Node][]*Shard), shed: make(map[ident.Node]bool), steady: true,
 	}
 	rates := make([]float64, len(b.samples))
 	for i := range t.Shards {
@@ -123,6 +132,7 @@ func (b *HostBalancer) survey(t *Table) hosting {
 		h.rate[s.ID] = rate
 		h.usual[first] += rate
 		h.load[host] += rate
+		h.peak[host] = max(h.peak[host], rate)
 		if host != first {
 			h.shed[first] = true
 		} else if !busy(s) {
@@ -133,6 +143,13 @@ func (b *HostBalancer) survey(t *Table) hosting {
 	for n := range b.latest() {
 		h.steady = h.steady && !b.overloaded(slowSamples, n)
 	}
+	var present []ident.Node
+	for _, m := range t.Members {
+		if b.reported(rateSamples, m.ID) {
+			present = append(present, m.ID)
+		}
+	}
+	h.mean = meanOf(h.load, present)
 	return h
 }
 
@@ -185,7 +202,7 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	}
 	// After the move the two must be nearer than before, by enough to be worth it.
 	return b.reported(rateSamples, s.Replicas...) && !narrow.slower(latest[to], latest[from]) &&
-		wide.busier(h.load[from], meanOf(h.load, s.Replicas)) && h.load[to]+1.5*h.rate[s.ID] <= h.load[from]
+		h.busier(wide, s, h.load[from]) && h.load[to]+1.25*h.rate[s.ID] <= h.load[from]
 }
 
 // slower reports whether one node has been lastingly slower than another.
@@ -232,7 +249,7 @@ func (b *HostBalancer) needless(s *Shard, h hosting) bool {
 	if !b.reported(1, s.Replicas...) || narrow.slower(latest[first], latest[s.StandIn]) {
 		return false
 	}
-	return !narrow.busier(h.usual[first], meanOf(h.usual, s.Replicas)) && !narrow.busier(h.load[first]+h.rate[s.ID], meanOf(h.load, s.Replicas))
+	return !narrow.busier(h.usual[first], meanOf(h.usual, s.Replicas)) && !h.busier(narrow, s, h.load[first]+h.rate[s.ID])
 }
 
 type healths = map[ident.Node]Health
