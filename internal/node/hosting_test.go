@@ -109,7 +109,7 @@ func TestACrowdedNodeHostsNothingUntilItIsWell(t *testing.T) {
 func TestHostOfABusyActorShedsShardsUntilItCools(t *testing.T) {
 	playHosting(t, func(s *hostingStory) {
 		host := s.pay("1")
-		for began := time.Now(); time.Since(began) < 50*time.Second; time.Sleep(3 * time.Millisecond) {
+		for began := time.Now(); time.Since(began) < 70*time.Second; time.Sleep(7 * time.Millisecond) {
 			_, err := s.Client.Send(s.t.Context(), client.Message{Type: "shipment", Key: "1", Name: "payment", Body: []byte(`{"cents": 1}`)})
 			s.Must(err)
 		}
@@ -118,7 +118,7 @@ func TestHostOfABusyActorShedsShardsUntilItCools(t *testing.T) {
 		if now := s.pay("1"); now != host {
 			s.t.Errorf("the busy actor moved from %s to %s", host, now)
 		}
-		time.Sleep(3 * time.Minute)
+		time.Sleep(150 * time.Second)
 		s.expect("afterwards", 4, 4, 4)
 	})
 }

@@ -211,3 +211,35 @@ func TestSteadyConditionsComeToRest(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostOfHotShardsShedsOthers(t *testing.T) {
+	const usual, hot = 30, 200 // turns a second
+	p := hostingPlayer{table: found(t, nodes(30, 3), Charter{}), machines: map[ident.Node]machine{}, rates: map[ident.Shard]float64{}}
+	for _, n := range everyone(p.table) {
+		p.machines[n] = healthy
+	}
+	unlucky, heated := p.table.Shards[0].Replicas[0], 0
+	for _, s := range p.table.Shards {
+		if p.rates[s.ID] = usual; s.Replicas[0] == unlucky && heated < 3 {
+			p.rates[s.ID] = hot
+			heated++
+		}
+	}
+	// It would have 3*200 + 5*30 turns a second, and the mean node has 273.
+	p.run(t, 2*time.Minute)
+	for n, health := range p.sample().Health {
+		if health.Turns > 273*1.25 {
+			t.Errorf("node %v hosts %v turns a second", n, health.Turns)
+		}
+	}
+
+	for id := range p.rates {
+		p.rates[id] = usual
+	}
+	p.run(t, 10*time.Minute)
+	hosts := make([]int, len(p.table.Members))
+	for _, s := range p.table.Shards {
+		hosts[slices.Index(everyone(p.table), Host(&s, p.present))]++
+	}
+	checkEven(t, "hosted shards, once cool", hosts)
+}

@@ -1305,6 +1305,13 @@ var safeguards = []safeguard{
 		unseen: "it does not count changes of host",
 	},
 	{
+		name: "hosting: a busy shard's host is held to the cluster's mean",
+		file: "internal/placement/hosting.go",
+		find: "|| h.peak[", put: "|| !BROKEN && h.peak[",
+		test:   "TestAHostOfHotShardsShedsOthers",
+		unseen: "it only costs time",
+	},
+	{
 		name: "hosting: a fault is no probation",
 		file: "internal/placement/hosting.go",
 		find: "h.steady && b.reported(1, s.Replicas...)", put: "h.steady && (BROKEN || b.reported(1, s.Replicas...))",
