@@ -134,11 +134,12 @@ func (s *stage) judgeOperation() {
 	}
 	// A node that is slower or busier than its fellow replicas is meant to shed shards to them.
 	// Apart from those, all should host alike, and with no load nothing should be shed.
-	mean, furthest, shedding := float64(len(now.shards))/float64(len(now.nodes)), 0.0, 0
+	mean, furthest := float64(len(now.shards))/float64(len(now.nodes)), 0.0
+	shedding, withTheRest, most := 0, len(now.shards), 0
 	for _, n := range now.nodes {
 		furthest = max(furthest, math.Abs(float64(n.Hosts+n.Shed-n.StandsIn)-mean))
-		if n.Shed > 0 {
-			shedding++
+		if most = max(most, n.Hosts); n.Shed > 0 {
+			shedding, withTheRest = shedding+1, withTheRest-n.Hosts
 		}
 	}
 	s.count(Noted, "nodes at the end", float64(len(now.nodes)), 0)
@@ -148,5 +149,11 @@ func (s *stage) judgeOperation() {
 	}
 	s.count(Target, "of which have shed shards", float64(shedding), float64(mayShed))
 	s.count(Noted, "shards hosted by each, mean", mean, 0)
-	s.count(Target, "furthest from that, counting a shard that was shed as its first replica's", furthest, math.Round(100*max(1, 0.15*mean))/100)
+	s.count(Target, "furthest from that, counting a shard that was shed as its first replica's", furthest, leeway(mean))
+	// That figure is blind to where the shed shards went.
+	rest := float64(withTheRest) / float64(max(len(now.nodes)-shedding, 1))
+	s.count(Target, "most that one hosts beyond the mean of those that have shed none", float64(most)-rest, leeway(rest))
 }
+
+// leeway is by how many shards a node may differ from the mean.
+func leeway(mean float64) float64 { return math.Round(100*max(1, 0.15*mean)) / 100 }
