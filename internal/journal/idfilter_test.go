@@ -81,8 +81,8 @@ func TestABusyActorKnowsEveryIDWhileItLearnsThem(t *testing.T) {
 
 					b.takeOver(budget)
 					b.log.holding = true
-					for range 2 {
-						b.send(10)
+					for range 20 {
+						b.send(1)
 						b.wantAll()
 					}
 					b.log.holding = false
@@ -166,6 +166,13 @@ func TestANewHostSeldomAsksTheStoreAboutNewIDs(t *testing.T) {
 				b.send(further)
 				if b.store.gets > c.gets || b.store.scans > c.scans {
 					t.Errorf("%d new ids took %d reads of a row and %d of a range", further, b.store.gets, b.store.scans)
+				}
+				if c.budget < 1<<20 {
+					return
+				}
+				b.store.gets = 0
+				if b.send(1000); b.store.gets > 50 {
+					t.Errorf("with every id learnt, the store was asked about %d of 1,000 new ones", b.store.gets)
 				}
 			})
 		})
