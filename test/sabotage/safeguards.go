@@ -161,6 +161,13 @@ var safeguards = []safeguard{
 		unseen: "two busy actors of one shard must have ids that sort together",
 	},
 	{
+		name: "state that a delta applies to",
+		file: "internal/journal/state.go",
+		find: "t.KeepsState || len(t.StateDelta) > 0", put: "t.KeepsState || !BROKEN && len(t.StateDelta) > 0",
+		test:   "TestALargeStateTravelsAsItsChanges",
+		unseen: "a turn must change a small part of a large state",
+	},
+	{
 		name: "predecessor check",
 		file: "internal/journal/machine.go",
 		find: "t.Follows != last.activation", put: "!BROKEN && t.Follows != last.activation",
@@ -1296,6 +1303,13 @@ var safeguards = []safeguard{
 		find: "case b.overloaded(slowSamples, n):", put: "case b.overloaded(slowSamples, n) && !BROKEN:",
 		test:   "TestHostBalancer",
 		unseen: "it does not count changes of host",
+	},
+	{
+		name: "hosting: a busy shard's host is held to the cluster's mean",
+		file: "internal/placement/hosting.go",
+		find: "|| h.peak[", put: "|| !BROKEN && h.peak[",
+		test:   "TestAHostOfHotShardsShedsOthers",
+		unseen: "it only costs time",
 	},
 	{
 		name: "hosting: a fault is no probation",
