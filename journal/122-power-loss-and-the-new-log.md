@@ -16,8 +16,9 @@ times all five did, once as they were starting. Each also lost its [page](93-res
 | Commit | Checked | Wrong |
 | --- | --- | --- |
 | `db6a4ad` | 20,809 messages, 27,560 answers, 5,327 reads, 5,483 fees, 3,470 timers, and the benchmark's totals | 0 |
+| `2801ce1`, after the last changes to the log | 21,356 messages, 28,280 answers, 5,400 reads, 5,632 fees, 3,548 timers, and the same | 0 |
 
-No disk was set aside. The longest wait was 7.8 s.
+No disk was set aside. The longest waits were 7.8 and 7.2 s.
 
 **What it does not show.** These disks never tear a 4 KiB block, and do not lie about a flush. A frame shares its first sector with the end of the one
 before, as Pebble's records did, so a disk that spoils a sector while rewriting it can take an acknowledged write. Peers then find the disk out of date, if it is not found corrupt.
