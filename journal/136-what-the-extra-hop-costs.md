@@ -15,7 +15,7 @@ A forwarded send, from the client's socket to the mailbox and back, by reading t
 | Timers; contexts | One; none | None |
 | Packets | The call, and a bare TCP acknowledgement of the answer | The answer |
 
-**The processor is not where the hop is dear.** On three saturated nodes with TLS, everything from socket to mailbox and back, on both nodes, is 34% of a send's time, and a third of that is system calls.
+**The processor is not where the hop is dear.** In a profile of three saturated nodes with TLS, on a busy machine, everything from socket to mailbox and back, on both nodes, is 34% of a send's time, and a third of that is system calls.
 The router's own code is 3%, with its allocations. A local send is copied into the router's request and out again, but never encoded. A second path that spared it this could gain
 a part of those 3%, and would have to repeat the retries and the checks of the lease, so we built none. Nor can any work on this path give the 40 to 65% more that the [comparison with PostgreSQL](../bench/peers/README.md) asks for: a path that cost nothing would give 50%.
 

@@ -23,7 +23,7 @@ Answers of over 1,400 bytes would still need the connections. And under the clus
 ## Running to completion
 
 The goroutine that has the result writes the response itself, and the connection's goroutine goes straight back to reading. It would need writes that cannot block, through TLS, and time-outs of its own.
-It gained 3% at most, which is within the spread of the tables below, and on the virtual machines nothing in CPU (1,610 µs). **It is out**, for the reason that [130](130-hand-offs-that-cost-nothing.md) gives.
+Its medians were up to 5% better, which is within the spread of the table below, and on the virtual machines nothing in CPU (1,610 µs). **It is out**, for the reason that [130](130-hand-offs-that-cost-nothing.md) gives.
 
 ## A writer that yields
 
