@@ -961,6 +961,27 @@ var safeguards = []safeguard{
 		unseen: noRoute,
 	},
 	{
+		name: "purge stops the scheduler before it cancels",
+		file: "internal/disk/purge.go",
+		find: `d.compactions.Unregister()`, put: `if !BROKEN { d.compactions.Unregister() }`,
+		test:   "TestDiskMayFailWhileAPurgeWaitsToCompact",
+		unseen: "the node was about to stop, and to its clients a panic is one more crash",
+	},
+	{
+		name: "a range of ids is read from the older partitions too",
+		file: "internal/journal/receipts.go",
+		find: `kinds: a.s.receiptKinds(),`, put: `kinds: map[bool][]kind{false: a.s.receiptKinds(), true: {a.s.receiptKinds()[0], kindReceipt}}[BROKEN],`,
+		test:   "TestRangesHaveTheIDsOfEveryPartition",
+		unseen: "its actors are not busy in two partitions",
+	},
+	{
+		name: "a store of an older format is refused",
+		file: "internal/disk/folder.go",
+		find: `v != format`, put: `(v > format || !BROKEN && v < format)`,
+		test:   "TestOpenRefusesTheWrongFolder",
+		unseen: "all of its stores are of one format",
+	},
+	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
 		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
