@@ -151,9 +151,18 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 
 ## Close to the floor
 
+- [120](120-a-log-of-our-own.md) A write-ahead log of our own: recycled segments, entries that stay out of the tree, and checkpoints.
+- [121](121-logging-applied-rows.md) Why applied rows are logged, though leaving them out is faster.
+- [122](122-power-loss-and-the-new-log.md) Power loss and the new log: in a model, in the simulator and on real machines.
+- [124](124-partitions-that-expire-whole.md) Partitions that expire whole: a full store was slow not for its many rows, but because new ones fell among old.
+- [125](125-a-feed-that-splits.md) A shard's turns in commit order, by an index that splits with its slices.
+- [126](126-erasing-an-actor.md) Erasing an actor, and where its bytes hid.
 - [128](128-where-an-event-goes.md) Where an event's processor time goes: timer slack, and defaults that made no difference.
 - [129](129-group-commit-across-shards.md) Group commit across a leader's shards, paced by its commits.
 - [130](130-hand-offs-that-cost-nothing.md) Hand-offs between goroutines that cost nothing, and followers that apply in bulk.
+- [132](132-cells-that-lost.md) Cells of three nodes: what they save, and the heals that they break.
+- [133](133-the-healthiest-replica-hosts.md) The healthiest replica hosts, and no shard goes round.
+- [134](134-three-machines-with-the-same-shards.md) Three machines that had nearly all their shards in common.
 - [136](136-what-the-extra-hop-costs.md) What the extra hop costs: packets, and not the processor.
 - [137](137-cheap-reads.md) Cheap reads: no goroutine of their own, and one follower's confirmation.
 - [138](138-designs-for-the-hop.md) Designs for the hop: datagrams, running to completion, and a writer that yields.
