@@ -111,6 +111,10 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 	request.TimeoutMs = timeoutMs(deadline)
 	payload := codec.Encode(request)
 	probe := request.GetProbe() != nil
+	if (request.GetSend() != nil || request.GetRead() != nil) && !request.Batch &&
+		r.Transport.GoByDatagram(to, payload, deadline, func(data []byte, err error) { done(answerFrom(data, err)) }) {
+		return
+	}
 	r.Transport.Go(to, transport.KindActor, payload, deadline.Add(answerGrace), func(data []byte, err error) {
 		if errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrBusy) {
 			if via := r.goBetween(to, probe); via != 0 {

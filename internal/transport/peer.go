@@ -4,7 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"os"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -24,6 +28,8 @@ type peer struct {
 	id           ident.Node
 	posts, calls *lane
 	refused      atomic.Bool
+	fan          []*lane
+	fanned       sync.Once
 	shared       atomic.Pointer[inbound] // see share.go
 }
 
@@ -126,4 +132,22 @@ func (c *conn) abort() {
 		tcp.SetLinger(0)
 	}
 	c.Close()
+}
+
+// fanOut spreads a peer's calls over so many connections, to make those of a small cluster
+// as many and as idle as a large one's.
+var fanOut, _ = strconv.Atoi(os.Getenv("KEELHAUL_TRY_FAN"))
+
+func (p *peer) callsFor(k Kind) *lane {
+	if fanOut == 0 || k != KindActor {
+		return p.calls
+	}
+	p.fanned.Do(func() {
+		for range fanOut {
+			l := newLane(p.calls.t, p, forCalls)
+			p.fan = append(p.fan, l)
+			time.AfterFunc(rand.N(2*time.Second), func() { _, _ = l.send(frame{typ: framePing}, call{}) })
+		}
+	})
+	return p.fan[rand.N(fanOut)]
 }

@@ -108,6 +108,7 @@ type Transport struct {
 	warnings  throttledLog
 	watchdog  watchdog
 	greetings greetings
+	datagrams datagrams
 	lobby     *sealed.Lobby // without grace: a hello takes no round trip, and with keys no stranger gets this far
 	peers     sync.Map      // ident.Node to *peer
 
@@ -163,6 +164,9 @@ func (t *Transport) HandleStream(k Kind, h func(from ident.Node, c net.Conn)) { 
 // Start begins to accept connections.
 func (t *Transport) Start() {
 	close(t.started)
+	if useDatagrams {
+		t.listenDatagrams()
+	}
 	t.spawn(t.accept)
 }
 
@@ -218,7 +222,7 @@ func (t *Transport) post(to *peer, f frame) bool {
 // Once a peer has fallen silent or refused a dial, calls to it fail at once
 // with [ErrNotSent], while the transport keeps dialling it.
 func (t *Transport) Go(to ident.Node, k Kind, payload []byte, deadline time.Time, done func(answer []byte, err error)) {
-	if _, err := t.peer(to).calls.send(frame{typ: frameCall, kind: k, payload: payload}, call{deadline, done}); err != nil {
+	if _, err := t.peer(to).callsFor(k).send(frame{typ: frameCall, kind: k, payload: payload}, call{deadline, done}); err != nil {
 		done(nil, err)
 	}
 }
