@@ -28,7 +28,7 @@ The other two, on the log of our own, where the fsync runs on the goroutine that
 
 While others kept that disk busy, the last fell seconds behind in three runs of three (a median of 1 to 5 s, against 30 to 53 ms), since it fsyncs each append by itself.
 
-**None is in.** The best saves nothing on one core, and 5 to 11% on many. Our guess was wrong because a hand-off is not a wake-up. On one core it is a switch inside Go, and it is what lets messages share a packet. On many, Go wakes one helper thread for a whole chain of them.
+**None is in.** The best saves nothing on one core, and 5 to 11% on many. Our guess was wrong because a hand-off is not a wake-up. On one core it is a switch inside Go, and it is what lets messages share a packet. On many, Go wakes one other thread for a whole chain of them.
 What wakes a thread is a packet or the end of an fsync, and those were as many as before. Nor is there a packet that only announces a commit: that news already [rides on the next append](../internal/replication/feed.go).
 
 ## Followers apply in bulk
