@@ -3,6 +3,7 @@ package keelhaul
 import (
 	"errors"
 	"os"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -27,12 +28,15 @@ func defaultMemory() int64 {
 	return int64(max(node.MinMemory, min(total/4*3, maxDefaultMemory)))
 }
 
-// limitMemory has the collector work harder as the process nears its budget,
-// unless the operator has set a limit of their own.
+// limitMemory has the collector work harder as the process nears its budget, and keeps
+// the process to the processors that the budget is enough for. An operator's own limits stay.
 func limitMemory(budget int64) {
 	heap := node.Memory(budget).Heap() - reserveOutsideHeap(budget)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(heap)
+	}
+	if most := node.Memory(budget).Processors(); os.Getenv("GOMAXPROCS") == "" && most < runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(most)
 	}
 }
 

@@ -64,6 +64,13 @@ func (m Memory) Heap() int64 {
 	return int64(m) - min(programMemory, int64(m)/4) - garbage
 }
 
+// Processors is how many a node of this size should use: one for each burst that it has room for.
+//
+// Go stops enforcing its memory limit while the collector takes over half of the processor time that
+// is in use, and the collector takes a quarter of all processors. So a small heap, which is
+// collected all the time, passes its limit if the process has many more processors than it has work for.
+func (m Memory) Processors() int { return int(m.share(whole) / env.Burst) }
+
 // reads is how many rows of unknown size may be on their way from the disk. More than
 // 32 would take the disk from the log, when a dead node's actors all wake at once.
 func (m Memory) reads() int { return int(min(m.share(whole)/readCost, 32)) }
