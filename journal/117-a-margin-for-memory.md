@@ -1,5 +1,7 @@
 # A margin for memory
 
+*[115](115-a-limit-that-go-gives-up.md) came later, found the cause of what this entry leaves open, and deleted the wait for the collector.*
+
 [105](105-keeping-within-memory.md) left a hole and a doubt: a slow handler could overdraw the workspace, and the wait for the collector might be needless.
 Peaks are `VmHWM` in `test/memory`, on three nodes of 256 MiB. All runs were on a machine of 32 cores with a load average of 40 to 140, which starves the collector too. `bench/results/memory.jsonl` has them.
 

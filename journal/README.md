@@ -144,6 +144,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [112](112-the-campaign-after-hostile-work-and-overload.md) The campaign after this work: what it found, and the heals that still miss 15 s.
 - [113](113-when-to-refuse.md) When to refuse: a prompt 429 is nearly free for a batch, and costs single sends a third of the rate.
 - [114](114-shares-and-time-outs.md) Shares and time-outs on a slow machine.
+- [115](115-a-limit-that-go-gives-up.md) A limit that Go gives up: why a small node passed `--memory` now and then, and a wait that was not needed.
 - [116](116-a-lease-that-was-read-too-seldom.md) A lease that was read too seldom: how a starved node answered 5.8 s after a cut.
 - [117](117-a-margin-for-memory.md) A margin for memory: slow handlers that all write at once, and whether to wait for the collector.
 - [118](118-two-tests-made-strict-again.md) Two tests made strict again: a send whose predecessor was refused, and changes of host in a split.

@@ -45,8 +45,6 @@ type Env struct {
 	Map func(path string, size int) (memory []byte, unmap func(), err error)
 	// KeepCrash is [KeepCrash] in a process that is the node's own, and otherwise nil.
 	KeepCrash func(path string) (last string, err error)
-
-	ownsHeap bool // false in the simulator, whose nodes share one
 }
 
 // Network opens TCP and UDP sockets. Addresses are "host:port".
@@ -69,8 +67,6 @@ func System(log *slog.Logger) Env {
 		Waited:  func() time.Duration { return threadsWaited(threads) },
 		Idled:   processorsIdled,
 		Map:     mapFile,
-
-		ownsHeap: true,
 	}
 }
 

@@ -189,6 +189,5 @@ func keep(ctx context.Context, c admission.Claim) {
 func (h *Host) charge(ctx context.Context, class admission.Class, size int) {
 	if size > covered {
 		h.Queue.Charge(h.Queue.Pay(ctx, class, admission.CostOf(size)))
-		h.Env.AwaitCollector(size)
 	}
 }

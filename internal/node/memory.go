@@ -35,6 +35,8 @@ const (
 const (
 	// programMemory is the resident part of the executable.
 	programMemory = 32 << 20
+	// burst is what work on the largest values has been seen to allocate during one collection.
+	burst = 64 << 20
 	// connectionCost is a connection's goroutines and buffers, with TLS.
 	connectionCost = 48 << 10
 	// readCost is how much of --memory it takes to allow one more read of the disk at once.
@@ -60,7 +62,7 @@ func (m Memory) Store() int64 {
 // the collector's share, and the code, are kept out of its sight. That share has room for
 // two bursts where the node can afford it. A small one cannot: the largest turns need that memory.
 func (m Memory) Heap() int64 {
-	garbage := max(m.cache(garbageShare), min(2*env.Burst, int64(m)/6))
+	garbage := max(m.cache(garbageShare), min(2*burst, int64(m)/6))
 	return int64(m) - min(programMemory, int64(m)/4) - garbage
 }
 
@@ -69,7 +71,7 @@ func (m Memory) Heap() int64 {
 // Go stops enforcing its memory limit while the collector takes over half of the processor time that
 // is in use, and the collector takes a quarter of all processors. So a small heap, which is
 // collected all the time, passes its limit if the process has many more processors than it has work for.
-func (m Memory) Processors() int { return int(m.share(whole) / env.Burst) }
+func (m Memory) Processors() int { return int(m.share(whole) / burst) }
 
 // reads is how many rows of unknown size may be on their way from the disk. More than
 // 32 would take the disk from the log, when a dead node's actors all wake at once.

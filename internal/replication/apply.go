@@ -68,7 +68,6 @@ func (g *group) applyAll(entries []*raftpb.Entry, slicer *admission.Slicer) erro
 		hi, bytes := g.entries.piece(lo)
 		g.mu.Unlock()
 		release, _ := g.store.memory.read.reserve(context.Background(), bytes) // its holders wait only for this node
-		g.store.Env.AwaitCollector(bytes)
 		loaded, err := g.entries.load(lo, min(hi, lo+uint64(countStubs(entries))), bytes)
 		if err == nil {
 			err = each(loaded)

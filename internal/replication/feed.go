@@ -186,7 +186,6 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
 	if err != nil {
 		return
 	}
-	s.Env.AwaitCollector(bytes)
 	defer release()
 	if first < hi {
 		entries, err = g.entries.load(first, hi, bytes)

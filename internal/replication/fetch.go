@@ -113,7 +113,6 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	}
 	if release, err := s.memory.in.reserve(ctx, int(ask.Bytes)); err == nil {
 		defer release()
-		s.Env.AwaitCollector(int(ask.Bytes))
 		if w := s.call(ctx, leader, &ask); w != nil && locked(func() {
 			g.receive(leader, w)
 			if n := len(w.Entries); n > 0 {
