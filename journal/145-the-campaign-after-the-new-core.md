@@ -1,0 +1,54 @@
+# The campaign after the new log, the partitions and the deltas
+
+Someone who wrote none of the code ran all of this at `736e9e57`, on virtual machines, each once. **No run gave a wrong answer or lost a turn. Three failed on time.**
+Two later commits change how a node keeps to its memory (`bfc2b647`, `5fcb4a2d`), and were in none of these runs.
+
+## What had not been checked from outside
+
+We compared the documents' promises with [the audit's list](../docs/audit.md). Three new paths were reached by no plan, so each got one (`a33a0267`):
+
+- `deltas`: large states that change a little, read back through failovers. With a node built to flip one bit in some of the deltas that it applies, the plan found 610 wrong answers.
+- `many-ids`: tens of thousands of ids on one actor, random or rising, and repeated at every age.
+- `slow-host`: a starved node must shed hosting, and then its stand-ins fail.
+
+`libraries` already makes enough requests for the Python and TypeScript clients to route and batch, though it does not assert that they do. What is still unchecked is in the audit's second table.
+
+## Results
+
+| Run | Result |
+| --- | --- |
+| Simulator, seeds 1 to 5,600 and those that have ever failed | No violation in 17 million messages. The slowest resumption took 8.8 s. |
+| `keelhaul chaos` on 18 clusters, three to an eight-core machine | 751 faults, no violation. |
+| The same on 15 more, without packet faults or full disks | 708 faults, **one violation of `neighbours`**, with seed 150448. |
+| The audit, each plan with an eight-core machine to itself | 39 of 40 plans held, over 394 faults and 1,334,320 successful sends. The slowest resumption took 4.3 s. **`contract` failed**, with seed 443811. |
+| Real loss of power, on five two-core machines | Each lost it once alone, and all five did together five times. Nothing was wrong. |
+| `keelhaul drill split-narrow --rate 100`, three machines | Every limit met. The backlog was answered 3, 4 and 3 s after the heal. |
+| `keelhaul drill split-starved --rate 100`, three machines | Every promise met, and the backlog answered after 6, 10 and 9 s. **One run missed a target.** |
+
+The machines lacked `nft` at first. The audit and the drills stopped before they had started a node, and were started again once it was there. The 15 clusters had begun without it, and were left to finish.
+
+The [power was cut](50-real-power-loss.md) for 2 to 18 s, under three loads at once. `keelhaul chaos record` checked 38,561 messages, 51,181 answers, 10,292 fees and 6,504 timers.
+One benchmark checked 139,200 events with random ids and notes of 2 kB, and another 23,200 on states of 16 kB. No wait was excused, and the longest was 5.0 s. No disk was set aside.
+The checker was not told of the faults, so it judged no resumption, minority or old disk.
+
+## The failures
+
+**A failing turn in the sandbox kept its actor for 26 s.** A client's send waited that long, and a rolling restart excused all but 15.3 s of it. The limit is 15.
+The actor had been sent mail that puts 32,770 items, which is too much for a turn, so it fails until it is parked. In the node a try takes 0.1 s.
+But another message had crashed that handler a minute before, so it ran in the sandbox. There each item costs a round trip, and those waits do not count towards the time-out.
+A try then takes 5 s, the next follows at once, and parking needs five. A send that allows itself a second has nearly always expired when the actor gets to it.
+
+We reproduced that on one idle node, with a crash and then such mail: five tries of 5 to 6 s, and most sends to that actor got 503 meanwhile. `d9f558c` does the same, so it is not new.
+Our first guess, a wait for room in the workspace, was wrong. **It is not mended.** It would help to spare `Put` its round trip in the sandbox, or to rest a failed message for as long as its try took.
+
+**`contract` had one answer 1,106 ms past its `Keelhaul-Timeout-Ms`**, where 1,000 is allowed. It was one of 38,278, in the moment when 500 new connections each bring 400 KiB.
+Connecting took 245 ms of that, and the record shows a run queue of 1,265 ms. The next latest was 860 ms. It looks like the miss of [112](112-the-campaign-after-hostile-work-and-overload.md), and **is not mended**.
+`secure` and `retention`, which failed then, held.
+
+**One `split-starved` had a p99 of 54.4 ms on the larger side during the cut**, against a target of 50. The other two had 12.5 and 27.
+That cluster was short of processors before any fault, with a p99 of 227 ms under the load, and the one with 27 had 263. The one with 12.5 had 10. We did not find out why those two machines were slower.
+
+## Aims that these runs print and do not judge
+
+- Bystanders' p99 should at most double in a split. It went from 5.0 to 12.7, 5.4 to 5.3 and 5.5 to 7.4 ms in `split-narrow`, and from 10 to 331, 227 to 706 and 263 to 392 ms in `split-starved`. So three runs of six missed.
+- A light caller's p99 beside a flood should be under 50 ms. It was 117 ms in `flood` and 70 in `flood-large`, where the recorder shares the nodes' machine.
