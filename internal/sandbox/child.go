@@ -33,7 +33,7 @@ const startTimeout = 20 * time.Second
 // dyingTimeout is how long a child that answers nothing is given to end by itself.
 const dyingTimeout = 10 * time.Second
 
-// A row costs a child a round trip, and the node a small part of that, so a sound turn
+// A row may cost a child a round trip, and the node a small part of that, so a sound turn
 // with thousands of rows would overrun only here. Its waits for rows therefore do not
 // count against it, up to maxFreeScans, after which a loop that reads for ever still ends.
 const maxFreeScans = app.MaxTurnRows
@@ -176,9 +176,11 @@ func (c *child) unregister(number uint64) {
 }
 
 func read(rows app.Rows, s *scan) (p page) {
+	size := 0
 	err := rows.Scan(s.From, s.To, func(r app.Row) bool {
-		p.Rows = append(p.Rows, r)
-		return len(p.Rows) < pageRows
+		p.Rows, size = append(p.Rows, r), size+len(r.Value)
+		p.Full = len(p.Rows) == pageRows || s.Bytes > 0 && size >= s.Bytes
+		return !p.Full
 	})
 	if err != nil {
 		return page{Err: err.Error()}

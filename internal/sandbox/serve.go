@@ -3,11 +3,9 @@ package sandbox
 import (
 	"context"
 	"encoding/gob"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"sync"
-	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
 )
@@ -63,54 +61,4 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	}})
 	r.Refusal, _ = err.(*app.Refusal)
 	r.Failure, _ = err.(*Failure)
-}
-
-// parentRows reads the rows of a call's actor, which only the parent has.
-type parentRows struct {
-	server *server
-	number uint64
-	waited time.Duration // for the last page
-}
-
-// after is the first name that sorts after another.
-func after(name string) string { return name + "\x00" }
-
-func (p *parentRows) Get(name string) (value []byte, err error) {
-	err = p.Scan(name, after(name), func(r app.Row) bool {
-		value = r.Value
-		return false
-	})
-	return value, err
-}
-
-func (p *parentRows) Scan(from, to string, visit func(app.Row) bool) error {
-	for {
-		rows, err := p.fetch(from, to)
-		for _, r := range rows {
-			if !visit(r) {
-				return nil
-			}
-		}
-		if err != nil || len(rows) < pageRows {
-			return err
-		}
-		from = after(rows[len(rows)-1].Name)
-	}
-}
-
-func (p *parentRows) fetch(from, to string) ([]app.Row, error) {
-	asked := time.Now()
-	defer func() { p.waited = time.Since(asked) }()
-	pages := make(chan page, 1)
-	p.server.scans.Store(p.number, pages)
-	p.server.respond(&response{Number: p.number, Scan: &scan{from, to, p.waited}})
-	select {
-	case got := <-pages:
-		if got.Err != "" {
-			return nil, errors.New(got.Err)
-		}
-		return got.Rows, nil
-	case <-p.server.stopped:
-		return nil, io.ErrClosedPipe
-	}
 }

@@ -48,6 +48,7 @@ type response struct {
 // scan asks for up to pageRows of the actor's rows, from one name up to another.
 type scan struct {
 	From, To string
+	Bytes    int           // if not zero, the page also ends once its values are so large
 	Waited   time.Duration // by the call, for the answer to its last scan
 }
 
@@ -55,6 +56,7 @@ const pageRows = 64
 
 type page struct {
 	Rows []app.Row
+	Full bool // there may be more after these
 	Err  string
 }
 

@@ -728,6 +728,13 @@ var safeguards = []safeguard{
 		unseen: "few of its calls are in a sandbox at once",
 	},
 	{
+		name: "a sandbox reads ahead",
+		file: "internal/sandbox/rows.go",
+		find: "p.trips <= plainGets {", put: "BROKEN || p.trips <= plainGets {",
+		test:   "TestALargeTurnMakesFewRoundTrips",
+		unseen: "a simulated round trip takes no time",
+	},
+	{
 		name: "a dying sandbox is no overrun",
 		file: "internal/sandbox/child.go",
 		find: "if !Is(err, Overran) {", put: "if BROKEN || !Is(err, Overran) {",
