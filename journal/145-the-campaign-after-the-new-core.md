@@ -39,10 +39,10 @@ But another message had crashed that handler a minute before, so it ran in the s
 A try then takes 5 s, the next follows at once, and parking needs five. A send that allows itself a second has nearly always expired when the actor gets to it.
 
 We reproduced that on one idle node, with a crash and then such mail: five tries of 5 to 6 s, and most sends to that actor got 503 meanwhile. `d9f558c` does the same, so it is not new.
-Our first guess, a wait for room in the workspace, was wrong. **It is not mended.** It would help to spare `Put` its round trip in the sandbox, or to rest a failed message for as long as its try took.
+Our first guess, a wait for room in the workspace, was wrong. It was [mended afterwards](148-two-misses-of-time.md), by reading ahead.
 
 **`contract` had one answer 1,106 ms past its `Keelhaul-Timeout-Ms`**, where 1,000 is allowed. It was one of 38,278, in the moment when 500 new connections each bring 400 KiB.
-Connecting took 245 ms of that, and the record shows a run queue of 1,265 ms. The next latest was 860 ms. It looks like the miss of [112](112-the-campaign-after-hostile-work-and-overload.md), and **is not mended**.
+Connecting took 245 ms of that, and the record shows a run queue of 1,265 ms. The next latest was 860 ms. It looks like the miss of [112](112-the-campaign-after-hostile-work-and-overload.md), and **is not mended**. Most of such a wait [turned out](148-two-misses-of-time.md#the-late-answer-in-contract) to be in the audit's own process.
 `secure` and `retention`, which failed then, held.
 
 **One `split-starved` had a p99 of 54.4 ms on the larger side during the cut**, against a target of 50. The other two had 12.5 and 27.

@@ -72,3 +72,18 @@ Each of these changed an existing test in a commit whose message does not begin 
 ## The record
 
 Every commit that the entries from 113 on and `bench/results` name is in the history. The switches of the experiments are gone from the code. Their names remain in the raw results, and in the entries that say how to repeat a run at its commit.
+
+## The review's own changes
+
+Another reader, who wrote none of these, compared them with the tests at `d9f558c`. The tests of the first and third rows were run and pass. The drills and the three plans were only read.
+
+| Commit | Verdict |
+| --- | --- |
+| `9543b03` | The hot shards have their old cluster, rates and limit, and the busy actor its old load. Stricter than its parent. Cooling is still allowed 150 s, where `d9f558c` allowed 120. |
+| `1d747c9` | It only adds a target, which is the old upper bound with the old leeway. |
+| `abff478` | It asks after each of 20 unsaved ids, where the old test had 15. The limit of 50 reads is the old one, and applies to the one case of four whose budget has room for all. |
+| `a33a026` | It only adds plans, and a field that no older check reads. |
+| `bcb5aa1` | Sound. `TestSteadyConditionsComeToRest` held for 4,000 cases. A new leader's mean is zero for its first 30 s, which can only put off a shard's return. |
+
+One doubt about `bcb5aa1`: when it judges whether a busy shard may go back, it does not count that shard as making its first replica the host of a busy one. So the shard might return and be shed again, as often as the growing probation allows.
+In the one case that we built it returned and stayed. Counting it kept a shard from returning in the transcript `relapse`, so we left the rule as it is.
