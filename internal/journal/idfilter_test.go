@@ -85,10 +85,7 @@ func TestABusyActorKnowsEveryIDWhileItLearnsThem(t *testing.T) {
 						b.send(1)
 						b.wantAll()
 					}
-					b.log.holding = false
-					for _, held := range b.log.held {
-						held.arrive(b.log.Lead)
-					}
+					b.log.release()
 					b.Must(<-b.last)
 
 					b.a = b.activate(b.s, box) // the filter outlives an activation

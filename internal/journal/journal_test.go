@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,6 +44,7 @@ func inWorld(t *testing.T, nodes int, test func(*testing.T, world)) {
 // holder is a log that can hold its host's appends back, as a pause would.
 type holder struct {
 	*replication.Lead
+	mu      sync.Mutex // keeps a new append from overtaking those that are being released
 	holding bool
 	held    []heldAppend
 	slow    atomic.Bool // each append takes a quarter of a second
@@ -54,6 +56,8 @@ type heldAppend struct {
 }
 
 func (h *holder) Propose(command []byte, done func(any, error)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	if h.holding {
 		h.held = append(h.held, heldAppend{command, done})
 	} else if h.slow.Load() {
@@ -61,6 +65,16 @@ func (h *holder) Propose(command []byte, done func(any, error)) {
 	} else {
 		h.Lead.Propose(command, done)
 	}
+}
+
+// release ends the pause. The held appends reach the log in order, and before any other.
+func (h *holder) release() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, held := range h.held {
+		held.arrive(h.Lead)
+	}
+	h.holding, h.held = false, nil
 }
 
 // arrive gets a held append into the log, through whoever leads it now.
