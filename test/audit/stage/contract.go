@@ -125,14 +125,16 @@ func (s *stage) tryIDs() {
 }
 
 func (s *stage) tryBatches() {
-	pay := func(id, after, body string) message { return message{"shipment/c", "payment", id, after, body} }
+	pay := func(id, after, body string) message {
+		return message{actor: "shipment/c", name: "payment", id: id, after: after, body: body}
+	}
 	s.want("a batch of 1,001", "413 too_large", "POST /v1/batch", batchOf(slices.Repeat([]message{pay("b", "", five)}, 1001)...))
 	s.want("half a batch", "400 invalid", "POST /v1/batch", `{"sends":[`)
 	var mixed struct{ Results []record.Answer }
 	status, body := s.do(s.anyNode(), "POST", "/v1/batch", batchOf(
 		pay("b2", "b1", five), pay("b1", "", five), pay("", "", five), pay("x", "", `{"cents":7}`), pay("b3", "", `{"cents":-1}`),
 		pay("b4", "b5", five), pay("b5", "b4", five), pay("b6", "", sized(1<<20+1)),
-		message{"shipment/c", "deadline", "b7", "", five}, message{"ship/c", "payment", "b8", "", five}, pay("b9", "x", ""),
+		message{actor: "shipment/c", name: "deadline", id: "b7", body: five}, message{actor: "ship/c", name: "payment", id: "b8", body: five}, pay("b9", "x", ""),
 	), 2000)
 	s.decode(status, body, &mixed)
 	var statuses []int
@@ -145,7 +147,7 @@ func (s *stage) tryBatches() {
 	s.track("shipment/long")
 	chain, ids := make([]message, 1000), append(numbered("link", 1000), "")
 	for i := range chain {
-		chain[i] = message{"shipment/long", "payment", ids[i], ids[i+1], five}
+		chain[i] = message{actor: "shipment/long", name: "payment", id: ids[i], after: ids[i+1], body: five}
 	}
 	failed := slices.DeleteFunc(s.batch(s.anyNode(), chain, 10000), func(e record.Event) bool { return e.OK() })
 	s.expect("contract", "the failures in a backward chain of 1,000", 0, len(failed))
@@ -228,9 +230,10 @@ func (s *stage) overload() {
 		})
 	}
 	large := record.Text(object{"cents": 5, "note": strings.Repeat("n", 400<<10)})
+	canonical := record.Canonical([]byte(large))
 	for i := range 500 {
 		m := s.compose(fat[i%len(fat)], "payment", nil)
-		m.body = large
+		m.body, m.canonical = large, canonical
 		flood.Go(func() { s.send(s.anyNode(), m, 5000) })
 	}
 	sleep(1)

@@ -132,7 +132,12 @@ func (s *stage) get(path string, into any) bool {
 }
 
 // message is what a client has to send.
-type message struct{ actor, name, id, after, body string }
+type message struct {
+	actor, name, id, after, body string
+	// canonical, if set, is the body as it is recorded. To respell many large bodies would keep the
+	// audit too busy to time its answers.
+	canonical record.JSON
+}
 
 // attempt is the event of sending it, as it begins.
 func (m message) attempt(timeoutMs int64) record.Event {
@@ -142,7 +147,9 @@ func (m message) attempt(timeoutMs int64) record.Event {
 // sent completes an attempt and records it.
 func (s *stage) sent(m message, e record.Event, a record.Answer) record.Event {
 	e.End = cmp.Or(e.End, record.Now())
-	e.Answer, e.Body = a, record.Canonical([]byte(m.body))
+	if e.Answer, e.Body = a, m.canonical; e.Body == "" {
+		e.Body = record.Canonical([]byte(m.body))
+	}
 	s.record.Add(e)
 	return e
 }
