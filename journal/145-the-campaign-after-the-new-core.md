@@ -1,7 +1,7 @@
 # The campaign after the new log, the partitions and the deltas
 
 Someone who wrote none of the code ran all of this at `736e9e57`, on virtual machines, each once. **No run gave a wrong answer or lost a turn. Three failed on time.**
-Two later commits change how a node keeps to its memory (`bfc2b647`, `5fcb4a2d`), and were in none of these runs.
+Two later commits change how a node keeps to its memory (`bfc2b647`, `5fcb4a2d`), and were in none of these runs. A [repeat after the last fixes](#the-repeat-after-the-last-fixes) found no violation.
 
 ## What had not been checked from outside
 
@@ -42,7 +42,7 @@ We reproduced that on one idle node, with a crash and then such mail: five tries
 Our first guess, a wait for room in the workspace, was wrong. It was [mended afterwards](148-two-misses-of-time.md), by reading ahead.
 
 **`contract` had one answer 1,106 ms past its `Keelhaul-Timeout-Ms`**, where 1,000 is allowed. It was one of 38,278, in the moment when 500 new connections each bring 400 KiB.
-Connecting took 245 ms of that, and the record shows a run queue of 1,265 ms. The next latest was 860 ms. It looks like the miss of [112](112-the-campaign-after-hostile-work-and-overload.md), and **is not mended**. Most of such a wait [turned out](148-two-misses-of-time.md#the-late-answer-in-contract) to be in the audit's own process.
+Connecting took 245 ms of that, and the record shows a run queue of 1,265 ms. The next latest was 860 ms. It looks like the miss of [112](112-the-campaign-after-hostile-work-and-overload.md), and **nothing in the node was changed for it**. Most of such a wait [turned out](148-two-misses-of-time.md#the-late-answer-in-contract) to be in the audit's own process.
 `secure` and `retention`, which failed then, held.
 
 **One `split-starved` had a p99 of 54.4 ms on the larger side during the cut**, against a target of 50. The other two had 12.5 and 27.
@@ -52,3 +52,19 @@ That cluster was short of processors before any fault, with a p99 of 227 ms unde
 
 - Bystanders' p99 should at most double in a split. It went from 5.0 to 12.7, 5.4 to 5.3 and 5.5 to 7.4 ms in `split-narrow`, and from 10 to 331, 227 to 706 and 263 to 392 ms in `split-starved`. So three runs of six missed.
 - A light caller's p99 beside a flood should be under 50 ms. It was 117 ms in `flood` and 70 in `flood-large`, where the recorder shares the nodes' machine.
+
+## The repeat after the last fixes
+
+Another reader, who also wrote none of the code, ran these at `3e3fb17e`, on eight-core virtual machines, each once. That commit has the two changes to memory, the sandbox's reading ahead, and a [change to the audit](148-two-misses-of-time.md#the-late-answer-in-contract). **All held.**
+
+| Run | Result |
+| --- | --- |
+| The audit, each plan alone on its machine, and with the seed that it had above | 40 of 40 held, over 403 faults and 1,337,657 successful sends. The slowest resumption took 4.9 s. The latest answer was 538 ms past its time-out, in `seven-repairing`. |
+| Among those, `contract` with seed 443811 | The latest of 37,352 answers was 24 ms past its time-out. 7,333 sends succeeded, where 9,744 had. |
+| `keelhaul chaos --seed 150446 --faults 130 --clusters 3`, without `nft`, as when it failed | 139 faults, no violation. Seed 150448 played the same 14 scenarios in the same order. The longest unexcused wait beside a hostile message was 2.7 s, where it had been 15.3. |
+| The same with `nft`, and nine more clusters from seeds 262723, 303417 and 849898 | 543 faults, no violation. The slowest resumption took 8.6 s, and the longest wait beside a hostile message 5.2. |
+| Simulator, 5,160 seeds between 10,001 and 40,000, and the 18 that have ever failed | No violation in 15.9 million messages. The slowest resumption took 8.6 s. |
+
+A seed fixes the order of faults and not their timing, so one run that holds is weak evidence that a rare wait is gone. For the sandbox, the reproduction in [148](148-two-misses-of-time.md) is the better evidence.
+
+The losses of power and the two drills were not repeated, so the miss of `split-starved` stands. So does that of the light caller's aim: its p99 was 120 ms in `flood` and 110 in `flood-large`.

@@ -87,3 +87,16 @@ Another reader, who wrote none of these, compared them with the tests at `d9f558
 
 One doubt about `bcb5aa1`: when it judges whether a busy shard may go back, it does not count that shard as making its first replica the host of a busy one. So the shard might return and be shed again, as often as the growing probation allows.
 In the one case that we built it returned and stayed. Counting it kept a shard from returning in the transcript `relapse`, so we left the rule as it is.
+
+## The last changes
+
+A third reader, who wrote none of these, read them at `3e3fb17`, and then [repeated the campaign](145-the-campaign-after-the-new-core.md#the-repeat-after-the-last-fixes).
+
+| Commit | Verdict |
+| --- | --- |
+| `59f577a`, the journal tests' log | Right, and as strict. A session proposes under its lock, and counts on the log to keep that order. The test stopped holding before it had handed over what it held, so an entry proposed meanwhile could pass those. No check, count or fault changed, and the tests that reorder appends on purpose still do. |
+| `3e3fb17`, the audit's `contract` | Right, and as strict. The 500 requests, their bytes and time-outs, the kill, the limit of a second and what is recorded are the same. Only the audit's own work on each body is gone, which was done after that request's end had been noted. The node does get the two seconds of processor time that the audit no longer takes. |
+| `db1099d`, reading ahead | No wrong answer found. A range ends just after the last row of a full page, or else after all names, so a name in it without a row has none. Every name sorts before that end, since a collection's name begins with a letter. Ranges last for one call, and lie under its own changes. |
+| `bfc2b64`, `5fcb4a2`, memory | They change only when work runs. A node never gets fewer than four processors by this rule, and no reservation went with the wait. |
+
+Reading ahead has a price that we did not measure. From its ninth trip on, a `Get` may step over any number of deleted rows, and fetch one value of up to 64 KiB in vain. An unreadable row among those that follow would fail the turn.

@@ -1,6 +1,6 @@
 # Two misses of time
 
-The [campaign](145-the-campaign-after-the-new-core.md) left two failures. One was the node's, and is mended. The other seems to be the audit's own, and stands.
+The [campaign](145-the-campaign-after-the-new-core.md) left two failures. One was the node's, and is mended. The other seems to be the audit's own, and the audit was changed.
 All figures are of single runs, on a machine that had other work ([raw](../bench/results/late-answers.jsonl)).
 
 ## A round trip for each item
@@ -25,7 +25,7 @@ We repeated the reproduction: one node, a crash, then such mail, and beside it a
 | Before | 19 | 0.66 s |
 | After | None | 0.1 s |
 
-`TestALargeTurnMakesFewRoundTrips` counts the trips and checks each value. The chaos run of seed 150448 was not repeated.
+`TestALargeTurnMakesFewRoundTrips` counts the trips and checks each value. The chaos run of seed 150448 was [repeated once](145-the-campaign-after-the-new-core.md#the-repeat-after-the-last-fixes), and held.
 
 **What is left:** keys that fall, or that come in no order into a collection of many thousands, still cost about a trip each. Such a turn is as slow in the sandbox as it was.
 
@@ -52,4 +52,5 @@ Among the latest answers of either run, none with a time-out of 10 ms or less sp
 The audit's process is busy just then. It makes a canonical form of each 400 KiB body as its answer comes, 500 times over, which took 2.0 of the 5.4 s of processor time in its first 11 s.
 We did not find out whether its other goroutines wait for a processor or for the collector. Nor can the failed run's record, which has only three times, prove that the same happened there.
 
-**Nothing was changed, in the node or in the audit, and the failure stands.** The audit could make that form once for the 500 equal bodies, which would leave its load and its limit as they are. That is a change to a fault test, and needs its own review.
+**Nothing was changed in the node.** Since `3e3fb17e` the audit makes that form once for the 500 equal bodies, which leaves its load and its limit as they were. Someone who did not write that change [found it as strict](146-a-review-of-the-changed-tests.md#the-last-changes),
+and ran the plan once, with the seed that had failed. It held, and its latest answer was 24 ms late, against 1,106, 707 and 876 before. That supports the explanation, though it is one run, on another machine.

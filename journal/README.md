@@ -173,7 +173,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [142](142-a-filter-for-any-number-of-ids.md) A filter for any number of ids: a cache of ranges, in place of one that gave up at 700,000.
 - [143](143-what-a-large-state-costs.md) What a large state costs: a nil slice, and replicating only what changed.
 - [144](144-reading-the-new-core-as-an-enemy.md) Reading the new core as an enemy: a purge that could panic, an old folder taken for a corrupt one, and what was ruled out.
-- [145](145-the-campaign-after-the-new-core.md) The campaign after the new core: no wrong answer, and three misses of time.
+- [145](145-the-campaign-after-the-new-core.md) The campaign after the new core: no wrong answer, three misses of time, and a repeat that held.
 - [146](146-a-review-of-the-changed-tests.md) A review of the tests that this work changed: two that hid an uneven load, and the rest.
 - [148](148-two-misses-of-time.md) Two misses of time: a round trip for each item in the sandbox, and a late answer that seems to be the audit's own.
 - [149](149-at-full-size-again.md) At full size again: how much of the gain is ours, and where the rest of the time goes.
