@@ -175,6 +175,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 - [144](144-reading-the-new-core-as-an-enemy.md) Reading the new core as an enemy: a purge that could panic, an old folder taken for a corrupt one, and what was ruled out.
 - [145](145-the-campaign-after-the-new-core.md) The campaign after the new core: no wrong answer, three misses of time, and a repeat that held.
 - [146](146-a-review-of-the-changed-tests.md) A review of the tests that this work changed: two that hid an uneven load, and the rest.
+- [147](147-the-final-figures.md) The final figures on one machine: every target missed, and where the time goes.
 - [148](148-two-misses-of-time.md) Two misses of time: a round trip for each item in the sandbox, and a late answer that seems to be the audit's own.
 - [149](149-at-full-size-again.md) At full size again: how much of the gain is ours, and where the rest of the time goes.
 - [150](150-a-paused-host-and-its-retries.md) A paused host, and retries that each wait for it: the one drill that missed its aim.
