@@ -28,3 +28,6 @@ A caller counts `Keelhaul-Timeout-Ms` from when it dials. A node counted from wh
 
 The request always keeps 500 ms. Otherwise, once the wait had passed the time-out, a flood of callers that connect for each request would get handshakes and nothing else.
 So an answer can still be late, if the handshake alone took nearly all of the time.
+
+Only unit tests show this at work. No run has compared a starved cluster with and without it, and the one late answer that we timed afterwards [was not the handshake's](148-two-misses-of-time.md).
+The same holds for the shares above: a transcript shows them, but no run at full size has had that change alone.

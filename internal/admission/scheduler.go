@@ -66,8 +66,8 @@ func (s *scheduler) pass(t *Task) bool {
 // for more than half of [MaxWait].
 //
 // A quick refusal frees the caller's connection, or its place in a window, for its next request.
-// So it is only for large requests at their gateway. To refuse a small one takes a third of the
-// time that it takes to serve it, and a flood of those is better held.
+// So it is only for large requests at their gateway. A flood of small ones is better held:
+// refusing them at once cost a third of the rate (journal/113).
 func (s *scheduler) hopeless(t *Task, now time.Time) bool {
 	if !t.Unparsed || t.Cost <= smallCost {
 		return false
