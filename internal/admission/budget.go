@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 )
 
@@ -20,13 +19,11 @@ type Budget struct {
 	limit int64
 	used  atomic.Int64
 
-	awaited atomic.Bool  // spares Release the lock
+	freed   bell
 	waiting atomic.Int32 // claims in [Claim.Wait]
 	// A claim waits to be the first of its class, and then of all. Go lets goroutines into a channel in order.
 	firstOf [classes]chan struct{}
 	first   chan struct{}
-	mu      sync.Mutex
-	freed   chan struct{} // closed by the next Release
 }
 
 // NewBudget returns a budget of that many bytes.
@@ -80,30 +77,27 @@ func (b *Budget) Release(n int) {
 	if b == nil || n == 0 {
 		return
 	}
-	if b.used.Add(-int64(n)); b.awaited.Load() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		if b.awaited.Swap(false) {
-			close(b.freed)
-		}
-	}
+	b.used.Add(-int64(n))
+	b.freed.ring()
 }
 
 // Await returns once room reports true, which it asks after each release. It reports
-// false if ctx ends first.
-func (b *Budget) Await(ctx context.Context, room func() bool) bool {
+// false if ctx ends first. Whoever changes anything else that room looks at must call [Budget.Wake].
+func (b *Budget) Await(ctx context.Context, room func() bool) bool { return b.await(ctx, nil, room) }
+
+// Wake has those in [Budget.Await] look again.
+func (b *Budget) Wake() { b.freed.ring() }
+
+// await is Await that also asks when another bell rings.
+func (b *Budget) await(ctx context.Context, other *bell, room func() bool) bool {
 	for !room() {
-		b.mu.Lock()
-		if !b.awaited.Swap(true) {
-			b.freed = make(chan struct{})
-		}
-		freed := b.freed
-		b.mu.Unlock()
-		if room() { // a release before awaited was set has told nobody
+		freed, rung := b.freed.listen(), other.listen()
+		if room() { // a release before that has told nobody
 			break
 		}
 		select {
 		case <-freed:
+		case <-rung:
 		case <-ctx.Done():
 			return false
 		}

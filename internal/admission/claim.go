@@ -10,11 +10,19 @@ import (
 // that is alone gets three quarters, and n greedy ones leave one part in 3n+1.
 const CallerShare = 3
 
-// Holder adds up claims that count together under a budget's dynamic threshold.
+// Holder adds up claims that count together under a budget's dynamic threshold. They may be on several budgets.
 type Holder struct {
 	// Share is how many times what is still free it may hold; [CallerShare] if zero.
-	Share float64
-	held  atomic.Int64
+	Share  float64
+	held   atomic.Int64
+	shrunk bell
+}
+
+func (h *Holder) bell() *bell {
+	if h == nil {
+		return nil
+	}
+	return &h.shrunk
 }
 
 // Weight is what must stay free for the holder to grow.
@@ -68,7 +76,11 @@ func (c *Claim) Wait(ctx context.Context, class Class, n int) bool {
 	if c.Grow(n) {
 		return true
 	}
+	// While its holder has so much that not even an empty budget would do, it keeps nobody waiting behind it.
 	b := c.budget
+	if !b.await(ctx, c.holder.bell(), func() bool { return int64(c.counted(n)+c.holder.Weight()) <= b.limit }) {
+		return false
+	}
 	b.waiting.Add(1)
 	defer b.waiting.Add(-1)
 	for _, line := range []chan struct{}{b.firstOf[class], b.first} {
@@ -79,7 +91,7 @@ func (c *Claim) Wait(ctx context.Context, class Class, n int) bool {
 			return false
 		}
 	}
-	return b.Await(ctx, func() bool { return c.take(n) })
+	return b.await(ctx, c.holder.bell(), func() bool { return c.take(n) })
 }
 
 // Set makes the claim n bytes, whether they fit or not. It is for a size that is known
@@ -111,7 +123,9 @@ func (c *Claim) take(n int) bool {
 
 func (c *Claim) note(n int) {
 	if c.bytes += n; c.holder != nil && n != 0 {
-		c.holder.held.Add(int64(n))
+		if c.holder.held.Add(int64(n)); n < 0 {
+			c.holder.shrunk.ring()
+		}
 	}
 }
 

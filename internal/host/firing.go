@@ -116,7 +116,9 @@ func (f *firing) closeIfIdle(l *lane) {
 func (f *firing) fire(l *lane, timer journal.Firing) {
 	f.nFiring.Add(1)
 	f.accept(l.actor, admission.Promised, &job{timer: timer.Name, setAt: timer.SetAt, done: func(_ api.Ack, err error) {
-		if f.nFiring.Add(-1); err != nil {
+		f.nFiring.Add(-1)
+		f.Memory.Wake() // the job's memory went back while pull still counted it
+		if err != nil {
 			f.fail(timer)
 		}
 		f.mu.Lock()
