@@ -2,10 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/express"
 	"github.com/keelhaul/keelhaul/internal/gateway"
@@ -37,13 +41,13 @@ func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handle
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          slog.NewLogLogger(e.Log.Handler(), slog.LevelWarn),
 	}
-	listener = limitConnections(listener, maxConnections, e.Log)
+	listener = limitConnections(&patientListener{Listener: listener, log: e.Log, warnings: rate.Sometimes{Interval: 30 * time.Second}}, maxConnections, e.Log)
 	if cfg.ring != nil {
 		// A full lobby leaves room to accept the newcomer for whom it will close its oldest.
 		listener = sealed.HTTPS(f.server, listener, cfg.ring, min(e.Files.Lobby(), maxConnections-1), admitHandshake, e.Log)
 	}
 	f.lane = express.New(listener, f.server, gateway.Brief)
-	f.serving.Go(func() { _ = f.server.Serve(f.lane) }) // it retries what can be retried
+	f.serving.Go(func() { _ = f.server.Serve(f.lane) }) // it ends only with its listener
 	return f, nil
 }
 
@@ -60,4 +64,26 @@ func (f *front) close() {
 	_ = f.server.Close()
 	f.lane.Abort()
 	f.serving.Wait()
+}
+
+// acceptPause is the wait after an accept has failed.
+const acceptPause = 50 * time.Millisecond
+
+// patientListener fails only once it is closed. net/http would stop serving at the first
+// error that does not call itself temporary, as a shortage of the kernel's memory does not.
+type patientListener struct {
+	net.Listener
+	log      *slog.Logger
+	warnings rate.Sometimes
+}
+
+func (l *patientListener) Accept() (net.Conn, error) {
+	for {
+		c, err := l.Listener.Accept()
+		if err == nil || errors.Is(err, net.ErrClosed) {
+			return c, err
+		}
+		l.warnings.Do(func() { l.log.Warn("cannot accept a client's connection; trying again", "err", err) })
+		time.Sleep(acceptPause)
+	}
 }
