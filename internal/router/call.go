@@ -57,10 +57,10 @@ func (r *Router) route(c *call) {
 	rt := r.routeOf(c.slice)
 	if r.Host.Hosts(c.slice) {
 		r.try(c, rt, r.Self)
-	} else if to := rt.host(); to != 0 {
+	} else if to := rt.host(); to != 0 && !r.disowned(rt, to) {
 		r.try(c, rt, to)
 	} else {
-		r.finder.wait(rt, c, 0)
+		r.finder.wait(rt, c, to)
 	}
 }
 
@@ -97,6 +97,8 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 		if time.Now().Before(c.deadline) {
 			r.finder.wait(rt, c, to)
 		} else {
+			// A caller may allow less time than a dead host takes to fail, and so may the next.
+			r.finder.forget(rt, c, to)
 			c.fail(errTimedOut)
 		}
 	})
@@ -111,10 +113,15 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 	request.TimeoutMs = timeoutMs(deadline)
 	payload := codec.Encode(request)
 	probe := request.GetProbe() != nil
+	if via, ok := r.detours.Load(to); ok && !probe {
+		r.checkDirect(to)
+		r.detour(via.(ident.Node), to, payload, probe, deadline, done)
+		return
+	}
 	r.Transport.Go(to, transport.KindActor, payload, deadline.Add(answerGrace), func(data []byte, err error) {
 		if errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrBusy) {
 			if via := r.goBetween(to, probe); via != 0 {
-				r.detour(via, to, payload, deadline, done)
+				r.detour(via, to, payload, probe, deadline, done)
 				return
 			}
 		}

@@ -15,14 +15,16 @@ import (
 // and nothing moves. Requests must find their way round too, or mail between
 // the two would wait for the heal.
 //
-// A detour is tried only after the direct way has failed, which the transport
-// then reports at once while it goes on dialling. So it ends by itself.
+// A detour is looked for only after the direct way has failed, whether by silence or
+// by a refusal, which may be a firewall's. Once one is known, requests take it at
+// once, since a dial can take longer to fail than their callers allow. Beside them
+// the direct way is checked, and the detour ends when that works.
 
 // goBetween picks a node that may reach one that this node cannot, or zero.
 // Probes try nodes at random. Other requests follow only where one got through,
 // so that a host that is simply dead does not hold them up a second time.
 func (r *Router) goBetween(to ident.Node, probe bool) ident.Node {
-	if !r.Willing(to) || r.Transport.Refused(to) {
+	if !r.Willing(to) {
 		return 0
 	}
 	if proven, ok := r.detours.Load(to); ok {
@@ -41,16 +43,31 @@ func (r *Router) goBetween(to ident.Node, probe bool) ident.Node {
 }
 
 // detour has one node put an encoded request to another.
-func (r *Router) detour(via, to ident.Node, request []byte, deadline time.Time, done func(*pb.Answer)) {
+func (r *Router) detour(via, to ident.Node, request []byte, probe bool, deadline time.Time, done func(*pb.Answer)) {
 	payload := codec.Encode(&pb.Detour{To: uint64(to), Request: request, TimeoutMs: timeoutMs(deadline)})
 	r.Transport.Go(via, transport.KindDetour, payload, deadline.Add(answerGrace), func(data []byte, err error) {
 		a := answerFrom(data, err)
-		if a.Outcome == pb.Outcome_DONE {
-			r.detours.Store(to, via)
-		} else {
+		if a.Outcome != pb.Outcome_DONE {
 			r.detours.CompareAndDelete(to, via)
+		} else if probe {
+			r.detours.Store(to, via)
 		}
 		done(a)
+	})
+}
+
+// checkDirect ends the detour to a node if that answers directly. One check is under way at a time.
+func (r *Router) checkDirect(to ident.Node) {
+	if _, checking := r.checks.LoadOrStore(to, nil); checking {
+		return
+	}
+	request := atSlice(0)
+	request.Work = &pb.Request_Probe{Probe: &pb.Probe{}}
+	r.Transport.Go(to, transport.KindActor, codec.Encode(request), time.Now().Add(openAfter), func(_ []byte, err error) {
+		if err == nil {
+			r.detours.Delete(to)
+		}
+		r.checks.Delete(to)
 	})
 }
 

@@ -10,9 +10,11 @@ import (
 
 // route is the way to one shard.
 type route struct {
-	shard  ident.Shard
-	to     atomic.Uint64 // the host; zero if it is not known
-	search *search       // nil if there is none; under the finder's lock
+	shard ident.Shard
+	to    atomic.Uint64 // the host; zero if it is not known
+	// unwilling is set if the host itself said that it is, although gossip said that it would not be.
+	unwilling atomic.Bool
+	search    *search // nil if there is none; under the finder's lock
 }
 
 func (r *Router) routeOf(slice ident.Slice) *route {
@@ -27,6 +29,11 @@ func (r *Router) routeOf(slice ident.Slice) *route {
 }
 
 func (rt *route) host() ident.Node { return ident.Node(rt.to.Load()) }
+
+// disowned reports whether gossip has given up on a route's host since that was learned.
+func (r *Router) disowned(rt *route, host ident.Node) bool {
+	return !r.Willing(host) && !rt.unwilling.Load()
+}
 
 // nameOf is empty for a node that has left the roster.
 func (r *Router) nameOf(node ident.Node) string {

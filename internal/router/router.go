@@ -49,6 +49,7 @@ type Router struct {
 	Config
 	routes  sync.Map // ident.Shard to *route
 	detours sync.Map // ident.Node to the ident.Node that last got through to it
+	checks  sync.Map // the ident.Nodes to which the direct way is being checked
 	windows windows
 	finder  *finder
 

@@ -96,12 +96,27 @@ func (f *finder) wait(rt *route, c *call, notAt ident.Node) {
 		for _, p := range s.peers {
 			if p.hosts(c.slice) {
 				f.finish(s, p.id, then)
-				then.add(func() { f.router.route(c) })
+				// Not by the route, which the queue's calls may clear again: after a split that this
+				// node has not heard of, they can be for another host. If this try fails, p is doubted.
+				then.add(func() { f.router.try(c, rt, p.id) })
 				return
 			}
 		}
 		f.enqueue(s, c, then)
 	})
+}
+
+// forget is wait for a call that has no time left. It begins the search, for the next.
+func (f *finder) forget(rt *route, c *call, notAt ident.Node) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if p := f.peers[notAt]; p != nil {
+		p.doubt(c)
+	}
+	if rt.to.CompareAndSwap(uint64(notAt), 0) && rt.search == nil && f.router.ctx.Err() == nil {
+		f.begin(rt)
+		rt.search.slice = c.slice
+	}
 }
 
 func (f *finder) begin(rt *route) {
@@ -164,6 +179,7 @@ func (f *finder) open(s *search, then *later) bool {
 
 // finish ends a search, and routes its calls afresh. host is zero if none was found.
 func (f *finder) finish(s *search, host ident.Node, then *later) {
+	s.route.unwilling.Store(!f.router.Willing(host))
 	s.route.to.Store(uint64(host))
 	s.route.search = nil
 	isIt := func(other *search) bool { return other == s }

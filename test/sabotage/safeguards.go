@@ -521,6 +521,13 @@ var safeguards = []safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "router: a time-out ends a route",
+		file: "internal/router/call.go",
+		find: "r.finder.forget(rt, c, to)", put: "if !BROKEN { r.finder.forget(rt, c, to) }",
+		pkg: "internal/router", test: "TestARareAndImpatientCallerIsServed",
+		unseen: "its clients are many, and patient",
+	},
+	{
 		name: "the lobby's grace",
 		file: "internal/sealed/lobby.go",
 		find: "time.Since(oldest.since) < l.grace", put: "!BROKEN && time.Since(oldest.since) < l.grace",
@@ -1331,6 +1338,13 @@ var safeguards = []safeguard{
 		find: "\tcase h == nil:", put: "\tcase h == nil || BROKEN:",
 		test:   "TestGreedyHoldersLeaveRoomForAModestOne",
 		unseen: "it does not measure memory",
+	},
+	{
+		name: "memory: a holder's release wakes its claims",
+		file: "internal/admission/claim.go",
+		find: "c.holder.shrunk.ring()", put: "if !BROKEN { c.holder.shrunk.ring() }",
+		pkg: "internal/host", test: "TestBugWorkspaceStall",
+		unseen: "it takes a failed turn of megabytes",
 	},
 	{
 		name: "memory: a turn waits for room",
