@@ -14,6 +14,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 )
@@ -78,7 +79,7 @@ func TestRollingUpgrade(t *testing.T) {
 	}
 	r.replace(r.Nodes[2], after)
 	upgraded := time.Now()
-	r.await("the cluster version to rise", func() bool { return r.version() == 2 })
+	r.await("the cluster version to rise", func() bool { return r.version() == journal.Version })
 	r.letWork()
 
 	stopAdding()
