@@ -1,7 +1,7 @@
 TOOL := go tool -modfile=tools/go.mod
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: clients build run test race bench lint generate golden chaos audit sim sabotage fuzz
+.PHONY: clients build run test race bench lint generate golden seal chaos audit sim sabotage fuzz
 
 build: ## Build bin/parcelwise and bin/keelhaul, and bin/testbed for keelhaul chaos
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./test/testbed
@@ -45,8 +45,11 @@ clients/python/.venv/bin/mypy:
 generate: ## Regenerate the Protocol Buffers code
 	$(TOOL) buf generate
 
-golden: ## Rewrite the golden files of the current disk and wire formats
+golden: ## Rewrite the golden files of the current disk and wire formats, unless they are sealed
 	go test ./test/golden ./internal/transport -run Golden -count 1 -update
+
+seal: ## Seal the golden files, so that the next change of a format needs a new version
+	for dir in test/golden internal/transport; do (cd $$dir/testdata && sha256sum *-v[0-9]* > sealed.txt); done
 
 chaos: build ## Check the promises through 1,000 real faults; as root it drops packets too
 	bin/keelhaul chaos --faults 1000 --clusters $$((($(CORES) + 3) / 4))

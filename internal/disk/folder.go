@@ -22,7 +22,7 @@ import (
 // are kept in the names of files, where damage to contents cannot reach them.
 const (
 	lockName       = "lock"
-	storePrefix    = "store-v"    // and the format: the Pebble store
+	storePrefix    = "store-v"    // and a format: the store, or a file that says which formats it has had since
 	clusterPrefix  = "cluster-"   // and its id: in a store that has enrolled, and for good beside it
 	condemnedName  = "CONDEMNED"  // inside a store that must not be used again; says why
 	supersededName = "SUPERSEDED" // inside a condemned store that the cluster no longer needs
@@ -33,7 +33,9 @@ const (
 
 const (
 	// format rises when one program could misread another's store, or take it for a corrupt one.
-	format = 2
+	format = 3
+	// oldestFormat is the earliest that this program reads. The store keeps its name from then.
+	oldestFormat = 2
 	// keptAside is how many of the last condemned stores stay even when they are superseded.
 	keptAside = 2
 
@@ -46,6 +48,7 @@ type folder struct {
 	env                 env.Env
 	dir, store, scratch string
 	lock                io.Closer
+	newest              int // the latest format that the folder names; zero if it is new
 	alone               atomic.Bool
 	cluster             atomic.Uint64
 
@@ -54,16 +57,19 @@ type folder struct {
 }
 
 func storePath(files vfs.FS, dir string) string {
-	return files.PathJoin(dir, storePrefix+strconv.Itoa(format))
+	return files.PathJoin(dir, storePrefix+strconv.Itoa(oldestFormat))
 }
 
 // openFolder locks the folder, and clears away what the last run left behind.
-func openFolder(e env.Env, dir string) (*folder, error) {
+func openFolder(e env.Env, dir string, keepFormat bool) (*folder, error) {
 	f, err := lockFolder(e, dir)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.prepare(); err != nil {
+	if err = f.upgrade(keepFormat); err == nil {
+		err = f.prepare()
+	}
+	if err != nil {
 		f.lock.Close()
 		return nil, fmt.Errorf("data folder %s: %w", dir, err)
 	}
@@ -101,8 +107,11 @@ func (f *folder) readNames() error {
 	}
 	for _, name := range names {
 		version, ok := strings.CutPrefix(name, storePrefix)
-		if v, err := strconv.Atoi(version); ok && err == nil && v != format {
-			return fmt.Errorf("it is in format %d and this program reads only format %d; run the version that wrote it", v, format)
+		if v, err := strconv.Atoi(version); ok && err == nil {
+			if v < oldestFormat || v > format {
+				return fmt.Errorf("it is in format %d and this program reads only formats %d to %d; run the version that wrote it", v, oldestFormat, format)
+			}
+			f.newest = max(f.newest, v)
 		}
 		id, ok := strings.CutPrefix(name, clusterPrefix)
 		if c, err := strconv.ParseUint(id, 16, 64); ok && err == nil {
@@ -111,6 +120,22 @@ func (f *folder) readNames() error {
 	}
 	f.alone.Store(slices.Contains(names, aloneName))
 	return nil
+}
+
+// upgrade names the present format in the folder, before anything is written in that format. Every
+// program refuses a folder that names one which it does not know. The name lies beside the store, so
+// that it covers those set aside too. Nothing is converted: earlier formats are read as they are.
+func (f *folder) upgrade(keepFormat bool) error {
+	switch {
+	case f.newest == format:
+		return nil // if a kill came before the name's sync, makeDir makes up for that
+	case f.newest != 0 && keepFormat:
+		return errors.New("an earlier release of Keelhaul wrote it, and could not read it again after this one; " +
+			"--cluster-version cannot keep that way back open, so take a backup and start without the flag (docs/upgrading.md)")
+	case f.newest != 0:
+		f.env.Log.Info("upgrading the data folder; earlier releases of Keelhaul will refuse it", "format", format)
+	}
+	return f.createFile(f.dir, storePrefix+strconv.Itoa(format), "The store is in the format that this file's name gives. Earlier programs would misread it.\n")
 }
 
 func (f *folder) prepare() error {

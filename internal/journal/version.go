@@ -10,8 +10,13 @@ const (
 	FirstVersion = 1
 	itemsVersion = 2 // rows of kindItem, and Turn.drops_items
 
+	// Baseline is the version whose formats this program writes whatever the table says. No member
+	// can be older, since earlier programs speak another wire version. So only what outlives a node
+	// needs the number: a backup, and a data folder that was to be kept fit for an earlier program.
+	Baseline = 3
+
 	// Version is the newest cluster version that this program speaks.
-	Version = itemsVersion
+	Version = Baseline
 )
 
 // VersionFor is the cluster version that a turn's entry needs.

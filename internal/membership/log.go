@@ -2,12 +2,16 @@ package membership
 
 import (
 	"context"
+	"io"
 	"log/slog"
+	"net"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
 // repeatAfter is how long a warning that outsiders can cause is not repeated.
@@ -50,13 +54,22 @@ func (l *logger) refused(name, addr string, theirs, ours ident.Cluster) {
 		"peer", name, "addr", addr, "its_cluster", theirs, "our_cluster", ours)
 }
 
+func (l *logger) otherBuild(from net.Addr, theirs int) {
+	l.warnRarely("refused a node of another wire version; run the same release of Keelhaul on all nodes (docs/upgrading.md)",
+		"addr", from, "its_version", theirs, "our_version", transport.WireVersion)
+}
+
 func (l *logger) alone(addr string, err error) {
 	// memberlist wraps even a single error in a list of several lines.
 	_, cause, found := strings.Cut(err.Error(), "* ")
 	if !found {
 		cause = err.Error()
 	}
-	l.warnRarely("no other node has been reached yet; still trying", "addr", addr, "err", strings.TrimSpace(cause))
+	cause = strings.TrimSpace(cause)
+	if strings.HasSuffix(cause, io.EOF.Error()) || strings.HasSuffix(cause, syscall.ECONNRESET.Error()) {
+		cause += "; a node hangs up like this if it is very busy, or runs an earlier release of Keelhaul with another wire version"
+	}
+	l.warnRarely("no other node has been reached yet; still trying", "addr", addr, "err", cause)
 }
 
 func (l *logger) leaseChanged(held bool, seats int) {

@@ -148,7 +148,7 @@ func Start(cfg Config) (*Membership, error) {
 	m.changed.Store(new(make(chan struct{})))
 	m.view.Store(newView([]Member{cfg.Self}))
 
-	if m.wire, err = listen(cfg.Env.Net, cfg.Listen, addr, m.metrics); err != nil {
+	if m.wire, err = listen(cfg.Env.Net, cfg.Listen, addr, m.metrics, m.log); err != nil {
 		stop()
 		return nil, err
 	}

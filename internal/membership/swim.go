@@ -26,10 +26,6 @@ const (
 	rumourPacket = 1000
 )
 
-// label starts every packet and stream. Stray bytes lack it, and are dropped
-// before any decoder sees them.
-const label = "keelhaul"
-
 func (m *Membership) swimConfig() *memberlist.Config {
 	c := memberlist.DefaultLANConfig()
 	c.Name = m.name.String()

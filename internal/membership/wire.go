@@ -30,6 +30,7 @@ type wire struct {
 	udp       net.PacketConn
 	tcp       net.Listener
 	metrics   *metrics
+	log       *logger
 
 	packets chan *memberlist.Packet
 	streams chan net.Conn
@@ -40,7 +41,7 @@ type wire struct {
 	readers sync.WaitGroup
 }
 
-func listen(network env.Network, addr string, advertise netip.AddrPort, metrics *metrics) (*wire, error) {
+func listen(network env.Network, addr string, advertise netip.AddrPort, metrics *metrics, log *logger) (*wire, error) {
 	tcp, err := network.Listen(addr)
 	if err != nil {
 		return nil, fmt.Errorf("cannot listen for gossip: %w", err)
@@ -50,7 +51,7 @@ func listen(network env.Network, addr string, advertise netip.AddrPort, metrics 
 		return nil, errors.Join(fmt.Errorf("cannot listen for gossip: %w", err), tcp.Close())
 	}
 	w := &wire{
-		network: network, advertise: advertise, udp: udp, tcp: tcp, metrics: metrics,
+		network: network, advertise: advertise, udp: udp, tcp: tcp, metrics: metrics, log: log,
 		packets: make(chan *memberlist.Packet),
 		streams: make(chan net.Conn),
 		slots:   make(chan struct{}, maxStreams),
@@ -73,6 +74,10 @@ func (w *wire) readPackets() {
 			continue
 		}
 		w.metrics.received.Add(float64(n))
+		if theirs, other := otherWireVersion(buf[:n]); other {
+			w.log.otherBuild(from, theirs)
+			continue
+		}
 		select {
 		case w.packets <- &memberlist.Packet{Buf: bytes.Clone(buf[:n]), From: from, Timestamp: time.Now()}:
 		case <-w.ctx.Done():
@@ -94,7 +99,7 @@ func (w *wire) acceptStreams() {
 			continue
 		}
 		select {
-		case w.streams <- w.newStream(conn, func() { <-w.slots }):
+		case w.streams <- w.newStream(&vetted{Conn: conn, log: w.log}, func() { <-w.slots }):
 		case <-w.ctx.Done():
 		}
 	}

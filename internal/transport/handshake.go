@@ -26,8 +26,13 @@ import (
 const (
 	magic     = "KEEL"
 	helloSize = 36
-	version   = 1
+	version   = WireVersion
 )
+
+// WireVersion covers all that nodes send each other, by gossip too. Nodes of different wire
+// versions refuse each other. It rises with any change that a peer could misread or skip, unless
+// a cluster version holds that change back until every member knows it.
+const WireVersion = 2
 
 type hello struct {
 	version  uint8
@@ -60,7 +65,7 @@ const (
 func (v verdict) Error() string {
 	switch v {
 	case otherVersion:
-		return "the two nodes have no protocol version in common; upgrade the older one"
+		return "the two nodes have no protocol version in common; run the same release of Keelhaul on both (docs/upgrading.md)"
 	case otherCluster:
 		return "the two nodes belong to different clusters; check --join and --data"
 	case otherNode:

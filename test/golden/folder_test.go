@@ -94,7 +94,7 @@ func readFolder(t *testing.T, c *memcluster.Cluster, archive string) {
 	expect := func(path, words string) {
 		t.Helper()
 		if _, body := n.Get(path); !strings.Contains(body, words) {
-			t.Fatalf("%s: got %s, want %s; if a format was meant to change, and no release has this version, run make golden", path, body, words)
+			t.Fatalf("%s: got %s, want %s; a format has changed. %s", path, body, words, advice(t, archive))
 		}
 	}
 	time.Sleep(time.Until(mended) - time.Minute)

@@ -1,9 +1,9 @@
 // Package golden holds the formats still: what earlier versions wrote to disks and
 // sent to peers is kept as files, and today's code must understand it.
 //
-// "make golden" writes the files of the current cluster version, and leaves those
-// of earlier ones alone. Once a version is released, a change that needs its files
-// rewritten needs a new version in their place: see internal/journal/version.go.
+// "make golden" writes the files of the current versions, unless they are sealed. "make seal"
+// lists the files in testdata/sealed.txt with their checksums, and from then on a change of format
+// fails the tests until it has a new version: see CONTRIBUTING.md.
 package golden
 
 import (
@@ -16,10 +16,30 @@ import (
 
 var update = flag.Bool("update", false, "rewrite the golden files")
 
-// Keep returns a file's contents. Under -update it first writes what produce gives.
+// seal returns the checksum with which a file is sealed, if it is.
+func seal(t testing.TB, path string) (sum string, sealed bool) {
+	list, err := os.ReadFile(filepath.Join(filepath.Dir(path), "sealed.txt"))
+	must(t, err)
+	for line := range strings.Lines(string(list)) {
+		if sum, name, _ := strings.Cut(strings.TrimSpace(line), "  "); name == filepath.Base(path) {
+			return sum, true
+		}
+	}
+	return "", false
+}
+
+// advice says what to do when the code no longer agrees with a file.
+func advice(t testing.TB, path string) string {
+	if _, sealed := seal(t, path); sealed {
+		return "That version is sealed: keep to its format, and give a new one a new version (see CONTRIBUTING.md)"
+	}
+	return "If that is meant, run make golden"
+}
+
+// Keep returns a file's contents. Under -update it first writes what produce gives, unless the file is sealed.
 func Keep(t testing.TB, path string, produce func() []byte) []byte {
 	t.Helper()
-	if *update {
+	if _, sealed := seal(t, path); *update && !sealed {
 		must(t, os.MkdirAll(filepath.Dir(path), 0o755))
 		must(t, os.WriteFile(path, produce(), 0o644))
 	}
@@ -36,7 +56,7 @@ func Same(t testing.TB, path, got, want string) {
 	gotLines, wantLines := strings.Split(got+"\n(end)", "\n"), strings.Split(want+"\n(end)", "\n")
 	for i := range min(len(gotLines), len(wantLines)) {
 		if gotLines[i] != wantLines[i] {
-			t.Fatalf("%s: a format has changed. If that is meant, and no release has this version, run make golden.\n got %s\nwant %s", path, gotLines[i], wantLines[i])
+			t.Fatalf("%s: a format has changed. %s.\n got %s\nwant %s", path, advice(t, path), gotLines[i], wantLines[i])
 		}
 	}
 }

@@ -2,6 +2,8 @@ package golden
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -9,11 +11,12 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"github.com/keelhaul/keelhaul/internal/journal"
 	_ "github.com/keelhaul/keelhaul/internal/node" // for every message that a node knows
 )
 
-// Every field that was ever stored or sent keeps its number and its type. New ones
-// may come at any time, since old code skips them.
+// Every field that was ever stored or sent keeps its number and its type. A new one needs
+// a new version as well: an older replica would skip it, and apply the rest of the entry.
 func TestGoldenSchema(t *testing.T) {
 	var lines []string
 	protoregistry.GlobalTypes.RangeMessages(func(m protoreflect.MessageType) bool {
@@ -39,10 +42,19 @@ func TestGoldenSchema(t *testing.T) {
 	lines = slices.DeleteFunc(lines, func(line string) bool { return !strings.HasPrefix(line, "keelhaul.") })
 	slices.Sort(lines)
 
-	kept := Keep(t, "testdata/schema.txt", func() []byte { return []byte(strings.Join(lines, "")) })
-	for line := range strings.Lines(string(kept)) {
-		if !slices.Contains(lines, line) {
-			t.Errorf("%q is gone or has changed; if no release has it, run make golden", strings.TrimSpace(line))
+	current, written := fmt.Sprintf("testdata/schema-v%d.txt", journal.Version), strings.Join(lines, "")
+	kept := Keep(t, current, func() []byte { return []byte(written) })
+	if _, sealed := seal(t, current); sealed {
+		Same(t, current, written, string(kept))
+	}
+	paths, _ := filepath.Glob("testdata/schema-v*.txt")
+	for _, path := range paths {
+		kept, err := os.ReadFile(path)
+		must(t, err)
+		for line := range strings.Lines(string(kept)) {
+			if !slices.Contains(lines, line) {
+				t.Errorf("%s: %q is gone or has changed. %s", path, strings.TrimSpace(line), advice(t, path))
+			}
 		}
 	}
 }

@@ -998,7 +998,7 @@ var safeguards = []safeguard{
 	{
 		name: "a store of an older format is refused",
 		file: "internal/disk/folder.go",
-		find: `v != format`, put: `(v > format || !BROKEN && v < format)`,
+		find: `v < oldestFormat ||`, put: `v < oldestFormat && !BROKEN ||`,
 		test:   "TestOpenRefusesTheWrongFolder",
 		unseen: "all of its stores are of one format",
 	},

@@ -1,0 +1,33 @@
+package disk
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// An earlier program refuses any folder that names a format other than its own.
+func TestAnEarlierFormatIsUpgradedUnlessItIsToBeKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files)
+		enrol(t, d)
+		must(t, d.Close())
+		const name = testDir + "/store-v3"
+		must(t, files.Remove(name))
+
+		before := files.String()
+		_, err := Open(d.env, testDir, "n1", KeepFormat(true))
+		wantError(t, err, "cannot keep that way back open")
+		if files.String() != before {
+			t.Error("a refusal changed the folder")
+		}
+
+		again := mustOpen(t, files)
+		defer again.Close()
+		if _, err := files.Stat(name); err != nil || again.Node() != d.Node() {
+			t.Errorf("after the upgrade, node %v is %v, and its folder holds:\n%v", d.Node(), again.Node(), files)
+		}
+	})
+}

@@ -1,0 +1,30 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// Programs of wire version 1 have other formats. They welcome any later version, so we must not.
+func TestTheFirstWireVersionIsRefusedInBothDirections(t *testing.T) {
+	tr := &Transport{cfg: Config{Self: 1, Cluster: func() ident.Cluster { return 7 }}}
+	old := hello{version: 1, purpose: forPosts, cluster: 7, from: 2, to: 1}.encode()
+	type conn struct {
+		io.Reader
+		io.Writer
+	}
+	if err := tr.greet(conn{bytes.NewReader(old), io.Discard}, 2, forPosts, 0); !errors.Is(err, otherVersion) {
+		t.Errorf("calling it: %v", err)
+	}
+	var said bytes.Buffer
+	if _, err := tr.admit(conn{bytes.NewReader(old), &said}); !errors.Is(err, otherVersion) {
+		t.Errorf("called by it: %v", err)
+	}
+	if reply, err := readHello(&said); err != nil || reply.verdict != otherVersion {
+		t.Errorf("it was told %v, %v", reply.verdict, err)
+	}
+}
