@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
@@ -28,27 +30,105 @@ func remnantKey(start ident.Slice) []byte {
 
 // leaveRemnant keeps a stopped replica's slices from start onwards, if it has any.
 func (g *group) leaveRemnant(b *disk.Batch, start ident.Slice) error {
+	left, err := g.remnantFrom(start)
+	for _, r := range left {
+		r.save(b, r.descriptor().Range)
+	}
+	return err
+}
+
+// remnantFrom describes those slices: it returns one remnant or none.
+func (g *group) remnantFrom(start ident.Slice) ([]remnant, error) {
 	if start >= g.desc.Range.End {
-		return nil
+		return nil, nil
 	}
 	r := remnant{&pb.Remnant{Desc: g.desc.proto(), Applied: g.applied}}
 	err := g.entries.read(g.applied.Index+1, func(e *raftpb.Entry) bool {
 		r.Unapplied = append(r.Unapplied, wireEntry(e))
 		return true
 	})
-	r.save(b, ident.Range{Start: start, End: g.desc.Range.End})
+	return r.part(ident.Range{Start: start, End: g.desc.Range.End}), err
+}
+
+// remnantRows is all the remnants that some slices are to have, in order. A snapshot writes
+// them in the step that replaces its own slices, so that no power cut can leave rows that
+// nothing describes, or take a remnant's rows and not bring the snapshot's.
+type remnantRows struct {
+	slices ident.Range // empty if no remnant changes
+	rows   []remnant
+}
+
+// remnantsAround works out what a snapshot of those slices leaves of the remnants there,
+// and of the stopped replica that it replaces, which may be nil. It adds the purges to b.
+func (s *Store) remnantsAround(b *disk.Batch, taken ident.Range, old *group) (left remnantRows, err error) {
+	before, err := s.remnants(taken)
+	if err != nil {
+		return left, err
+	}
+	left.slices = taken
+	for _, r := range before {
+		d := r.descriptor()
+		whole := d.Range
+		d.Range = ident.Range{Start: max(whole.Start, taken.Start), End: min(whole.End, taken.End)}
+		purgeSpans(b, s.Actors.Spans(d)...)
+		left.rows = slices.Concat(left.rows, r.part(ident.Range{Start: whole.Start, End: taken.Start}), r.part(ident.Range{Start: taken.End, End: whole.End}))
+	}
+	if old != nil {
+		upper, err := old.remnantFrom(taken.End)
+		if err != nil {
+			return left, err
+		}
+		left.rows = append(left.rows, upper...)
+	}
+	if len(before)+len(left.rows) == 0 {
+		return remnantRows{}, nil
+	}
+	for _, r := range left.rows {
+		own := r.descriptor().Range
+		left.slices = ident.Range{Start: min(left.slices.Start, own.Start), End: max(left.slices.End, own.End)}
+	}
+	return left, nil
+}
+
+func (l remnantRows) changed() bool { return l.slices.Start < l.slices.End }
+
+func (l remnantRows) span() Span {
+	return Span{Start: remnantKey(l.slices.Start), End: remnantKey(l.slices.End)}
+}
+
+func (l remnantRows) write(set func(key, value []byte) error) (err error) {
+	for _, r := range l.rows {
+		err = cmp.Or(err, set(remnantKey(r.descriptor().Range.Start), codec.Encode(r.Remnant)))
+	}
 	return err
+}
+
+func (l remnantRows) put(b *disk.Batch) {
+	if l.changed() {
+		clearSpans(b, l.span())
+	}
+	for _, r := range l.rows {
+		r.save(b, r.descriptor().Range)
+	}
 }
 
 func (r remnant) descriptor() Descriptor { return descriptorOf(r.Desc) }
 
 // save writes the remnant as covering part, unless that is empty.
 func (r remnant) save(b *disk.Batch, part ident.Range) {
-	if part.Start < part.End {
-		d := r.descriptor()
-		d.Range = part
-		put(b, remnantKey(part.Start), &pb.Remnant{Desc: d.proto(), Applied: r.Applied, Unapplied: r.Unapplied})
+	for _, p := range r.part(part) {
+		put(b, remnantKey(part.Start), p.Remnant)
 	}
+}
+
+// part is the remnant as covering those slices, or none if there are none.
+func (r remnant) part(of ident.Range) []remnant {
+	if of.Start >= of.End {
+		return nil
+	}
+	d := r.descriptor()
+	d.Range = of
+	return []remnant{{&pb.Remnant{Desc: d.proto(), Applied: r.Applied, Unapplied: r.Unapplied}}}
 }
 
 // lastEntry is how far the replica's log reached.

@@ -126,15 +126,13 @@ func (s *Store) install(rows saved, stage *staging) error {
 			rows.hard.Term, rows.hard.Vote = old.hard.term, old.hard.vote // the same member must not vote twice in a term
 		}
 		purgeSpans(after, append(s.machine(d.Shard).Spans(d), disk.EntrySpan(d.Shard))...)
-		// Slices that were split off meanwhile come with snapshots of their own, if they can.
-		if err := old.leaveRemnant(after, d.Range.End); err != nil {
-			return s.fatal(err)
-		}
 	}
-	if err := s.dropRemnants(d.Range); err != nil {
+	// Slices that were split off meanwhile come with snapshots of their own, if they can.
+	left, err := s.remnantsAround(after, d.Range, old)
+	if err != nil {
 		return s.fatal(err)
 	}
-	if err := stage.commit(rows, after); err != nil {
+	if err := stage.commit(rows, left, after); err != nil {
 		return s.fatal(err)
 	}
 	return s.fatal(s.open(d.Shard))

@@ -118,9 +118,9 @@ func (st *staging) endSpan() error {
 	return st.endTable(span)
 }
 
-// commit replaces the shard's rows, its log and its replica's rows in one step,
-// and then syncs b, which gives the change a sync number.
-func (st *staging) commit(rows saved, b *disk.Batch) error {
+// commit replaces the shard's rows, its log, its replica's rows and the remnants around it
+// in one step, and then syncs b, which gives the change a sync number.
+func (st *staging) commit(rows saved, left remnantRows, b *disk.Batch) error {
 	shard := rows.desc.Shard
 	if st.heldBytes <= smallSnapshot {
 		clearLog(b, shard)
@@ -130,6 +130,7 @@ func (st *staging) commit(rows saved, b *disk.Batch) error {
 				b.Set(key, c.Values[i])
 			}
 		}
+		left.put(b)
 		return errors.Join(rows.put(b), st.disk.Sync(b))
 	}
 
@@ -143,6 +144,11 @@ func (st *staging) commit(rows saved, b *disk.Batch) error {
 		st.endTable(disk.EntrySpan(shard)),
 	); err != nil {
 		return err
+	}
+	if left.changed() {
+		if err := errors.Join(left.write(st.set), st.endTable(left.span())); err != nil {
+			return err
+		}
 	}
 	if err := st.disk.Ingest(st.paths); err != nil {
 		return err

@@ -595,6 +595,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "a snapshot brings its remnant's row",
+		file: "internal/replication/staging.go",
+		find: "if left.changed() {", put: "if left.changed() && !BROKEN {",
+		test:   "TestBugRemnantLostInPowerCut",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "restart: the page is ahead",
 		file: "internal/disk/page.go",
 		find: "case seen > d.Syncs():",
