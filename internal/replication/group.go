@@ -337,6 +337,8 @@ func (g *group) send(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		w.Decided = g.lastDecided()
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
 	}
@@ -389,6 +391,8 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		if g.hard.term > term && g.hard.vote == w.From {
 			g.awaitBallot(now)
 		}
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
+		g.learnDecided(w.Decided)
 	case raftpb.MsgApp:
 		g.noteWithheld(w)
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:

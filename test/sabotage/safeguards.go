@@ -602,6 +602,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "voters tell each other of a removal",
+		file: "internal/replication/decided.go",
+		find: "if d == nil ||", put: "if BROKEN || d == nil ||",
+		test:   "TestBugRemovedReplicaBlocksElection",
+		unseen: "its dead leaders come back",
+	},
+	{
 		name: "restart: the page is ahead",
 		file: "internal/disk/page.go",
 		find: "case seen > d.Syncs():",

@@ -724,7 +724,9 @@ type Message struct {
 	Withheld *Withheld `protobuf:"bytes,24,opt,name=withheld,proto3" json:"withheld,omitempty"`
 	// On a heartbeat or its answer: the sender is being kept waiting for a processor.
 	// On an answer also: the shards that it leads are late.
-	Starved       bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
+	// On a pre-vote or its answer: the sender's latest committed change of membership.
+	Decided       *Decided `protobuf:"bytes,32,opt,name=decided,proto3" json:"decided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +936,74 @@ func (x *Message) GetStarved() bool {
 	return false
 }
 
+func (x *Message) GetDecided() *Decided {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+// Decided names a committed entry.
+type Decided struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	KnownIn       uint64                 `protobuf:"varint,3,opt,name=known_in,json=knownIn,proto3" json:"known_in,omitempty"` // the sender's own term, which a pre-vote does not carry
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decided) Reset() {
+	*x = Decided{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decided) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decided) ProtoMessage() {}
+
+func (x *Decided) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decided.ProtoReflect.Descriptor instead.
+func (*Decided) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Decided) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Decided) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Decided) GetKnownIn() uint64 {
+	if x != nil {
+		return x.KnownIn
+	}
+	return 0
+}
+
 type Withheld struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bytes         uint32                 `protobuf:"varint,1,opt,name=bytes,proto3" json:"bytes,omitempty"`   // to set aside for the next piece
@@ -944,7 +1014,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1026,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1039,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Withheld) GetBytes() uint32 {
@@ -1001,7 +1071,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1083,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1096,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Fetch) GetShard() uint32 {
@@ -1082,7 +1152,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1164,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1177,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Offer) GetDesc() *Descriptor {
@@ -1134,7 +1204,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1216,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1229,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Verdict) GetRefusal() string {
@@ -1187,7 +1257,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1269,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1282,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetKeys() [][]byte {
@@ -1248,7 +1318,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1330,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1343,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -1357,7 +1427,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xb2\x05\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xeb\x05\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1386,7 +1456,12 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\tunhurried\x18\x16 \x01(\bR\tunhurried\x12\x16\n" +
 	"\x06window\x18\x17 \x01(\rR\x06window\x12:\n" +
 	"\bwithheld\x18\x18 \x01(\v2\x1e.keelhaul.replication.WithheldR\bwithheld\x12\x18\n" +
-	"\astarved\x18\x19 \x01(\bR\astarved\"8\n" +
+	"\astarved\x18\x19 \x01(\bR\astarved\x127\n" +
+	"\adecided\x18  \x01(\v2\x1d.keelhaul.replication.DecidedR\adecided\"N\n" +
+	"\aDecided\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
+	"\bknown_in\x18\x03 \x01(\x04R\aknownIn\"8\n" +
 	"\bWithheld\x12\x14\n" +
 	"\x05bytes\x18\x01 \x01(\rR\x05bytes\x12\x16\n" +
 	"\x06needed\x18\x02 \x01(\bR\x06needed\"\x87\x01\n" +
@@ -1425,7 +1500,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil), // 0: keelhaul.replication.Descriptor
 	(*Replica)(nil),    // 1: keelhaul.replication.Replica
@@ -1438,12 +1513,13 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Split)(nil),      // 8: keelhaul.replication.Split
 	(*Check)(nil),      // 9: keelhaul.replication.Check
 	(*Message)(nil),    // 10: keelhaul.replication.Message
-	(*Withheld)(nil),   // 11: keelhaul.replication.Withheld
-	(*Fetch)(nil),      // 12: keelhaul.replication.Fetch
-	(*Offer)(nil),      // 13: keelhaul.replication.Offer
-	(*Verdict)(nil),    // 14: keelhaul.replication.Verdict
-	(*Chunk)(nil),      // 15: keelhaul.replication.Chunk
-	(*Checksum)(nil),   // 16: keelhaul.replication.Checksum
+	(*Decided)(nil),    // 11: keelhaul.replication.Decided
+	(*Withheld)(nil),   // 12: keelhaul.replication.Withheld
+	(*Fetch)(nil),      // 13: keelhaul.replication.Fetch
+	(*Offer)(nil),      // 14: keelhaul.replication.Offer
+	(*Verdict)(nil),    // 15: keelhaul.replication.Verdict
+	(*Chunk)(nil),      // 16: keelhaul.replication.Chunk
+	(*Checksum)(nil),   // 17: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
@@ -1453,14 +1529,15 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	8,  // 4: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
 	9,  // 5: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
 	5,  // 6: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
-	11, // 7: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
-	0,  // 8: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
-	3,  // 9: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	12, // 7: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
+	11, // 8: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
+	0,  // 9: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
+	3,  // 10: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1479,7 +1556,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
