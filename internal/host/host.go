@@ -57,6 +57,9 @@ type Config struct {
 	Quarantine *quarantine.Quarantine
 	DB         disk.Reader
 	Retention  func() time.Duration
+	// Time gives the time of day, and one no later that has surely been reached. Timers fire
+	// by the second. By default both are Env.Now.
+	Time func() (now, reached time.Time)
 	// ClusterVersion is the newest that every member is known to speak.
 	ClusterVersion func() uint32
 	Deliver        DeliverFunc
@@ -121,6 +124,12 @@ func New(c Config) *Host {
 	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	c.Memory = cmp.Or(c.Memory, admission.NewBudget(96<<20))
+	if c.Time == nil {
+		c.Time = func() (now, reached time.Time) {
+			now = c.Env.Now()
+			return now, now
+		}
+	}
 	if c.HostOf == nil {
 		c.HostOf = func(ident.Slice) ident.Node { return 0 }
 	}

@@ -120,7 +120,7 @@ func (a *activation) turnAway(j *job, why error) {
 	}
 	p := j.parked
 	if p == nil {
-		p = &pb.Stuck{Record: j.record(sh.Env.Now()), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt))}
+		p = &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt))}
 		id := journal.ParkedID(j.from, j.timer, p.Number)
 		var out bool
 		if p.Tries, out = sh.parking.strike(suspect{a.actor, j.from, j.timer, p.Number}, j.slow); !out && j.crash == "" {
@@ -169,7 +169,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	case !j.order.skip:
 		return true, nil
 	}
-	skipped := j.record(a.shard.Env.Now())
+	skipped := j.record(a.shard.timeOf(j))
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
 	return false, a.append(j, &journal.Turn{Record: skipped, Number: j.number, Parked: true})
 }

@@ -85,7 +85,18 @@ func (t *timers) nowMs() int64 {
 	if t.agenda != journal.Timers {
 		return t.session.AgeMs()
 	}
-	return t.Env.Now().UnixMilli()
+	_, reached := t.Time()
+	return reached.UnixMilli()
+}
+
+// timeOf is the time of a job's turn. A timer's is the one that it came due by, so
+// that a clock which may be ahead makes it neither fire early nor skip beats.
+func (h *Host) timeOf(j *job) time.Time {
+	now, reached := h.Time()
+	if j.timer != "" {
+		return reached
+	}
+	return now
 }
 
 type dueSlice struct {

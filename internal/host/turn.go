@@ -30,7 +30,7 @@ func (w *worker) take(a *activation, j *job) bool {
 // try screens a job and takes its turn, as often as it takes to find room for that.
 func (w *worker) try(a *activation, j *job) error {
 	for unscreened := *j; ; {
-		now := a.shard.Env.Now()
+		now := a.shard.timeOf(j)
 		owed, err := a.screen(j, now)
 		if owed {
 			err = w.turn(a, j, now)

@@ -38,6 +38,7 @@ func (m *Membership) SetRoster(seats []Seat) {
 	m.mu.Lock()
 	wasSeated := m.contacts.seated()
 	m.contacts.reseat(seats)
+	m.wallClocks.keep(seats)
 	m.contacts.declare(m.self.Willing)
 	newlySeated := m.contacts.seated() && !wasSeated
 	m.renew(m.clock.now())
@@ -166,6 +167,7 @@ func (m *Membership) receive(packet []byte) {
 	if asked := instant(b.Echo); now.add(-leaseTerm) < asked && asked <= now {
 		m.roundTrip += (now.since(asked) - m.roundTrip) / 8
 		m.contacts.touch(from, asked)
+		m.noteWallClock(from, b.Wall, asked, now)
 		m.contacts.merge(asked, b.Ages, b.Rows)
 		m.renew(now)
 		m.compareLists(from, addr, b.Census, now)
@@ -174,6 +176,7 @@ func (m *Membership) receive(packet []byte) {
 	if b.Clock != 0 {
 		answer = m.newBeat()
 		answer.Echo, answer.Ages, answer.Rows = b.Clock, m.contacts.ages(now), m.contacts.rows
+		answer.Wall = m.cfg.Env.Now().UnixNano()
 		if b.Echo == 0 {
 			answer.Clock = uint64(now) // ask in return
 		}

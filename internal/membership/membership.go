@@ -16,6 +16,7 @@
 // lists that differ, which are then reconciled (rejoin.go); they overrule a
 // verdict of death on a member that is provably in touch (census.go); and they
 // fill the view while memberlist is still finding a large cluster (hearsay.go).
+// They also carry the time of day, so that one wrong clock is outvoted (clocks.go).
 package membership
 
 import (
@@ -90,6 +91,8 @@ type Membership struct {
 	view     atomic.Pointer[View]
 	changed  atomic.Pointer[chan struct{}]
 	leaseEnd atomic.Int64 // an instant; written under mu
+
+	wallClocks wallClocks // written under mu
 
 	// memberlist calls in with its own lock held, so never call it under mu.
 	mu        sync.Mutex

@@ -434,6 +434,13 @@ var safeguards = []safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "one wrong clock is outvoted",
+		file: "internal/membership/clocks.go",
+		find: "if lower == own && upper == own {", put: "if BROKEN || lower == own && upper == own {",
+		pkg: "test/misuse", test: "TestBugClockAheadFiresEarly",
+		unseen: "its checker judges a timer by its host's clock",
+	},
+	{
 		name: "wait for the predecessor",
 		file: "internal/host/screen.go",
 		find: `if j.after == "" {`, put: `if j.after == "" || BROKEN {`,

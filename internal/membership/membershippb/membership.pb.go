@@ -185,6 +185,8 @@ type Beat struct {
 	Ages []byte `protobuf:"bytes,6,opt,name=ages,proto3" json:"ages,omitempty"`
 	// With an echo: a hash of the identities in each row of seats.
 	Rows []uint32 `protobuf:"fixed32,7,rep,packed,name=rows,proto3" json:"rows,omitempty"`
+	// With an echo: the sender's wall clock, in Unix nanoseconds.
+	Wall int64 `protobuf:"fixed64,15,opt,name=wall,proto3" json:"wall,omitempty"`
 	// A hash of the sender's member list.
 	Census uint32 `protobuf:"fixed32,8,opt,name=census,proto3" json:"census,omitempty"`
 	// The version of the sender's copy of the directory's table.
@@ -276,6 +278,13 @@ func (x *Beat) GetRows() []uint32 {
 	return nil
 }
 
+func (x *Beat) GetWall() int64 {
+	if x != nil {
+		return x.Wall
+	}
+	return 0
+}
+
 func (x *Beat) GetCensus() uint32 {
 	if x != nil {
 		return x.Census
@@ -323,7 +332,7 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	" \x01(\bR\bstarting\x12\x16\n" +
 	"\x06behind\x18\v \x01(\bR\x06behind\x12\x18\n" +
 	"\astalled\x18\f \x01(\rR\astalled\x12\x1b\n" +
-	"\tset_aside\x18\r \x01(\bR\bsetAside\"\xf2\x01\n" +
+	"\tset_aside\x18\r \x01(\bR\bsetAside\"\x86\x02\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -331,7 +340,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x05clock\x18\x04 \x01(\x06R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x05 \x01(\x06R\x04echo\x12\x12\n" +
 	"\x04ages\x18\x06 \x01(\fR\x04ages\x12\x12\n" +
-	"\x04rows\x18\a \x03(\aR\x04rows\x12\x16\n" +
+	"\x04rows\x18\a \x03(\aR\x04rows\x12\x12\n" +
+	"\x04wall\x18\x0f \x01(\x10R\x04wall\x12\x16\n" +
 	"\x06census\x18\b \x01(\aR\x06census\x12\x14\n" +
 	"\x05table\x18\t \x01(\x04R\x05table\x12\x14\n" +
 	"\x05syncs\x18\n" +

@@ -1,0 +1,110 @@
+package membership
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// clocksKept is how many other machines' wall clocks a node remembers: those that answered last.
+const clocksKept = 6
+
+// wallClocks tells the time of day so that one machine's wrong clock does not matter.
+//
+// Every answer to a beat has the peer's wall clock, which it read after we asked and
+// before we heard. That bounds the peer's time from both sides, and the bounds move on by
+// our monotonic clock, which no step of a wall clock touches. So a step of our own is
+// overruled at once, and a peer that has died keeps its vote.
+//
+// Each machine has one vote, however many nodes run on it. A peer whose bounds
+// contain our own time votes for that, so where the clocks agree nothing is changed.
+type wallClocks struct {
+	readings atomic.Pointer[[]reading] // oldest first; replaced whole
+}
+
+// reading says that a machine's wall clock, in Unix nanoseconds, is from least to most more than our [clock].
+type reading struct {
+	machine     string
+	least, most int64
+}
+
+func (w *wallClocks) load() []reading {
+	if p := w.readings.Load(); p != nil {
+		return *p
+	}
+	return nil
+}
+
+// note takes in an answer. It and keep are not called at the same time.
+func (w *wallClocks) note(machine string, wall int64, asked, heard instant) {
+	r := reading{machine, wall - int64(heard), wall - int64(asked)}
+	next := make([]reading, 0, clocksKept+1)
+	for _, old := range w.load() {
+		if old.machine != machine {
+			next = append(next, old)
+		} else if old.least <= r.most && r.least <= old.most { // no step, so a slow answer need not blur what is known
+			r.least, r.most = max(r.least, old.least), min(r.most, old.most)
+		}
+	}
+	next = append(next, r)
+	next = next[max(len(next)-clocksKept, 0):]
+	w.readings.Store(&next)
+}
+
+// keep forgets the machines that have no seat.
+func (w *wallClocks) keep(seats []Seat) {
+	next := slices.DeleteFunc(slices.Clone(w.load()), func(r reading) bool {
+		return !slices.ContainsFunc(seats, func(s Seat) bool { return s.machine() == r.machine })
+	})
+	w.readings.Store(&next)
+}
+
+// middle returns the lower and the upper median of the votes, which differ only if those are even in number.
+// Our own wall clock was read between before and after.
+func (w *wallClocks) middle(own int64, before, after instant) (lower, upper int64) {
+	votes := append(make([]int64, 0, clocksKept+1), own)
+	for _, r := range w.load() {
+		if least := r.least + int64(before); own < least || own > r.most+int64(after) {
+			votes = append(votes, least)
+		} else {
+			votes = append(votes, own)
+		}
+	}
+	slices.Sort(votes)
+	return votes[(len(votes)-1)/2], votes[len(votes)/2]
+}
+
+// machine names the seat's wall clock.
+func (s Seat) machine() string {
+	if s.Machine == "" {
+		return s.ID.String()
+	}
+	return s.Machine
+}
+
+// Time gives two readings of the time of day. now is this node's clock, unless most machines
+// contradict that. reached is never later, and is a time that most of their clocks have reached:
+// of two clocks that differ, nobody can tell which is right, and a timer must wait for both.
+func (m *Membership) Time() (now, reached time.Time) {
+	before := m.clock.now()
+	wall := m.cfg.Env.Now()
+	own := wall.UnixNano()
+	lower, upper := m.wallClocks.middle(own, before, m.clock.now())
+	if lower == own && upper == own {
+		return wall, wall
+	}
+	return time.Unix(0, min(max(own, lower), upper)), time.Unix(0, lower)
+}
+
+// noteWallClock takes in the clock of a seat on another machine. The caller holds mu.
+func (m *Membership) noteWallClock(from ident.Node, wall int64, asked, heard instant) {
+	i, ok := m.contacts.index[from]
+	if !ok {
+		return
+	}
+	if machine := m.contacts.seats[i].machine(); machine != m.cfg.Self.Machine {
+		m.wallClocks.note(machine, wall, asked, heard)
+	}
+}

@@ -1,0 +1,92 @@
+package membership
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// steppable gives each node a wall clock that the test can set off, in the order of their start.
+func steppable(steps []atomic.Int64) func(*Config) {
+	next := 0
+	return func(c *Config) {
+		step := &steps[next]
+		next++
+		c.Env.Now = func() time.Time { return time.Now().Add(time.Duration(step.Load())) }
+	}
+}
+
+// onMachines says where each node runs.
+func (c *cluster) onMachines(machines ...string) {
+	for i, machine := range machines {
+		c.roster[i].Machine = machine
+	}
+	for _, n := range c.nodes {
+		n.SetRoster(c.roster)
+	}
+	time.Sleep(5 * time.Second)
+}
+
+// tellTime reports whether each node's time is that far from the true one, and never further ahead.
+func (g group) tellTime(off time.Duration) func() bool {
+	return func() bool {
+		for _, n := range g {
+			now, reached := n.Time()
+			if want := time.Now().Add(off); now.After(want) || reached.After(now) || want.Sub(reached) > 50*time.Millisecond {
+				return false
+			}
+		}
+		return true
+	}
+}
+
+func TestOneWrongClockIsOutvotedAtOnce(t *testing.T) {
+	for _, size := range []int{3, 4, 12} {
+		for _, step := range []time.Duration{24 * time.Hour, -24 * time.Hour, time.Second, -time.Second} {
+			steps := make([]atomic.Int64, size)
+			settled(t, size, func(c *cluster) {
+				steps[0].Store(int64(step))
+				c.throughout(5*time.Second, "all tell the true time", c.nodes.tellTime(0))
+				c.kill(c.nodes[size-1])
+				c.throughout(10*time.Second, "and go on when a right clock has died", c.nodes[:size-1].tellTime(0))
+			}, steppable(steps))
+		}
+	}
+}
+
+func TestClocksThatAllStepAreFollowed(t *testing.T) {
+	steps := make([]atomic.Int64, 5)
+	settled(t, 5, func(c *cluster) {
+		c.kill(c.nodes[3:]...)
+		for i := range steps {
+			steps[i].Store(int64(time.Hour))
+		}
+		c.within(5*time.Second, "all tell the new time", c.nodes[:3].tellTime(time.Hour))
+	}, steppable(steps))
+}
+
+func TestAMachineHasOneVoteOnTheTime(t *testing.T) {
+	steps := make([]atomic.Int64, 5)
+	machines, next := []string{"large", "large", "large", "second", "third"}, 0
+	settled(t, 5, func(c *cluster) {
+		c.onMachines(machines...)
+		for i := range 3 {
+			steps[i].Store(int64(time.Hour))
+		}
+		c.throughout(5*time.Second, "all tell the true time", c.nodes.tellTime(0))
+	}, steppable(steps), func(c *Config) { c.Self.Machine, next = machines[next], next+1 })
+}
+
+func TestOfTwoClocksTheEarlierHasBeenReached(t *testing.T) {
+	steps := make([]atomic.Int64, 2)
+	settled(t, 2, func(c *cluster) {
+		steps[0].Store(int64(time.Hour))
+		time.Sleep(2 * time.Second)
+		for i, n := range c.nodes {
+			now, reached := n.Time()
+			if own := time.Now().Add(time.Duration(steps[i].Load())); !now.Equal(own) || time.Since(reached) < 0 || time.Since(reached) > 50*time.Millisecond {
+				t.Errorf("node %d tells %v and has reached %v, at %v", i, now, reached, time.Now())
+			}
+		}
+	}, steppable(steps))
+}
