@@ -2,6 +2,7 @@ package freight
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/keelhaul/keelhaul/actor"
 )
@@ -30,8 +31,12 @@ type Charge struct {
 	Cents    int64               `json:"cents"`
 }
 
-// Apply books the charge.
+// Apply books the charge. It never refuses one, since its fee has been acknowledged. If the
+// account is full the turn fails, and the charge is parked until a release has room for it.
 func (m Charge) Apply(t *actor.Turn[Account]) error {
+	if m.Cents > math.MaxInt64-t.State.ChargedCents {
+		panic("the account's total would overflow")
+	}
 	t.State.Charges++
 	return addCents(&t.State.ChargedCents, m.Cents)
 }

@@ -80,16 +80,17 @@ func TestRefusalsChangeNothing(t *testing.T) {
 	}
 }
 
-func TestAFullAccountRefusesRatherThanWraps(t *testing.T) {
+func TestAFullAccountKeepsAChargeThatItCannotBook(t *testing.T) {
 	w := newWorld(t)
+	w.AllowParking()
 	actortest.Send(w, acme, freight.Charge{Cents: math.MaxInt64})
 	report(t, w, freight.CustomsFee{Account: acme, Cents: 1})
 
 	if got, want := actortest.Read(w, acme), (freight.Account{Charges: 1, ChargedCents: math.MaxInt64}); got != want {
 		t.Errorf("account = %+v, want %+v", got, want)
 	}
-	if actortest.History(w, acme)[1].Refusal == nil {
-		t.Error("the account's history does not show the refusal")
+	if parked := w.Parked(); len(parked) != 1 || parked[0].Message != "charge" {
+		t.Errorf("parked = %+v, want the charge", parked)
 	}
 }
 

@@ -77,10 +77,17 @@ type CustomsFee struct {
 	Note    string             `json:"note,omitempty"`
 }
 
+// MaxFeeCents is far more than any real fee, and far less than an account can hold. A shipment
+// answers before the account has its charge, so it must not take a fee that would fill the account.
+const MaxFeeCents = 100_000_000_000_00
+
 // Answer records the fee and charges it to the account: both, or neither.
 func (m CustomsFee) Answer(t *actor.Turn[Shipment]) (Receipt, error) {
 	if !m.Account.Valid() {
 		return Receipt{}, errors.New("a fee needs an account, of 1 to 256 bytes")
+	}
+	if m.Cents > MaxFeeCents {
+		return Receipt{}, fmt.Errorf("a fee is at most %d cents, not %d", int64(MaxFeeCents), m.Cents)
 	}
 	if err := addCents(&t.State.FeesCents, m.Cents); err != nil {
 		return Receipt{}, err
