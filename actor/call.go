@@ -28,7 +28,9 @@ type Service[Q, R any] string
 //
 // No system can make a request exactly once over a network. So each attempt
 // carries the same key, which no other call ever has, and it is for the service
-// to act only once on it. Calls are made in no particular order.
+// to act only once on it. If a restore loses the turn, and its message comes again
+// and makes the same request, that has the same key too.
+// Calls are made in no particular order.
 func Call[S, Q, R any](t *Turn[S], service Service[Q, R], request Q, then Sequel[S, R]) {
 	if err := checkName(string(service)); err != nil {
 		t.failure = fmt.Errorf("service %.70q: %w", service, err)

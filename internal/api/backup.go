@@ -36,6 +36,8 @@ type Origin struct {
 	Cluster        string `json:"cluster"`
 	ClusterVersion uint32 `json:"cluster_version"`
 	RetentionMs    int64  `json:"retention_ms"`
+	// Lineage is the first of the clusters that this one was restored from, or itself. Older backups lack it.
+	Lineage uint64 `json:"lineage,string,omitempty"`
 }
 
 // Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
@@ -62,6 +64,8 @@ type Restore struct {
 	// Recoveries is how many forced recoveries each new shard counts as having
 	// had. Each is worth [TokensPerRecovery].
 	Recoveries uint32 `json:"recoveries"`
+	// Lineage is that of the [Origin]. With it, a call that is made again has its old key.
+	Lineage uint64 `json:"lineage,string,omitempty"`
 }
 
 const (

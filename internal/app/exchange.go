@@ -18,8 +18,10 @@ import (
 // NewExchange draws an exchange's id, in the form of a random UUID, which is what
 // services expect of an idempotency key. An id made from the actor and its
 // position would come round again in another cluster, or after a restore.
-func NewExchange(r *rand.Rand) string {
-	hi, lo := r.Uint64(), r.Uint64()
+// The journal replaces a call's by one that is made from its [Cause].
+func NewExchange(r *rand.Rand) string { return uuid(r.Uint64(), r.Uint64()) }
+
+func uuid(hi, lo uint64) string {
 	return fmt.Sprintf("%08x-%04x-4%03x-%04x-%012x", hi>>32, hi>>16&0xffff, hi&0xfff, lo>>50|0x8000, lo&(1<<48-1))
 }
 

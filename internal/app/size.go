@@ -6,7 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
-// rowOverhead covers the numbers, the trace and the framing that go with a piece of
+// rowOverhead covers the numbers, the trace, the cause and the framing that go with a piece of
 // mail, a timer or an item.
 const rowOverhead = 256
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -101,10 +102,14 @@ func (t Target) found(ctx context.Context, m *Manifest) (restoring bool, err err
 	for _, s := range m.Shards {
 		highest = max(highest, s.Token)
 	}
+	lineage := m.Lineage
+	if lineage == 0 {
+		lineage, _ = strconv.ParseUint(m.Cluster, 16, 64)
+	}
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs
 	request.Restore = &api.Restore{
-		Backup: m.ID, ClusterVersion: m.ClusterVersion,
+		Backup: m.ID, ClusterVersion: m.ClusterVersion, Lineage: lineage,
 		Recoveries: uint32(min(highest/api.TokensPerRecovery, api.MaxRecoveries)) + recoveriesSince + 1,
 	}
 	if err := t.Found(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {

@@ -21,7 +21,7 @@ func (a *activation) screenAnswer(j *job) (owed bool, err error) {
 		a.shard.metrics.lateAnswers.Inc()
 		return false, a.aside(j, journal.Drop(j.from, j.number, j.parked != nil), func() { a.shard.answer(j, api.Ack{}, nil) })
 	}
-	j.message, j.body = sequel.Message, sequel.Body
+	j.message, j.body, j.cause = sequel.Message, sequel.Body, sequel.Cause
 	return true, nil
 }
 

@@ -60,6 +60,8 @@ type Config struct {
 	// Time gives the time of day, and one no later that has surely been reached. Timers fire
 	// by the second. By default both are Env.Now.
 	Time func() (now, reached time.Time)
+	// Lineage is the same in a cluster and in those that are restored from it, and in no other.
+	Lineage func() ident.Cluster
 	// ClusterVersion is the newest that every member is known to speak.
 	ClusterVersion func() uint32
 	Deliver        DeliverFunc
@@ -129,6 +131,9 @@ func New(c Config) *Host {
 			now = c.Env.Now()
 			return now, now
 		}
+	}
+	if c.Lineage == nil {
+		c.Lineage = func() ident.Cluster { return 0 }
 	}
 	if c.HostOf == nil {
 		c.HostOf = func(ident.Slice) ident.Node { return 0 }

@@ -21,6 +21,7 @@ type job struct {
 	message string
 	body    []byte
 	trace   string
+	cause   app.Cause     // as stored with mail or a timer
 	span    *tracing.Span // of its turn, if that is traced
 
 	// A client.

@@ -120,7 +120,7 @@ func (a *activation) turnAway(j *job, why error) {
 	}
 	p := j.parked
 	if p == nil {
-		p = &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt))}
+		p = &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause}
 		id := journal.ParkedID(j.from, j.timer, p.Number)
 		var out bool
 		if p.Tries, out = sh.parking.strike(suspect{a.actor, j.from, j.timer, p.Number}, j.slow); !out && j.crash == "" {
@@ -153,7 +153,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, nil
 	}
 	r := p.Record
-	j.parked, j.message, j.body, j.trace = p, r.Message, r.Body, r.Trace
+	j.parked, j.message, j.body, j.trace, j.cause = p, r.Message, r.Body, r.Trace, p.Cause
 	j.from, j.number, j.timer = r.From, p.Number, string(p.Timer)
 	j.exchange, j.service, j.result = r.Exchange, r.Service, r.Result
 	if j.from != "" && j.result != nil {
@@ -171,7 +171,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	}
 	skipped := j.record(a.shard.timeOf(j))
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
-	return false, a.append(j, &journal.Turn{Record: skipped, Number: j.number, Parked: true})
+	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Number: j.number, Parked: true})
 }
 
 func errNotParked(a ident.Actor, id string) error {

@@ -98,7 +98,7 @@ func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
 	case timer.DueMs > now.UnixMilli():
 		return false, errNotDue
 	}
-	j.message, j.body, j.trace = timer.Message, timer.Body, timer.Trace
+	j.message, j.body, j.trace, j.cause = timer.Message, timer.Body, timer.Trace, timer.Cause
 	j.resume(timer)
 	if j.exchange == "" {
 		a.shard.metrics.timerDelay.Observe(float64(now.UnixMilli()-timer.DueMs) / 1000)

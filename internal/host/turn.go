@@ -65,7 +65,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		err = a.cancelTimers(&out)
 	}
 	t := &journal.Turn{
-		Record: j.record(now),
+		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
 		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: handler.KeepID, Number: j.number, Parked: j.parked != nil,
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {

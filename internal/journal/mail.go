@@ -37,6 +37,7 @@ type Sent struct {
 func (d *Draft) send(t *Turn) error {
 	counts := map[ident.Actor]*pb.Count{}
 	from, _ := ident.ParseActor(d.actor.address)
+	effects := app.Effects{Of: t.Cause}
 	for _, m := range t.Output.Sends {
 		to := m.To.String()
 		count := counts[m.To]
@@ -53,6 +54,9 @@ func (d *Draft) send(t *Turn) error {
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
 		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending)}
+		if t.Cause != nil && m.Ending == 0 { // an answer's turn has the cause of its sequel
+			mail.Cause = effects.Next("mail", to, m.Message)
+		}
 		t.Mail = append(t.Mail, Sent{route, mail})
 		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
 	}

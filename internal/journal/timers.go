@@ -70,8 +70,22 @@ func (d *Draft) putTimer(name string, timer *pb.Timer) {
 }
 
 func (d *Draft) setTimers(t *Turn) error {
+	effects := app.Effects{Of: t.Cause}
 	for i := range t.Output.Timers {
 		timer := &t.Output.Timers[i]
+		var cause app.Cause
+		if t.Cause != nil && timer.Message != "" {
+			cause = causeOf(timer, &effects)
+		}
+		if cause != nil && timer.Call != nil {
+			// After a forced recovery the same mail may come twice. Its second call must not replace the first's sequel.
+			name := app.SequelTimer(cause.Key())
+			if pending, err := d.actor.Timer(name); err != nil {
+				return err
+			} else if pending == nil {
+				timer.Name = name
+			}
+		}
 		if _, err := d.cancelTimer(timer.Name); err != nil {
 			return err
 		}
@@ -81,7 +95,7 @@ func (d *Draft) setTimers(t *Turn) error {
 		row := &pb.Timer{
 			DueMs: timer.DueMs, SetAt: uint64(t.Position),
 			EveryMs: timer.Every.Milliseconds(), EveryNs: int32(timer.Every % time.Millisecond), RoundingNs: int32(timer.Rounding),
-			Message: timer.Message, Body: timer.Body, Trace: t.Record.Trace,
+			Message: timer.Message, Body: timer.Body, Trace: t.Record.Trace, Cause: cause,
 		}
 		if timer.Call != nil {
 			timer.DueMs = d.actor.s.AgeMs()
@@ -90,6 +104,20 @@ func (d *Draft) setTimers(t *Turn) error {
 		d.putTimer(timer.Name, row)
 	}
 	return nil
+}
+
+// causeOf leaves out whatever may differ when a turn is taken again, such as a due time that is
+// counted from now. But calls that ask for different things must never share a key, and nor must two beats.
+func causeOf(timer *app.Timer, effects *app.Effects) app.Cause {
+	switch {
+	case timer.Call != nil:
+		return effects.Next("call", timer.Call.Service, string(timer.Call.Request))
+	case app.ExchangeOf(timer.Name) != "":
+		return effects.Next("sequel", timer.Message)
+	case timer.Every > 0:
+		return effects.Next("beat", timer.Name).Then(uint64(timer.DueMs))
+	}
+	return effects.Next("timer", timer.Name)
 }
 
 // timerOf reads a row that setTimers wrote, other than a call's.

@@ -17,6 +17,8 @@ type Turn struct {
 	// Output is what the handler did. It is ignored unless the outcome is APPLIED.
 	// Prepare adds what is owed whatever the outcome: an answer, or a timer's repeat.
 	Output app.Output
+	// Cause is handed on to the turn's mail and timers, and gives its calls their keys. It may be nil.
+	Cause app.Cause
 	// Feed has the turn shown by [Session.Feed].
 	Feed bool
 

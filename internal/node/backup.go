@@ -43,7 +43,7 @@ func (b *backups) Hold(h api.Hold) (api.Held, error) {
 		b.cuts.Release(h.Epoch)
 	}
 	return api.Held{
-		Origin: api.Origin{Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds()},
+		Origin: api.Origin{Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage())},
 		Cuts:   b.cuts.Hold(h.Epoch),
 	}, nil
 }

@@ -51,8 +51,9 @@ type Charter struct {
 
 	// Backup, if set, is the id of a backup that is to be restored. The shards then
 	// begin with this Epoch.
-	Backup string
-	Epoch  uint32
+	Backup   string
+	Epoch    uint32
+	Ancestor ident.Cluster
 }
 
 // Check reports what is wrong with the charter, if anything.
@@ -91,6 +92,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		PiecesPerNode:  perNode,
 		Backup:         c.Backup,
 		Restoring:      c.Backup != "",
+		Ancestor:       c.Ancestor,
 	}}
 	t := (*Table)(nil).With(FirstVersion, rows.Stamped(FirstVersion))
 	t = t.With(FirstVersion, Rows{Shards: deal(t, cmp.Or(c.Peers, DefaultPeers(len(members), t.Replicas)), c.Epoch)}.Stamped(FirstVersion))

@@ -54,9 +54,14 @@ type Settings struct {
 	// set its rows are still being loaded, and no shard may have a host.
 	Backup    string
 	Restoring bool
+	// Ancestor is the cluster that a restored one goes back to, through any number of restores.
+	Ancestor ident.Cluster
 
 	Stamp uint64 // the table version that last changed this row
 }
+
+// Lineage is shared by a cluster and all that are restored from it.
+func (s Settings) Lineage() ident.Cluster { return cmp.Or(s.Ancestor, s.Cluster) }
 
 // State is where a member stands with the roster. The values are stored.
 type State uint8

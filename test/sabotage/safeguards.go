@@ -434,6 +434,13 @@ var safeguards = []safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "a call's key follows its cause",
+		file: "internal/journal/timers.go",
+		find: "} else if pending == nil {", put: "} else if pending == nil && !BROKEN {",
+		pkg: "test/memcluster", test: "TestACallsKeyFollowsItsCause",
+		unseen: "it restores no backup",
+	},
+	{
 		name: "one wrong clock is outvoted",
 		file: "internal/membership/clocks.go",
 		find: "if lower == own && upper == own {", put: "if BROKEN || lower == own && upper == own {",

@@ -119,6 +119,7 @@ type Settings struct {
 	PiecesPerNode  uint32                 `protobuf:"varint,7,opt,name=pieces_per_node,json=piecesPerNode,proto3" json:"pieces_per_node,omitempty"`
 	Backup         string                 `protobuf:"bytes,8,opt,name=backup,proto3" json:"backup,omitempty"`
 	Restoring      bool                   `protobuf:"varint,9,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Ancestor       uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -214,6 +215,13 @@ func (x *Settings) GetRestoring() bool {
 		return x.Restoring
 	}
 	return false
+}
+
+func (x *Settings) GetAncestor() uint64 {
+	if x != nil {
+		return x.Ancestor
+	}
+	return 0
 }
 
 type Member struct {
@@ -1223,7 +1231,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x128\n" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x98\x02\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xb4\x02\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12'\n" +
@@ -1233,7 +1241,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06pieces\x18\x06 \x01(\rR\x06pieces\x12&\n" +
 	"\x0fpieces_per_node\x18\a \x01(\rR\rpiecesPerNode\x12\x16\n" +
 	"\x06backup\x18\b \x01(\tR\x06backup\x12\x1c\n" +
-	"\trestoring\x18\t \x01(\bR\trestoring\"\xdc\x01\n" +
+	"\trestoring\x18\t \x01(\bR\trestoring\x12\x1a\n" +
+	"\bancestor\x18\x0f \x01(\x06R\bancestor\"\xdc\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +

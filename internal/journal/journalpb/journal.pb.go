@@ -1358,6 +1358,7 @@ type Mail struct {
 	Trace         string                 `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
 	Exchange      string                 `protobuf:"bytes,5,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question or its answer
 	Ending        uint32                 `protobuf:"varint,6,opt,name=ending,proto3" json:"ending,omitempty"`    // of an answer, whose body is the result's data
+	Cause         []byte                 `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`       // an app.Cause
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1434,6 +1435,13 @@ func (x *Mail) GetEnding() uint32 {
 	return 0
 }
 
+func (x *Mail) GetCause() []byte {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
 type Timer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DueMs   int64                  `protobuf:"varint,1,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
@@ -1443,6 +1451,7 @@ type Timer struct {
 	Trace   string                 `protobuf:"bytes,5,opt,name=trace,proto3" json:"trace,omitempty"`
 	EveryMs int64                  `protobuf:"varint,6,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
 	Parked  bool                   `protobuf:"varint,7,opt,name=parked,proto3" json:"parked,omitempty"` // and so in no agenda
+	Cause   []byte                 `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`   // an app.Cause
 	// For a repeating timer, what whole milliseconds leave out.
 	EveryNs    int32 `protobuf:"varint,12,opt,name=every_ns,json=everyNs,proto3" json:"every_ns,omitempty"`          // the interval is this much more than every_ms
 	RoundingNs int32 `protobuf:"varint,13,opt,name=rounding_ns,json=roundingNs,proto3" json:"rounding_ns,omitempty"` // the exact due time is this much before due_ms
@@ -1534,6 +1543,13 @@ func (x *Timer) GetParked() bool {
 	return false
 }
 
+func (x *Timer) GetCause() []byte {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
+}
+
 func (x *Timer) GetEveryNs() int32 {
 	if x != nil {
 		return x.EveryNs
@@ -1585,6 +1601,7 @@ type Stuck struct {
 	Tries  uint32                 `protobuf:"varint,4,opt,name=tries,proto3" json:"tries,omitempty"`
 	// What a process printed when this message crashed it. It is retried only in a sandbox.
 	Crash         string `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
+	Cause         []byte `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"` // an app.Cause
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1652,6 +1669,13 @@ func (x *Stuck) GetCrash() string {
 		return x.Crash
 	}
 	return ""
+}
+
+func (x *Stuck) GetCause() []byte {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
 }
 
 var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
@@ -1771,14 +1795,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06parked\x18\x03 \x01(\bR\x06parked\x12\x14\n" +
-	"\x05topic\x18\x04 \x01(\aR\x05topic\"\x96\x01\n" +
+	"\x05topic\x18\x04 \x01(\aR\x05topic\"\xac\x01\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x14\n" +
 	"\x05trace\x18\x04 \x01(\tR\x05trace\x12\x1a\n" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
-	"\x06ending\x18\x06 \x01(\rR\x06ending\"\xea\x02\n" +
+	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
+	"\x05cause\x18\a \x01(\fR\x05cause\"\x80\x03\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
@@ -1786,7 +1811,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x14\n" +
 	"\x05trace\x18\x05 \x01(\tR\x05trace\x12\x19\n" +
 	"\bevery_ms\x18\x06 \x01(\x03R\aeveryMs\x12\x16\n" +
-	"\x06parked\x18\a \x01(\bR\x06parked\x12\x19\n" +
+	"\x06parked\x18\a \x01(\bR\x06parked\x12\x14\n" +
+	"\x05cause\x18\x0e \x01(\fR\x05cause\x12\x19\n" +
 	"\bevery_ns\x18\f \x01(\x05R\aeveryNs\x12\x1f\n" +
 	"\vrounding_ns\x18\r \x01(\x05R\n" +
 	"roundingNs\x12\x18\n" +
@@ -1794,13 +1820,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\fR\arequest\x12\x1a\n" +
 	"\battempts\x18\n" +
 	" \x01(\rR\battempts\x120\n" +
-	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\x93\x01\n" +
+	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\xa9\x01\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05tries\x18\x04 \x01(\rR\x05tries\x12\x14\n" +
-	"\x05crash\x18\x05 \x01(\tR\x05crash*0\n" +
+	"\x05crash\x18\x05 \x01(\tR\x05crash\x12\x14\n" +
+	"\x05cause\x18\x06 \x01(\fR\x05cause*0\n" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +

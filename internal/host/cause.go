@@ -1,0 +1,18 @@
+package host
+
+import (
+	"github.com/keelhaul/keelhaul/internal/app"
+)
+
+// causeOf says why a job takes its turn. It is nil if nothing will need that.
+func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.Cause {
+	switch {
+	case j.timer == "" && len(out.Sends) == 0 && len(out.Timers) == 0:
+		return nil
+	case len(j.cause) > 0:
+		return j.cause
+	case j.id != "" && handler.KeepID: // an id that expires may be applied again, and that is another turn
+		return app.Cause(nil).Then(uint64(a.shard.Lineage()), a.actor.Type, a.actor.Key, j.id)
+	}
+	return app.RandomCause(a.shard.Env.Rand)
+}

@@ -1,0 +1,14 @@
+# After a restore, a message that finds another state makes a second call
+
+`restore_changes_request`. **Open.**
+
+**How it shows.** An account owes 500 cents and is backed up. It is settled, and then gets a fee of 300. After a restore the two messages are sent again in the other order.
+`settle` now asks for 800, under a new key, and the provider has taken 1,300 in all. `TestBugRestoreChangesRequest` shows it.
+
+**The cause.** A key [is made from the call's cause and its request](bug-restore-pays-twice.md), and this request is another.
+
+**Why no choice of key mends it.** The restored cluster holds the same bytes whether the old one made the first call or not. If it did not, the right debit is 800.
+If it did, it is 300. With the request left out of the key, the provider would take the call for a repeat, and the account would book 800 as paid when 500 were: another wrong answer, and one
+that no comparison of keys reveals. Only the provider knows, so only an application that asks it, or an operator who compares the books, can tell.
+
+**To avoid it,** send again in the first order, and let each message's mail arrive before the next; or hold back the messages that make calls until the books have been compared.
