@@ -55,7 +55,7 @@ func uncertain(err error) bool {
 	if problem, ok := err.(*api.Error); ok {
 		return problem.Code.Uncertain()
 	}
-	return !errors.As(err, new(dialError))
+	return !errors.As(err, new(dialError)) && !errors.As(err, new(strangerError))
 }
 
 // encodeBatch writes an [api.Batch]. The bodies were checked when they came in,
@@ -116,10 +116,12 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 		return fmt.Errorf("a batch of %d sends got %d results", len(outcomes), len(document.Results))
 	}
 	for i, r := range document.Results {
-		if r.Status == http.StatusOK {
+		if r.Status == http.StatusOK && r.Position > 0 {
 			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, Reply: []byte(r.Reply)}
+		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position}); problem.Genuine(r.Status) {
+			outcomes[i].err = problem
 		} else {
-			outcomes[i].err = &api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position}
+			return fmt.Errorf("a send got status %d and code %q, which no Keelhaul node would give it", r.Status, r.Code)
 		}
 	}
 	return nil

@@ -65,6 +65,7 @@ type Client struct {
 	transport      http.RoundTripper
 	ownTransport   *http.Transport // nil if the caller brought one
 	credentials    atomic.Pointer[api.Credentials]
+	identity       identity
 	maxPending     int
 	attemptTimeout time.Duration
 	jitter         jitter
@@ -130,7 +131,10 @@ func New(config Config) (*Client, error) {
 			return nil, fmt.Errorf("client: %w", err)
 		}
 		seed := c.node(url)
-		seed.up = true
+		if !seed.seed {
+			c.identity.seeds++
+		}
+		seed.up, seed.seed = true, true
 		c.seeds = append(c.seeds, seed)
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())

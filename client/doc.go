@@ -26,6 +26,14 @@
 // with the same id to find out. After any other error but [ErrBadReply], this call
 // has not changed the actor's state, and never will.
 //
+// # One cluster
+//
+// A Client belongs to the first cluster that answers it, and names that in every later
+// request. A node of another cluster, at an address that has been reused, applies nothing,
+// and the Client turns to other nodes. A restore makes a new cluster, and so needs a new
+// Client: once most of [Config.URLs] have answered for another cluster, and its own has not
+// been heard from for 10 s, calls end with [CodeWrongCluster].
+//
 // # Order
 //
 // One Client's messages to one actor are applied in the order in which it took

@@ -49,6 +49,7 @@ const (
 	CodeIDReused        = api.CodeIDReused      // the actor has had another message with this id
 	CodeHandlerFailed   = api.CodeHandlerFailed // the handler panicked or overran, several times running
 	CodeExpired         = api.CodeExpired       // a watch came too late; the Position is the oldest that it can have
+	CodeWrongCluster    = api.CodeWrongCluster  // another cluster has taken the place of the Client's, as after a restore; make a new Client
 	CodeInvalid         = api.CodeInvalid
 	CodeTooLarge        = api.CodeTooLarge
 	CodeUnknownType     = api.CodeUnknownType

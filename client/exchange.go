@@ -70,9 +70,9 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	if body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
-	resp, err := c.transport.RoundTrip(req)
+	resp, err := c.roundTrip(n, req)
 	if err != nil {
-		return nil, advice{}, fmt.Errorf("no answer from %s: %w", n.url, err)
+		return nil, advice{}, err
 	}
 	defer resp.Body.Close()
 
@@ -83,15 +83,33 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	if resp.StatusCode == http.StatusOK {
 		return answer.Bytes(), adviceOf(resp.Header), nil
 	}
-	return nil, adviceOf(resp.Header), failureOf(n.url, resp, answer.Bytes())
+	return nil, adviceOf(resp.Header), c.failureOf(n, resp, answer.Bytes())
+}
+
+// roundTrip makes a request of the Client's own cluster, and of no other.
+func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
+	c.identity.name(req)
+	resp, err := c.transport.RoundTrip(req)
+	if err != nil {
+		return nil, fmt.Errorf("no answer from %s: %w", n.url, err)
+	}
+	if err := c.identity.check(n, resp); err != nil {
+		resp.Body.Close()
+		return nil, err
+	}
+	return resp, nil
 }
 
 // failureOf interprets an answer that is not 200.
-func failureOf(base string, resp *http.Response, answer []byte) error {
-	if problem := api.DecodeError(answer); problem != nil {
+func (c *Client) failureOf(n *node, resp *http.Response, answer []byte) error {
+	switch problem := api.DecodeError(answer); {
+	case problem == nil || !problem.Genuine(resp.StatusCode):
+		return fmt.Errorf("%s answered %q, and not as a Keelhaul node would", n.url, resp.Status)
+	case problem.Code == api.CodeWrongCluster:
+		return c.identity.turnedAway(n, problem)
+	default:
 		return problem
 	}
-	return fmt.Errorf("%s answered %q, and not as a Keelhaul node would", base, resp.Status)
 }
 
 // pauseAsked is how much of a Retry-After concerns a message that failed with

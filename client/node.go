@@ -15,6 +15,7 @@ import (
 // even lead to some other cluster.
 type node struct {
 	url     string
+	seed    bool // it is one of Config.URLs
 	up      bool
 	sender  *sender // for the shards that it hosts
 	latency delay   // of requests that succeeded, less their wait in its queues
@@ -105,7 +106,7 @@ func (c *Client) anyNode() *node {
 func (c *Client) usable(n *node) bool {
 	if !n.up && !n.probing && !time.Now().Before(n.nextProbe) {
 		n.probing = true
-		cluster := c.routing.cluster
+		cluster := c.identity.id()
 		c.workers.Go(func() { c.probe(n, cluster) })
 	}
 	return n.up

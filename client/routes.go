@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sort"
@@ -21,7 +22,6 @@ const (
 
 // routing is the Client's copy of who hosts what.
 type routing struct {
-	cluster  string   // its id
 	shards   []*shard // by start; until the first fetch, one stands for all
 	nodes    []*node
 	hostless *sender // for the shards whose host is not known
@@ -56,18 +56,19 @@ func (c *Client) refreshRoutes() {
 	}
 	if !c.closed && !r.fetching && time.Since(r.fetched) >= life {
 		r.fetching, r.doubted = true, false
-		from, cluster := c.anyNode(), r.cluster
-		c.workers.Go(func() { c.fetchRoutes(from, cluster) })
+		from := c.anyNode()
+		c.workers.Go(func() { c.fetchRoutes(from) })
 	}
 }
 
-func (c *Client) fetchRoutes(from *node, cluster string) {
+func (c *Client) fetchRoutes(from *node) {
 	var table api.Routes
 	_, err := c.getJSON(c.ctx, from, "/v1/cluster/routes", &table)
-	if err == nil && cluster == "" {
+	if err == nil && c.identity.id() == "" { // a proxy may have dropped the header
 		var standing api.Standing
-		standing, err = c.standing(from)
-		cluster = standing.ID
+		if standing, err = c.standing(from); err == nil && !c.identity.heard(standing.ID) {
+			err = fmt.Errorf("%s is in another cluster", from.url)
+		}
 	}
 
 	c.mu.Lock()
@@ -77,7 +78,6 @@ func (c *Client) fetchRoutes(from *node, cluster string) {
 		c.blame(from, err)
 		return
 	}
-	c.routing.cluster = cluster
 	if len(table.Shards) > 0 {
 		c.adopt(table)
 	}

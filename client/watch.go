@@ -69,14 +69,14 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	if w.next > 0 {
 		req.Header.Set(api.HeaderLastEvent, strconv.FormatUint(w.next-1, 10))
 	}
-	resp, err := w.transport.RoundTrip(req)
+	resp, err := w.roundTrip(n, req)
 	if err != nil {
-		return 0, fmt.Errorf("no answer from %s: %w", base, err)
+		return 0, err
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
 		answer, _ := io.ReadAll(io.LimitReader(resp.Body, api.MaxBodyBytes)) // half of one does not decode
-		return adviceOf(resp.Header).retryAfter, failureOf(base, resp, answer)
+		return adviceOf(resp.Header).retryAfter, w.failureOf(n, resp, answer)
 	}
 
 	err = w.events(watchedReader{resp.Body, watchdog, patience}, watchdog)

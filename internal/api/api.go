@@ -38,6 +38,10 @@ const HeaderQueue = "Keelhaul-Queue-Ms"
 // if that was not the node that was asked.
 const HeaderHost = "Keelhaul-Host"
 
+// HeaderCluster is a cluster's id. On a response it is that of the node. On a request it says
+// which cluster is meant, and a node of any other answers [CodeWrongCluster].
+const HeaderCluster = "Keelhaul-Cluster"
+
 // Caller is whom a node is fair to. A token's batches count apart from its other requests,
 // so that a backlog does not delay the single sends beside it.
 type Caller struct {

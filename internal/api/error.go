@@ -27,6 +27,7 @@ const (
 	CodeConflict           Code = "conflict" // an operator's request does not fit the cluster's state
 	CodeExpired            Code = "expired"  // the history no longer has that turn
 	CodeTooLarge           Code = "too_large"
+	CodeWrongCluster       Code = "wrong_cluster"
 	CodeRefused            Code = "refused"
 	CodePredecessorMissing Code = "predecessor_missing"
 	CodeOverloaded         Code = "overloaded"
@@ -48,6 +49,7 @@ var statuses = map[Code]int{
 	CodeConflict:           http.StatusConflict,
 	CodeExpired:            http.StatusGone,
 	CodeTooLarge:           http.StatusRequestEntityTooLarge,
+	CodeWrongCluster:       http.StatusMisdirectedRequest,
 	CodeRefused:            http.StatusUnprocessableEntity,
 	CodePredecessorMissing: http.StatusTooEarly,
 	CodeOverloaded:         http.StatusTooManyRequests,
@@ -95,6 +97,10 @@ func DecodeError(body []byte) *Error {
 	}
 	return e
 }
+
+// Genuine reports whether a node could have given this error with that HTTP status. A
+// proxy's errors may have the same form, and even a code that happens to be one of ours.
+func (e *Error) Genuine(status int) bool { return e.Code != "" && e.Code.Status() == status }
 
 // HasCode reports whether err is, or wraps, an [*Error] with that code.
 func HasCode(err error, code Code) bool {

@@ -75,6 +75,7 @@ type Gateway struct {
 	Config
 	accounts admission.Accounts[string, account] // by token
 	watchers atomic.Int64
+	id       atomic.Pointer[[]string] // see clusterID
 	demand   demand
 	metrics  *metrics
 	routes   routes
@@ -97,6 +98,9 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 	defer x.memory.release()
 
 	route, err := g.receive(x)
+	if err == nil {
+		err = g.checkCluster(x)
+	}
 	if err == nil {
 		g.openFootprint(x)
 		err = route.serve(x)

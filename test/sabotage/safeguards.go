@@ -371,6 +371,13 @@ var safeguards = []safeguard{
 		unseen: "a copy must outlast its retries in a paused node, and then not be rejected as they were",
 	},
 	{
+		name: "a request names its cluster",
+		file: "internal/gateway/identity.go",
+		find: "case meant != id[0]:", put: "case !BROKEN && meant != id[0]:",
+		test:   "TestRequestForAnotherClusterIsNotServed",
+		unseen: "it takes a second cluster",
+	},
+	{
 		name: "a client's patience in an overloaded cluster",
 		file: "client/dispatch.go",
 		find: "c.queued.note(waited)", put: "if !BROKEN { c.queued.note(waited) }",

@@ -1,0 +1,104 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/standin"
+)
+
+func TestClientOfAReplacedClusterIsToldSo(t *testing.T) {
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(1, `"shards": 1`)
+		_, err := c.Client.Send(t.Context(), payment("box", "old", client.InOrder))
+		c.Must(err)
+
+		old := c.Nodes[0]
+		old.Kill()
+		time.Sleep(time.Minute)
+		successor := c.Add()
+		successor.IP, successor.URL, successor.Config.HTTP = old.IP, old.URL, old.Config.HTTP
+		successor.Config.Listen, successor.Config.Join = old.Config.Listen, []string{old.Config.Listen}
+		successor.Start()
+		time.Sleep(time.Second)
+		response, err := c.HTTP.Post(successor.URL+"/v1/cluster/init", "application/json", strings.NewReader(`{"nodes": 1}`))
+		c.Must(err)
+		response.Body.Close()
+		time.Sleep(5 * time.Second)
+
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		for i := range 500 {
+			c.Must(c.Client.Go(ctx, payment(fmt.Sprint("box-", i), "new", client.InOrder), func(_ client.Ack, err error) {
+				if !certain(client.CodeWrongCluster)(err) {
+					t.Errorf("a send ended with %v", err)
+				}
+			}))
+		}
+		c.Must(c.Client.Flush(t.Context()))
+		if _, err := c.Client.Read(ctx, "shipment", "box"); !api.HasCode(err, client.CodeWrongCluster) {
+			t.Errorf("a read ended with %v", err)
+		}
+		for _, err := range c.Client.Watch(ctx, "shipment", "box", 1) {
+			if !api.HasCode(err, client.CodeWrongCluster) {
+				t.Errorf("a watch ended with %v", err)
+			}
+		}
+		if status, state := successor.Get("/v1/actors/shipment/box-0"); status != http.StatusOK || !strings.Contains(state, `"position":0`) {
+			t.Errorf("a caller that names no cluster got %d %s", status, state)
+		}
+	})
+}
+
+// The first requests leave before the client knows which cluster to name.
+func TestAcknowledgementOfAnotherClusterIsNotReported(t *testing.T) {
+	inWorld(t, client.Config{}, func(w *world) {
+		w.warm()
+		answered := false
+		w.Play(standin.Script{Request: func(_ int, rw http.ResponseWriter, r *http.Request) bool {
+			if answered || r.Method != http.MethodPost {
+				return false
+			}
+			answered = true
+			rw.Header().Set(api.HeaderCluster, "another")
+			fmt.Fprint(rw, `{"results": [{"status": 200, "position": 7}]}`)
+			return true
+		}})
+		w.chain("box", "a")[0].want(nil)
+		w.wantTurns("box", "a")
+	})
+}
+
+func TestAnswerOfAProxyLeavesDoubt(t *testing.T) {
+	for _, proxy := range []struct {
+		status int
+		body   string
+	}{
+		{504, `{"status": 504, "code": "upstream_timeout"}`},
+		{502, `{"status": 502, "code": "refused"}`},
+		{500, `{"status": 400, "code": "invalid"}`},
+		{200, `{"results": [{"status": 200}]}`},
+		{200, `{"results": [{"status": 502, "code": "refused"}]}`},
+	} {
+		inWorld(t, client.Config{}, func(w *world) {
+			w.Play(standin.Script{Request: func(_ int, rw http.ResponseWriter, _ *http.Request) bool {
+				rw.WriteHeader(proxy.status)
+				fmt.Fprint(rw, proxy.body)
+				return true
+			}})
+			ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+			defer cancel()
+			if err := w.send(ctx, "box", "a", client.InOrder).wait().err; !errors.Is(err, client.ErrUnknown) {
+				w.Errorf("after %v the send ended with %v", proxy, err)
+			}
+		})
+	}
+}

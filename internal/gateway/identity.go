@@ -1,0 +1,45 @@
+package gateway
+
+import "github.com/keelhaul/keelhaul/internal/api"
+
+var errNoCluster = api.Errorf(api.CodeUnavailable, "this node has not joined a cluster yet; ask another node")
+
+// clusterID returns the value for [api.HeaderCluster], or nil while the node is in no
+// cluster. A node never changes its cluster without opening anew, with a new gateway.
+func (g *Gateway) clusterID() []string {
+	if id := g.id.Load(); id != nil {
+		return *id
+	}
+	if g.Cluster == nil {
+		return nil
+	}
+	if id := g.Cluster.Standing().ID; id != "" {
+		g.id.Store(&[]string{id})
+		return *g.id.Load()
+	}
+	return nil
+}
+
+// checkCluster turns away a request that is meant for another cluster: addresses pass from
+// one machine to the next. A request that names none is for whichever is here.
+func (g *Gateway) checkCluster(x *exchange) error {
+	if x.grant == nil {
+		return nil // a stranger may ask for nothing that differs between clusters
+	}
+	id := g.clusterID()
+	if id != nil {
+		x.w.Header()[api.HeaderCluster] = id
+	}
+	switch meant, err := optionalHeader(x.r.Header, api.HeaderCluster); {
+	case err != nil:
+		return err
+	case meant == "":
+		return nil
+	case id == nil: // it might join any before the request is served
+		return errNoCluster
+	case meant != id[0]:
+		return api.Errorf(api.CodeWrongCluster, "this node is in cluster %s, and the request is for %.64q; "+
+			"if this cluster has replaced that one, as after a restore, make a new client", id[0], meant)
+	}
+	return nil
+}
