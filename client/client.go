@@ -82,6 +82,7 @@ type Client struct {
 	closed     bool
 	ordered    map[ident.Actor]*line
 	lines      map[*line]struct{} // every line that is not empty
+	unsettled  map[messageID]int  // how many calls in those each message has
 	pending    int                // bytes in all lines
 	stalled    int                // of which, in stalled lines
 	blocked    int                // lines that are; see doubt.go
@@ -110,6 +111,7 @@ func New(config Config) (*Client, error) {
 		lateReads:      make(chan struct{}, maxLateReads),
 		ordered:        map[ident.Actor]*line{},
 		lines:          map[*line]struct{}{},
+		unsettled:      map[messageID]int{},
 		routing:        newRouting(),
 		nodes:          map[string]*node{},
 	}
@@ -184,7 +186,7 @@ func (c *Client) Close() {
 	c.mu.Lock()
 	c.closed = true
 	for l := range c.lines {
-		for l.tail != nil { // the head goes last, since a repeat of it shares its doubt
+		for l.tail != nil {
 			c.settle(l.tail, Ack{}, l.tail.failure(ErrClosed), &results)
 		}
 	}

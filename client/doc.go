@@ -24,7 +24,8 @@
 // Without an error, the message is applied, once, and saved. An error that
 // matches [ErrUnknown] means that it may be applied, now or later: send it again
 // with the same id to find out. After any other error but [ErrBadReply], this call
-// has not changed the actor's state, and never will.
+// has not changed the actor's state, and never will. A call that repeats an id which the
+// Client is still sending shares that doubt. Only success, or [CodeRefused], ends a doubt.
 //
 // # One cluster
 //

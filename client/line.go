@@ -30,19 +30,26 @@ type call struct {
 	inFlight        bool
 	after           string // the predecessor that the attempt in flight names
 	uncertain       bool   // some past attempt may have been applied, or may yet be
+	repeat          bool   // it was taken while an earlier call with its id was unsettled
 	forgotten       bool   // its caller has given up its order; see [Client.Forget]
 	handlerFailures int
 	lastErr         error
 }
 
+// messageID is what makes two calls one message.
+type messageID struct{ actorType, key, id string }
+
+func (m *Message) messageID() messageID { return messageID{m.Type, m.Key, m.ID} }
+
 func (k *call) size() int { return callOverhead + len(k.Key) + len(k.ID) + len(k.Body) }
 
-// failure is the error for a call that is cut short by cause.
+// failure is the error for a call that is cut short by cause. A repeat cannot say "not applied"
+// even if it never left: the earlier call may have applied the message, or may go on to.
 func (k *call) failure(cause error) error {
 	if k.lastErr != nil && k.lastErr != cause {
 		cause = fmt.Errorf("%w (before that: %v)", cause, k.lastErr)
 	}
-	if head := k.line.head; k.inDoubt() || head.ID == k.ID && head.inDoubt() {
+	if k.inDoubt() || k.repeat {
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
 	return cause
@@ -166,6 +173,7 @@ func (c *Client) enqueue(k *call, to ident.Actor, slice ident.Slice) {
 		}
 	}
 	l.push(k)
+	c.unsettled[k.messageID()]++
 	c.setBlocked(l, false)
 	c.account(l, k.size())
 	c.wake(l)
@@ -204,6 +212,11 @@ func (c *Client) settle(k *call, ack Ack, err error, out *results) {
 		c.setBlocked(l, false)
 	}
 	l.remove(k)
+	if id := k.messageID(); c.unsettled[id] > 1 {
+		c.unsettled[id]--
+	} else if !c.closed || !k.inDoubt() { // a repeat after Close is still told of the doubt
+		delete(c.unsettled, id)
+	}
 	c.account(l, -k.size())
 	if l.head == nil {
 		delete(c.lines, l)

@@ -70,7 +70,8 @@ func (c *Client) Send(ctx context.Context, m Message) (Ack, error) {
 // [Config.MaxPendingBytes] is used up. The context covers the message's whole
 // life, not just this call.
 //
-// If Go returns an error, the message was not taken. Otherwise done is called
+// If Go returns an error, the message was not taken, though an earlier call with its
+// id may have been: the error then matches [ErrUnknown]. Otherwise done is called
 // exactly once, on some other goroutine. Answers may come in any order. Since
 // done holds up other answers it must be quick, and must not call the Client. It
 // may be nil.
@@ -90,17 +91,15 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	if err := m.check(); err != nil {
 		return err
 	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
 	k := &call{Message: m, done: done}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
 	slice := to.Slice()
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	k.repeat = c.unsettled[m.messageID()] > 0
 	if err := c.admit(ctx, to, slice, patient); err != nil {
-		return err
+		return k.failure(err)
 	}
 	c.enqueue(k, to, slice)
 	if ctx.Done() != nil {
@@ -111,6 +110,9 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 
 // admit waits until there is room for one more message to an actor.
 func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, patient bool) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	for !c.closed {
 		if c.pending < c.maxPending {
 			return nil

@@ -371,6 +371,13 @@ var safeguards = []safeguard{
 		unseen: "a copy must outlast its retries in a paused node, and then not be rejected as they were",
 	},
 	{
+		name: "a repeat shares the doubt of its message",
+		file: "client/line.go",
+		find: "|| k.repeat {", put: "|| !BROKEN && k.repeat {",
+		test:   "TestBugRepeatBehindTheHeadSaysNotApplied",
+		unseen: "a caller must give up twice on one id",
+	},
+	{
 		name: "a request names its cluster",
 		file: "internal/gateway/identity.go",
 		find: "case meant != id[0]:", put: "case !BROKEN && meant != id[0]:",
