@@ -54,7 +54,7 @@ class Cluster {
     this.requests.push({ node, ids: sends.map(({ id }) => id).join(""), ms: Number(headers["Keelhaul-Timeout-Ms"]) });
     await this.gate;
     if (batch && this.batchReplies.length > 0) return reply(...this.batchReplies.shift()!);
-    const results = sends.map(({ id }) => this.results[id]?.shift() ?? { status: 200, reply: id });
+    const results = sends.map(({ id }) => this.results[id]?.shift() ?? { status: 200, position: 1, reply: id });
     return batch ? reply(200, { results }) : reply(results[0]!.status, results[0]);
   }
 }
@@ -140,7 +140,7 @@ test("a signal takes its caller out of a batch, in doubt, and no other", async (
   controller.abort();
   await assert.rejects(leaver, Unknown);
   open();
-  assert.deepEqual(await stayer, { reply: "b" });
+  assert.deepEqual(await stayer, { position: 1, reply: "b" });
   await cluster.client.actor("t", "a").send("m", {}, { id: "c" });
   assert.deepEqual(cluster.requests.map(({ ids }) => ids), ["ab", "a", "c"]);
 });
