@@ -1,6 +1,7 @@
 """The client against a server that follows a script, for what a real cluster does too rarely."""
 
 import json
+import os
 import threading
 import time
 import unittest
@@ -207,6 +208,117 @@ class ClientTest(unittest.TestCase):
                 actor.send("m", timeout=20)
             finally:
                 gate.set()
+
+    def test_what_no_node_would_say_leaves_doubt(self) -> None:
+        for step in [
+            problem(504, "upstream_timeout"),
+            problem(502, "refused"),
+            answer(500, '{"status": 400, "code": "invalid", "detail": ""}'),
+            answer(200, '{"queued": true}'),
+        ]:
+            with self.assertRaises(keelhaul.Unknown):
+                self.serve(step, problem(403, "forbidden")).send("m")
+            self.assertEqual(self.serve(step, OK).send("m").position, 1)
+
+    def test_no_exception_hides_a_doubt(self) -> None:
+        for script, error in [([problem(503, "unavailable")], keelhaul.Unknown), ([], ZeroDivisionError)]:
+            actor = self.serve(*script)
+            for node in actor._process.get().nodes._routes._seeds.values():  # a token needs HTTPS otherwise
+                node._token = mock.Mock(side_effect=[None] * len(script) + [ZeroDivisionError])
+            with self.assertRaises(error):
+                actor.send("m")
+
+    def test_a_repeat_that_never_leaves_shares_the_doubt(self) -> None:
+        gate, arrived, busy = threading.Event(), threading.Semaphore(0), problem(429, "overloaded", "60")
+
+        def lost(_: BaseHTTPRequestHandler) -> None:
+            arrived.release()
+            gate.wait()
+
+        actor = self.serve(lost, busy, busy)
+        with ThreadPoolExecutor(1) as pool:
+            try:
+                pool.submit(actor.send, "m", id="a")
+                arrived.acquire()
+                for id, error in [("a", keelhaul.Unknown), ("b", keelhaul.Unavailable)]:
+                    with self.assertRaises(error):
+                        actor.send("m", id=id, timeout=0)
+            finally:
+                gate.set()
+        with self.assertRaises(keelhaul.Unknown):
+            actor.send("m", {"spelt": "otherwise"}, id="a")
+
+    def test_threads_take_their_turns_in_the_order_of_their_calls(self) -> None:
+        gate = threading.Event()
+        actor = self.serve(lambda h: (gate.wait(), OK(h)), *[OK] * 9)
+        lines = actor._process.get().lines._lines
+        with ThreadPoolExecutor(9) as pool:
+            try:
+                pool.submit(lambda: (actor.send("m", id="0"), actor.send("m", id="9")))
+                for id in range(1, 10):
+                    while sum(len(line.queue) for line in list(lines.values())) < id:
+                        time.sleep(0.001)
+                    if id < 9:
+                        pool.submit(actor.send, "m", id=str(id))
+            finally:
+                gate.set()
+        self.assertEqual("".join(self.ids), "0123456789")
+
+    def test_a_child_shares_no_connection_line_or_watch(self) -> None:
+        ports, ack = list[int](), b'{"position": 1, "token": 1, "duplicate": false, "reply": null}'
+
+        def kept_open(h: BaseHTTPRequestHandler) -> None:
+            ports.append(h.client_address[1])
+            h.close_connection = False
+            h.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(ack), ack))
+
+        def refused(h: BaseHTTPRequestHandler) -> None:
+            text = b'{"status": 429, "code": "overloaded", "detail": ""}'
+            ports.append(h.client_address[1])
+            h.close_connection = False
+            h.wfile.write(b"HTTP/1.1 429 \r\nRetry-After: 60\r\nContent-Length: %d\r\n\r\n%b" % (len(text), text))
+
+        stream = answer(200, event(1) + event(2))
+        actor = self.serve(stream, problem(503, "unavailable"), refused, kept_open, answer(200, event(2)))
+        self.addCleanup(lambda: actor._process.get().nodes.close())
+        turns = actor.watch(1)
+        next(turns)
+        with self.assertRaises(keelhaul.Unknown):
+            actor.send("m", id="parent")
+        if (child := os.fork()) == 0:
+            try:
+                actor.send("m", id="child", timeout=20)
+                os._exit(next(turns).position)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(child, 0)[1]), 2)
+        self.assertEqual(self.ids, ["", "parent", "parent", "child", ""])
+        self.assertNotEqual(ports[0], ports[1])
+        self.assertEqual(next(turns).position, 2)
+        turns.close()
+
+    def test_it_keeps_to_the_cluster_that_first_answered(self) -> None:
+        named = list[str | None]()
+
+        def node_of(cluster: str, status: int = 200) -> Step:
+            def step(h: BaseHTTPRequestHandler) -> None:
+                named.append(h.headers["Keelhaul-Cluster"])
+                h.send_response(status)
+                h.send_header("Keelhaul-Cluster", cluster)
+                h.end_headers()
+                ack = {"position": 1, "token": 1, "duplicate": False, "reply": cluster}
+                refusal = {"status": status, "code": "wrong_cluster", "detail": ""}
+                h.wfile.write(json.dumps(ack if status == 200 else refusal).encode())
+
+            return step
+
+        ours, turned_away = node_of("ours"), node_of("theirs", 421)
+        actor = self.serve(ours, node_of("theirs"), turned_away, ours, turned_away)
+        self.assertEqual([actor.send("m").reply for _ in range(2)], ["ours"] * 2)
+        with mock.patch("keelhaul._identity.REPLACED_AFTER", 0):
+            with self.assertRaisesRegex(keelhaul.Problem, "wrong_cluster"):
+                actor.send("m")
+        self.assertEqual(named, [None] + ["ours"] * 4)
 
     def test_mistakes(self) -> None:
         with self.assertRaisesRegex(ValueError, "in the clear"):

@@ -10,11 +10,11 @@ from typing import Any
 from urllib.parse import quote
 
 from ._documents import Ack, Snapshot, Turn, decode
-from ._errors import Error, Unknown, problem_of
+from ._errors import Unknown, problem_of
 from ._exchange import BROKEN, Request
 from ._hash import slice_of
-from ._lines import Lines
-from ._nodes import FIRST_PAUSE, RETRYABLE, Nodes
+from ._nodes import FIRST_PAUSE, RETRYABLE
+from ._process import PerProcess
 
 # HTTP would trim a space at either end, and so make two ids one.
 _UNFIT_FOR_A_HEADER = re.compile(r"^ | $|[\x00-\x1f\x7f]")
@@ -23,9 +23,9 @@ _UNFIT_FOR_A_HEADER = re.compile(r"^ | $|[\x00-\x1f\x7f]")
 class Actor:
     """An actor's address, from `Client.actor`. It costs nothing to make."""
 
-    def __init__(self, nodes: Nodes, lines: Lines, timeout: float, type: str, key: str) -> None:
+    def __init__(self, process: PerProcess, timeout: float, type: str, key: str) -> None:
         self.type, self.key = type, key
-        self._nodes, self._lines, self._timeout = nodes, lines, timeout
+        self._process, self._timeout = process, timeout
         self._path = f"/v1/actors/{_segment(type)}/{_segment(key)}"
         self._slice = slice_of(type, key)
 
@@ -40,7 +40,8 @@ class Actor:
         Take `id` from whatever caused the message, so that it is safe to send again even after this program
         has crashed. Without one, a random id covers this call's own retries. The body defaults to `{}`.
 
-        Raises Refused, another Problem, Unavailable, Blocked or Unknown. Only after Unknown may it be applied.
+        Raises Refused, another Problem, Unavailable, Blocked or Unknown. Only after Unknown may it be applied,
+        or after an interruption that is no Exception, such as KeyboardInterrupt.
         """
         if id is None:
             id = str(uuid.uuid4())
@@ -57,11 +58,12 @@ class Actor:
             entry=b'%b, "body": %b}' % (envelope[:-1], encoded),
         )
         try:
-            return decode(Ack, self._lines.send(self._path, request, self._deadline(timeout)))
-        except Error as error:
-            if request.uncertain:
+            ack = self._process.get().lines.send(self._path, request, self._deadline(timeout))
+        except Exception as error:  # the token's function, or a signal's handler, may raise anything
+            if request.uncertain or request.undeniable:
                 raise Unknown(id) from error
             raise
+        return decode(Ack, ack)
 
     def forget(self, id: str, *, timeout: float | None = None) -> None:
         """Give up a message whose send raised Unknown, and let the actor's later messages go.
@@ -69,16 +71,16 @@ class Actor:
         It is still applied at most once, but if a delayed copy is applied after all, that may be after them.
         This is the way past Blocked when the cause cannot be mended. For any other id it does nothing.
         """
-        self._lines.forget(self._path, id, self._deadline(timeout))
+        self._process.get().lines.forget(self._path, id, self._deadline(timeout))
 
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""
-        return decode(Snapshot, self._nodes.document(self._get(""), self._deadline(timeout)))
+        return decode(Snapshot, self._document("", timeout))
 
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
         """Yield the turns that are still kept, from a position on. The time-out is for each page."""
         while True:
-            page = self._nodes.document(self._get(f"/history?from={start}"), self._deadline(timeout))
+            page = self._document(f"/history?from={start}", timeout)
             if not page["turns"]:
                 return
             yield from (decode(Turn, turn) for turn in page["turns"])
@@ -92,18 +94,24 @@ class Actor:
         """
         while True:
             query = "" if start is None else f"?from={start}"
-            connection, response = self._nodes.stream(self._get(f"/watch{query}"), self._deadline(timeout))
+            local = self._process.get()
+            connection, response = local.nodes.stream(self._get(f"/watch{query}"), self._deadline(timeout))
             with closing(connection), response:
                 for event in _events(response):
                     if "id" in event:  # the first has nothing else, and says where "now" is
                         start = int(event["id"]) + 1
                     if event.get("event") == "turn":
                         yield decode(Turn, json.loads(event["data"]))
+                        if self._process.get() is not local:  # the stream is the parent's
+                            break
                     elif event.get("event") == "problem":
                         problem = problem_of(json.loads(event["data"]))
                         if problem.code not in RETRYABLE:
                             raise problem
             time.sleep(random.uniform(FIRST_PAUSE, 4 * FIRST_PAUSE))
+
+    def _document(self, view: str, timeout: float | None) -> Any:
+        return self._process.get().nodes.document(self._get(view), self._deadline(timeout))
 
     def _get(self, view: str) -> Request:
         return Request(self._path + view, slice=self._slice)

@@ -16,8 +16,8 @@ from contextlib import contextmanager
 from http.client import HTTPException
 from typing import Any
 
-from ._errors import problem_of
-from ._exchange import ANSWER_WITHIN, BROKEN, Answer, Node, Rejected, Request
+from ._errors import problem_of, verdict_of
+from ._exchange import ANSWER_WITHIN, BROKEN, Answer, Node, Rejected, Request, is_ack
 
 GAP = 0.001  # seconds
 MAX_SENDS, FULL_BYTES = 500, 512 << 10  # the send that crosses the second is the last
@@ -115,7 +115,7 @@ class Batcher:
             results = _results(document, len(batch.entries))
         except Rejected as rejected:
             # A verdict on the whole, such as a proxy's that allows no batches, may not hold for each send.
-            return None if rejected.status < 500 and rejected.status != 429 else rejected
+            return None if rejected.status < 500 and rejected.status not in (421, 429) else rejected
         except BROKEN as broken:
             return broken
         statuses = {result["status"] for result in results}
@@ -128,4 +128,8 @@ def _results(document: Any, count: int) -> list[Any]:
     results = document.get("results") if isinstance(document, dict) else None
     if not isinstance(results, list) or len(results) != count:
         raise HTTPException(f"a batch of {count} sends did not get as many results")
+    for result in results:
+        status = result.get("status", 0) if isinstance(result, dict) else 0
+        if not (is_ack(result) if status == 200 else verdict_of(status, result)):
+            raise HTTPException("a send of a batch got a result that no Keelhaul node would give")
     return results

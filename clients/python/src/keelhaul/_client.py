@@ -4,8 +4,9 @@ from collections.abc import Callable, Sequence
 
 from ._actor import Actor
 from ._exchange import Node
-from ._lines import Lines
+from ._identity import Identity
 from ._nodes import Nodes
+from ._process import PerProcess
 from ._routes import Routes
 
 
@@ -28,25 +29,30 @@ class Client:
         timeout: float = 30.0,
         attempt_timeout: float = 2.0,
     ) -> None:
-        urls = [urls] if isinstance(urls, str) else urls
+        urls = [urls] if isinstance(urls, str) else list(urls)
         if not urls:
             raise ValueError("urls is empty; give the address of at least one node")
         if token and not all(url.startswith("https://") for url in urls):
             raise ValueError("a token is never sent in the clear; use https:// addresses")
         tls = ssl.create_default_context(cafile=ca)
         current_token = token if callable(token) else lambda: token
-        routes = Routes(urls, lambda url: Node(url, tls, current_token), attempt_timeout)
-        self._nodes = Nodes(routes, attempt_timeout)
-        self._lines = Lines(self._nodes)
+        identity = Identity(urls)
+
+        def new_nodes() -> Nodes:
+            routes = Routes(urls, lambda url: Node(url, tls, current_token, identity), attempt_timeout)
+            return Nodes(routes, attempt_timeout)
+
+        self._process = PerProcess(new_nodes)
+        self._process.get()  # which checks the addresses
         self._timeout = timeout
 
     def actor(self, type: str, key: str) -> Actor:
         """Address an actor. There is no need to create one."""
-        return Actor(self._nodes, self._lines, self._timeout, type, key)
+        return Actor(self._process, self._timeout, type, key)
 
     def close(self) -> None:
         """Close the connections that are kept open between calls."""
-        self._nodes.close()
+        self._process.get().nodes.close()
 
     def __enter__(self) -> "Client":
         return self

@@ -57,6 +57,36 @@ class Blocked(Error):
         )
 
 
+# The status with which a node gives each code.
+_STATUSES = {
+    "invalid": 400,
+    "unauthenticated": 401,
+    "forbidden": 403,
+    "not_found": 404,
+    "unknown_type": 404,
+    "unknown_message": 404,
+    "method_not_allowed": 405,
+    "id_reused": 409,
+    "expired": 410,
+    "too_large": 413,
+    "wrong_cluster": 421,
+    "refused": 422,
+    "predecessor_missing": 425,
+    "overloaded": 429,
+    "handler_failed": 500,
+    "unavailable": 503,
+    "minority": 503,
+}
+
+
+def verdict_of(status: int, document: Any) -> Problem | None:
+    """Read an error, if a node could have given it. A proxy's may have the same form, and one of our codes."""
+    try:
+        return problem_of(document) if _STATUSES[document["code"]] == status == document["status"] else None
+    except (KeyError, TypeError):
+        return None
+
+
 def problem_of(document: dict[str, Any]) -> Problem:
     kind = Refused if document["code"] == "refused" else Problem
     return kind(document["status"], document["code"], document["detail"], document.get("position"))

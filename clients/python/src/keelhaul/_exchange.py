@@ -5,18 +5,20 @@ import ssl
 import threading
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
-from ._errors import Problem, problem_of
+from ._errors import Problem, verdict_of
+from ._identity import HEADER, Identity
 
 ANSWER_WITHIN = 0.75  # of our patience. A node is told so, and then silence means that it is lost.
 LONGEST_RETRY_AFTER = 60  # seconds
 LONGEST_IDLE = 30  # seconds, well short of when a node hangs up
 MAX_IDLE_CONNECTIONS = 32  # to each node
-BROKEN = (OSError, HTTPException, json.JSONDecodeError)  # no answer, or not a node's
+BROKEN = (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError)  # no answer, or not a node's
 
 
 @dataclass
@@ -30,6 +32,7 @@ class Request:
     id: str = ""  # of the message, if it is a send
     entry: bytes = b""  # that send, as a batch would hold it
     uncertain: bool = False  # an attempt may have been applied, or may yet be
+    undeniable: bool = False  # "not applied" may be untrue anyway, as when it repeats an id that is unsettled
 
 
 class Answer(NamedTuple):
@@ -50,10 +53,22 @@ class Rejected(Exception):
         self.retry_after = retry_after if status == 429 or not isinstance(failure, Problem) else 0
 
 
+class Stranger(Rejected):
+    """An answer from a node of another cluster, which has applied nothing."""
+
+    def __init__(self, problem: Problem, final: bool) -> None:
+        super().__init__(problem.status, problem, 0)
+        if not final:  # only the address is at fault
+            self.failure = HTTPException(str(problem))
+
+
 class Node:
     """One address, and the connections to it that are kept for the next request."""
 
-    def __init__(self, url: str, tls: ssl.SSLContext, token: Callable[[], str | None]) -> None:
+    def __init__(
+        self, url: str, tls: ssl.SSLContext, token: Callable[[], str | None], identity: Identity | None = None
+    ) -> None:
+        self._address, self.identity = url, identity or Identity([url])
         self.url = urlsplit(url)
         if self.url.scheme not in ("http", "https") or not self.url.hostname:
             raise ValueError(f"{url!r} is not a node's address; write it like https://10.0.0.1:7700")
@@ -68,6 +83,8 @@ class Node:
         connection, response = self.open(request, patience, answer_within or patience * ANSWER_WITHIN)
         try:
             document = json.loads(response.read())
+            if request.id and not is_ack(document):
+                raise HTTPException("got 200, and not from a Keelhaul node")
         except BaseException:
             connection.close()
             raise
@@ -81,15 +98,22 @@ class Node:
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
         if token := self._token():
             headers["Authorization"] = b"Bearer " + token.strip().encode()
+        if cluster := self.identity.cluster:
+            headers[HEADER] = cluster.encode()
         connection = self._connect(patience)
         try:
             was_uncertain, request.uncertain = request.uncertain, True
             method = "GET" if request.body is None else "POST"
             connection.request(method, self.url.path.rstrip("/") + request.path, request.body, headers)
             response = connection.getresponse()
+            self._check_cluster(response)
             if response.status == 200:
                 return connection, response
-            rejected = Rejected(response.status, _failure(response), _retry_after(response))
+            failure = _failure(response)
+            if isinstance(failure, Problem) and failure.code == "wrong_cluster":
+                rejected: Rejected = Stranger(failure, self.identity.replaced(self._address))
+            else:
+                rejected = Rejected(response.status, failure, _retry_after(response))
         except BaseException:
             connection.close()
             raise
@@ -101,6 +125,16 @@ class Node:
         with self._lock:
             while self._idle:
                 self._idle.pop().close()
+
+    def _check_cluster(self, response: HTTPResponse) -> None:
+        """Fail if another cluster has served a request that left before ours was known.
+
+        A node that is failing does not decide which is ours.
+        """
+        cluster = response.getheader(HEADER)
+        if cluster and response.status != 421 and (response.status < 500 or self.identity.cluster):
+            if not self.identity.heard(cluster):
+                raise HTTPException(f"cluster {cluster} answered, and this client is of {self.identity.cluster}")
 
     def _connect(self, patience: float) -> HTTPConnection:
         if time.monotonic() > self._last_used + LONGEST_IDLE:
@@ -126,11 +160,15 @@ class Node:
         connection.close()
 
 
+def is_ack(document: Any) -> bool:
+    return isinstance(document, dict) and document.keys() >= {"position", "token", "duplicate", "reply"}
+
+
 def _failure(response: HTTPResponse) -> Exception:
-    try:
-        return problem_of(json.loads(response.read()))
-    except (ValueError, KeyError, TypeError):
-        return HTTPException(f"got {response.status} {response.reason}, and not from a Keelhaul node")
+    with suppress(ValueError):
+        if problem := verdict_of(response.status, json.loads(response.read())):
+            return problem
+    return HTTPException(f"got {response.status} {response.reason}, and not from a Keelhaul node")
 
 
 def _retry_after(response: HTTPResponse) -> int:

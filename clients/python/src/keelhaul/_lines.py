@@ -8,6 +8,7 @@ token, program or state than the attempt that was rejected.
 
 import threading
 import time
+from collections import Counter, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
@@ -22,8 +23,9 @@ FINAL = {"refused", "id_reused"}  # these speak for every attempt with the id, a
 
 @dataclass
 class _Line:
-    lock: threading.Lock = field(default_factory=threading.Lock)
-    senders: int = 0
+    # The callers, in the order in which they came; the first has the line. A lock would let a late one barge in.
+    queue: deque[threading.Condition] = field(default_factory=deque)
+    ids: Counter[str] = field(default_factory=Counter)  # of their messages
     doubt: Request | None = None
 
 
@@ -37,8 +39,8 @@ class Lines:
         self._lines: dict[str, _Line] = {}
 
     def send(self, actor: str, request: Request, deadline: float) -> Any:
-        """Send in turn. After an error, `request.uncertain` says whether it may be applied all the same."""
-        with self._line(actor, deadline) as line:
+        """Send in turn. After an error it may be applied all the same, if it is `uncertain` or `undeniable`."""
+        with self._line(actor, deadline, request) as line:
             if doubt := line.doubt:
                 if (doubt.path, doubt.headers, doubt.body) == (request.path, request.headers, request.body):
                     request.uncertain = True  # the caller is settling it
@@ -61,30 +63,45 @@ class Lines:
     def _settle(self, line: _Line, request: Request, deadline: float) -> Any:
         try:
             ack = self._nodes.document(request, deadline)
-            request.uncertain = False
+            request.uncertain, request.undeniable = False, True  # whatever is raised from here on, it is applied
             return ack
         except Problem as problem:
             if problem.code in FINAL:
-                request.uncertain = False
+                request.uncertain = request.undeniable = False
             raise
         finally:  # on KeyboardInterrupt too
             line.doubt = request if request.uncertain else None
 
     @contextmanager
-    def _line(self, actor: str, deadline: float) -> Iterator[_Line]:
+    def _line(self, actor: str, deadline: float, request: Request | None = None) -> Iterator[_Line]:
         lock = self._locks[hash(actor) % len(self._locks)]
-        with lock:
-            line = self._lines.setdefault(actor, _Line())
-            line.senders += 1
+        turn, id = threading.Condition(lock), request.id if request else ""
         try:
-            if not line.lock.acquire(timeout=min(max(deadline - time.monotonic(), 0), threading.TIMEOUT_MAX)):
-                raise Unavailable("the time ran out behind earlier messages to this actor")
-            try:
-                yield line
-            finally:
-                line.lock.release()
+            with lock:
+                line = self._lines.setdefault(actor, _Line())
+                line.queue.append(turn)
+                line.ids[id] += 1
+                if request:
+                    doubt = line.doubt
+                    request.undeniable = line.ids[id] > 1 or doubt is not None and doubt.id == id
+                while line.queue[0] is not turn:
+                    if (left := deadline - time.monotonic()) <= 0:
+                        raise Unavailable("the time ran out behind earlier messages to this actor")
+                    turn.wait(min(left, threading.TIMEOUT_MAX))
+            yield line
         finally:
             with lock:
-                line.senders -= 1
-                if line.senders == 0 and line.doubt is None:
-                    del self._lines[actor]
+                self._leave(actor, turn, id)
+
+    def _leave(self, actor: str, turn: threading.Condition, id: str) -> None:
+        line = self._lines.get(actor)
+        if line is None or turn not in line.queue:  # it was interrupted on its way in
+            return
+        line.queue.remove(turn)
+        line.ids[id] -= 1
+        if line.ids[id] <= 0:
+            del line.ids[id]
+        if line.queue:
+            line.queue[0].notify()
+        elif line.doubt is None:
+            del self._lines[actor]

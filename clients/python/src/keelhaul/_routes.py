@@ -126,7 +126,9 @@ class Routes:
         try:
             cluster = node.fetch(Request(_STANDING), self._patience).document["id"]
             table = node.fetch(Request("/v1/cluster/routes"), self._patience).document
-            if shards := [(shard["start"], shard["host"]) for shard in table["shards"]]:
+            if not node.identity.heard(cluster):  # a proxy may have dropped the header
+                self.lost(node)
+            elif shards := [(shard["start"], shard["host"]) for shard in table["shards"]]:
                 self._adopt(cluster, table["urls"], shards)
         except Exception:  # the old table will do, and another node is asked next time
             self.lost(node)
