@@ -1,6 +1,7 @@
 import type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 import { problemOf, retryable, Unknown } from "./errors.js";
 import { sliceOf } from "./hash.js";
+import { parse, stringify } from "./json.js";
 import type { Lines, Send } from "./lines.js";
 import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
 
@@ -41,7 +42,7 @@ export class Actor<T extends ActorType = ActorType> {
     body: T["messages"][M]["body"],
     { id = crypto.randomUUID(), ...options }: SendOptions = {},
   ): Promise<Ack<T["messages"][M]["reply"]>> {
-    const encoded = JSON.stringify(body ?? {});
+    const encoded = stringify(body ?? {});
     const envelope = JSON.stringify({ type: this.type, key: this.key, message, id });
     const request: Send = {
       id,
@@ -54,7 +55,7 @@ export class Actor<T extends ActorType = ActorType> {
     try {
       return await this.lines.send(this.#path, request, this.#limit(options));
     } catch (error) {
-      throw request.uncertain ? new Unknown(id, error) : error;
+      throw request.uncertain || request.repeat ? new Unknown(id, error) : error;
     }
   }
 
@@ -97,7 +98,7 @@ export class Actor<T extends ActorType = ActorType> {
       const stream = await this.nodes.stream(request, this.#limit(options));
       for await (const { id, event, data = "" } of events(stream)) {
         if (id) from = Number(id) + 1; // the first has nothing else, and says where "now" is
-        if (event === "turn") yield JSON.parse(data);
+        if (event === "turn") yield parse(data) as Turn;
         const problem = event === "problem" && problemOf(data);
         if (problem && !retryable(problem)) throw problem;
       }

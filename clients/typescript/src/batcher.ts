@@ -6,7 +6,8 @@
 // A batch is answered only when its slowest send is. So the node gets little time for it, after which it answers the
 // rest and gives that one a 503.
 
-import { type Answer, answerWithin, type Node, type Patience, Rejected, type Request } from "./exchange.js";
+import { type Answer, answerWithin, isAck, type Node, type Patience, Rejected, type Request } from "./exchange.js";
+import { stringify } from "./json.js";
 
 const gapMs = 1;
 const maxSends = 500;
@@ -119,7 +120,7 @@ export class Batcher {
       waiters.forEach((waiter, i) => deliver(waiter, { ...answer, body: results[i]!, waitedMs }));
     } catch (error) {
       // A verdict on the whole, such as a proxy's that allows no batches, may not hold for each send.
-      const splits = error instanceof Rejected && error.status < 500 && error.status !== 429;
+      const splits = error instanceof Rejected && error.status < 500 && ![421, 429].includes(error.status);
       for (const waiter of waiters) {
         waiter.request.uncertain ||= batch.uncertain;
         if (splits) void this.#alone(waiter);
@@ -131,8 +132,8 @@ export class Batcher {
 
 function deliver({ request, resolve, reject }: Waiter, answer: Answer<Result>): void {
   const { status, ...ack } = answer.body;
-  if (status === 200) return resolve({ ...answer, body: ack });
-  const rejected = new Rejected(status, JSON.stringify(answer.body), answer.retryAfterMs);
+  if (status === 200 && isAck(ack)) return resolve({ ...answer, body: ack });
+  const rejected = new Rejected(status, stringify(answer.body), answer.retryAfterMs);
   request.uncertain ||= rejected.uncertain;
   reject(rejected);
 }

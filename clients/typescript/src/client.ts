@@ -1,6 +1,7 @@
 import { Actor } from "./actor.js";
 import type { ActorType } from "./documents.js";
 import { type Fetch, Node } from "./exchange.js";
+import { Identity } from "./identity.js";
 import { Lines } from "./lines.js";
 import { Nodes } from "./nodes.js";
 import { Routes } from "./routes.js";
@@ -36,7 +37,8 @@ export class Client {
     }
     const bases = urls.map((url) => url.replace(/\/+$/, ""));
     const currentToken = typeof token === "function" ? token : () => token;
-    const routes = new Routes(bases, (url) => new Node(url, currentToken, fetch), attemptTimeoutMs);
+    const identity = new Identity(bases);
+    const routes = new Routes(bases, (url) => new Node(url, currentToken, fetch, identity), attemptTimeoutMs);
     this.#nodes = new Nodes(routes, attemptTimeoutMs);
     this.#lines = new Lines(this.#nodes);
     this.#timeoutMs = timeoutMs;

@@ -58,7 +58,34 @@ export class Blocked extends KeelhaulError {
   }
 }
 
-/** Reads an error's body, if a node wrote it. */
+/** The status with which a node gives each code. */
+const statuses: Record<string, number> = {
+  invalid: 400,
+  unauthenticated: 401,
+  forbidden: 403,
+  not_found: 404,
+  unknown_type: 404,
+  unknown_message: 404,
+  method_not_allowed: 405,
+  id_reused: 409,
+  expired: 410,
+  too_large: 413,
+  wrong_cluster: 421,
+  refused: 422,
+  predecessor_missing: 425,
+  overloaded: 429,
+  handler_failed: 500,
+  unavailable: 503,
+  minority: 503,
+};
+
+/** Reads an error, if a node could have given it. A proxy's may have the same form, and one of our codes. */
+export function verdictOf(status: number, text: string): Problem | undefined {
+  const problem = problemOf(text);
+  return problem?.status === status && statuses[problem.code] === status ? problem : undefined;
+}
+
+/** Reads an error's body, if it has the form of a node's. */
 export function problemOf(text: string): Problem | undefined {
   try {
     const { status, code, detail, position } = JSON.parse(text);

@@ -1,6 +1,8 @@
 // One attempt at one node.
 
-import { Problem, problemOf } from "./errors.js";
+import { Problem, verdictOf } from "./errors.js";
+import { clusterHeader, type Identity } from "./identity.js";
+import { parse } from "./json.js";
 
 /** A node is told to answer in this much of our patience, and then silence means that it is lost. */
 export const answerWithin = 0.75;
@@ -15,6 +17,8 @@ export type Fetch = (
 /** A request, over all its attempts. */
 export interface Request {
   path: string;
+  /** Of the message, if it is a send. */
+  id?: string;
   body?: string;
   headers?: Record<string, string>;
   /** An attempt may have been applied, or may yet be. */
@@ -39,7 +43,7 @@ export interface Answer<T> {
 
 /** An answer other than 200, from a node or from a proxy before it. */
 export class Rejected {
-  readonly failure: Error;
+  failure: Error;
   readonly uncertain: boolean;
   readonly retryAfterMs: number;
 
@@ -48,7 +52,7 @@ export class Rejected {
     text: string,
     retryAfterMs: number,
   ) {
-    this.failure = problemOf(text) ?? new Error(`got ${status}, and not from a Keelhaul node`);
+    this.failure = verdictOf(status, text) ?? new Error(`got ${status}, and not from a Keelhaul node`);
     this.uncertain = status === 503 || !(this.failure instanceof Problem);
     // One node's 503 is no reason to keep away from the others.
     this.retryAfterMs = status === 429 || !(this.failure instanceof Problem) ? retryAfterMs : 0;
@@ -61,12 +65,15 @@ export class Node {
     readonly url: string,
     private readonly token: () => string | undefined,
     private readonly fetch: Fetch,
+    readonly identity: Identity,
   ) {}
 
   /** Makes one attempt, and reads all of its answer. */
   async document<T>(request: Request, patience: Patience): Promise<Answer<T>> {
     const answer = await this.open(request, patience);
-    return { ...answer, body: JSON.parse(await whole(answer.body)) };
+    const body = parse(await whole(answer.body));
+    if (request.id !== undefined && !isAck(body)) throw new Error("got 200, and not from a Keelhaul node");
+    return { ...answer, body: body as T };
   }
 
   /** Makes one attempt, as far as the headers of a 200. */
@@ -78,6 +85,7 @@ export class Node {
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
     const token = this.token();
     if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
+    if (this.identity.cluster) headers[clusterHeader] = this.identity.cluster;
 
     const attempt = new AbortController();
     const patiently = async <T>(step: Promise<T>): Promise<T> => {
@@ -101,6 +109,10 @@ export class Node {
     const response = await patiently(
       fetch(this.url + request.path, { method, headers, body: request.body, signal: attempt.signal }),
     );
+    if (this.#isOfAnotherCluster(response)) {
+      response.body?.cancel().catch(() => {});
+      throw new Error(`${this.url} answered for another cluster than ${this.identity.cluster}`);
+    }
 
     async function* body(): AsyncGenerator<string> {
       if (!response.body) return;
@@ -119,8 +131,26 @@ export class Node {
     if (response.status === 200) return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs };
     const rejected = new Rejected(response.status, await whole(body()), retryAfterMs);
     request.uncertain = wasUncertain || rejected.uncertain;
+    const { failure } = rejected;
+    if (failure instanceof Problem && failure.code === "wrong_cluster" && !this.identity.replaced(this.url)) {
+      rejected.failure = new Error(failure.message); // only the address is at fault
+    }
     throw rejected;
   }
+
+  /**
+   * Says whether another cluster has served a request that left before ours was known. A node that is failing does not
+   * decide which is ours.
+   */
+  #isOfAnotherCluster({ status, headers }: Response): boolean {
+    const cluster = headers.get(clusterHeader);
+    if (!cluster || status === 421 || (status >= 500 && !this.identity.cluster)) return false;
+    return !this.identity.heard(cluster);
+  }
+}
+
+export function isAck(document: unknown): boolean {
+  return typeof (document as { position?: unknown } | null)?.position === "number";
 }
 
 async function whole(chunks: AsyncIterable<string>): Promise<string> {

@@ -14,6 +14,8 @@ const longestTimerMs = 2 ** 31 - 1;
 /** The request that carries a message. */
 export interface Send extends ActorRequest {
   id: string;
+  /** An earlier call with its id was unsettled when it came, so "not applied" may be untrue even if it never left. */
+  repeat?: boolean;
 }
 
 interface Line {
@@ -27,10 +29,27 @@ interface Line {
 export class Lines {
   readonly #lines = new Map<string, Line>();
 
+  /** How many calls are under way for each message, by its actor and id. */
+  readonly #calls = new Map<string, number>();
+
   constructor(private readonly nodes: Nodes) {}
 
-  /** Sends in turn. After an error, `request.uncertain` says whether it may be applied all the same. */
-  send<T>(actor: string, request: Send, limit: Limit): Promise<T> {
+  /** Sends in turn. After an error it may be applied all the same, if it is `uncertain` or a `repeat`. */
+  async send<T>(actor: string, request: Send, limit: Limit): Promise<T> {
+    const message = `${actor} ${request.id}`;
+    const earlier = this.#calls.get(message) ?? 0;
+    request.repeat = earlier > 0 || this.#lines.get(actor)?.doubt?.id === request.id;
+    this.#calls.set(message, earlier + 1);
+    try {
+      return await this.#send<T>(actor, request, limit);
+    } finally {
+      const left = this.#calls.get(message)! - 1;
+      if (left > 0) this.#calls.set(message, left);
+      else this.#calls.delete(message);
+    }
+  }
+
+  #send<T>(actor: string, request: Send, limit: Limit): Promise<T> {
     return this.#inTurn(actor, limit, async (line) => {
       const { doubt } = line;
       if (doubt && same(doubt, request)) {
@@ -71,13 +90,15 @@ export class Lines {
   }
 
   async #settle<T>(line: Line, request: Send, limit: Limit): Promise<T> {
-    line.doubt = undefined;
     try {
-      return await this.nodes.document<T>(request, limit);
+      const ack = await this.nodes.document<T>(request, limit);
+      request.uncertain = false;
+      return ack;
     } catch (error) {
-      if (error instanceof Problem && final.includes(error.code)) request.uncertain = false;
-      if (request.uncertain) line.doubt = request;
+      if (error instanceof Problem && final.includes(error.code)) request.uncertain = request.repeat = false;
       throw error;
+    } finally {
+      line.doubt = request.uncertain ? request : undefined;
     }
   }
 }

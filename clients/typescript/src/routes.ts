@@ -126,7 +126,8 @@ export class Routes {
     try {
       const { id } = await this.#get<Standing>(node, standingPath);
       const table = await this.#get<Table>(node, "/v1/cluster/routes");
-      if (id && table.shards.length > 0) this.#adopt(id, table);
+      if (id && !node.identity.heard(id)) this.lost(node); // a proxy may have dropped the header
+      else if (id && table.shards.length > 0) this.#adopt(id, table);
     } catch {
       this.lost(node); // the old table will do, and another node is asked next time
     }

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
-import { Blocked, Client, Problem, Refused, Unavailable, Unknown } from "keelhaul";
+import { Blocked, Client, type Fetch, Problem, Refused, Unavailable, Unknown } from "keelhaul";
 
 type Step = (response: ServerResponse) => void;
 
@@ -180,6 +180,83 @@ test("requests that hang keep no others out, and one that waits in vain is not a
   while (open.length < 33) await new Promise((resolve) => setTimeout(resolve, 10));
   while (open.length > 0) reply(0);
   await Promise.all(reads);
+});
+
+test("what no node would say leaves doubt", async (t) => {
+  for (const step of [
+    problem(504, "upstream_timeout"),
+    problem(502, "refused"),
+    answer(500, `{"status": 400, "code": "invalid", "detail": ""}`),
+    answer(200, `{"queued": true}`),
+  ]) {
+    await assert.rejects((await serve(t, [step, problem(403, "forbidden")])).actor.send("m", {}), Unknown);
+    assert.equal((await (await serve(t, [step, ok])).actor.send("m", {})).position, 1);
+  }
+});
+
+test("a repeat that never leaves shares the doubt", async (t) => {
+  const { actor } = await serve(t, [lost, busy, busy]);
+  await Promise.all([
+    assert.rejects(actor.send("m", {}, { id: "a" }), Unknown),
+    assert.rejects(actor.send("m", {}, { id: "a", timeoutMs: 0 }), Unknown),
+    assert.rejects(actor.send("m", {}, { id: "b", timeoutMs: 0 }), Unavailable),
+  ]);
+  await assert.rejects(actor.send("m", {}, { id: "a", signal: AbortSignal.abort() }), Unknown);
+  await assert.rejects(actor.send("m", { spelt: "otherwise" }, { id: "a" }), Unknown);
+});
+
+test("it keeps to the cluster that first answered", async (t) => {
+  const named: unknown[] = [];
+  const script: [string, number][] = [["ours", 200], ["theirs", 200], ["theirs", 421], ["ours", 200]];
+  let skippedMs = 0;
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + skippedMs);
+  const fetch: Fetch = async (url, { headers }) => {
+    if (url.includes("/v1/cluster")) return new Response("", { status: 404 });
+    named.push(headers["Keelhaul-Cluster"]);
+    if (script.length === 0) skippedMs += 6000;
+    const [cluster, status] = script.shift() ?? ["theirs", 421];
+    const document = status === 200 ? { position: 1, reply: cluster } : { status, code: "wrong_cluster", detail: "" };
+    return Response.json(document, { status, headers: { "Keelhaul-Cluster": cluster } });
+  };
+  const actor = new Client({ urls: ["http://node"], fetch, timeoutMs: Infinity }).actor("t", "k");
+  for (let i = 0; i < 2; i++) assert.equal((await actor.send("m", {})).reply, "ours");
+  await assert.rejects(actor.send("m", {}), { name: "Problem", code: "wrong_cluster" });
+  assert.deepEqual(new Set(named.slice(1)), new Set(["ours"]));
+});
+
+/** An actor that replies with the text of the body. */
+function echo() {
+  const bodies: unknown[] = [];
+  const fetch: Fetch = async (_, { body }) => {
+    bodies.push(body);
+    return new Response(`{"position":1,"reply":${body}}`);
+  };
+  return { actor: new Client({ urls: ["http://node"], fetch }).actor("t", "k"), bodies };
+}
+
+test("a body that JSON would change is refused", async () => {
+  const { actor, bodies } = echo();
+  for (const value of [NaN, -Infinity, new Date(NaN), new Map([["a", 1]]), new Set([1]), [undefined], () => 1]) {
+    await assert.rejects(actor.send("m", { lines: [{ value }] }), /JSON cannot carry/);
+  }
+  await assert.rejects(actor.send("m", NaN), TypeError);
+  await actor.send("m", { absent: undefined, none: null, at: new Date(0), empty: {} });
+  assert.deepEqual(bodies, [`{"none":null,"at":"1970-01-01T00:00:00.000Z","empty":{}}`]);
+});
+
+test("integers beyond 2^53 are exact", async (t) => {
+  const { actor, bodies } = echo();
+  const exact = [2n ** 53n + 1n, -(2n ** 63n), 2n ** 64n - 1n];
+  const body = { exact, safe: 2 ** 53 - 1, floats: [0.12345678901234568, 1e21], text: `\\":9007199254740993,\\` };
+  assert.deepEqual((await actor.send("m", body)).reply, body);
+  assert.match(String(bodies[0]), /"exact":\[9007199254740993,-9223372036854775808,18446744073709551615]/);
+
+  const turn = `{"position":1,"body":9007199254740993}`;
+  const script = [`{"state":9007199254740993}`, `{"turns":[${turn}]}`, `event: turn\ndata: ${turn}\n\n`];
+  const { actor: reader } = await serve(t, script.map((text) => answer(200, text)));
+  assert.equal((await reader.read()).state, exact[0]);
+  for (const turns of [reader.history(), reader.watch()]) assert.equal((await turns.next()).value?.body, exact[0]);
 });
 
 test("mistakes", async () => {

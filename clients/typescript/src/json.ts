@@ -1,0 +1,53 @@
+// JSON that changes no value in silence. The built-in functions write NaN as null and a Map as {}, which a handler
+// would take for zero, and they round the integers of an int64.
+//
+// Node.js 20 has no hook for the text of a number, so a large integer passes through them as a string with a mark that
+// no data has.
+
+let randomMark: string | undefined;
+const mark = () => (randomMark ??= crypto.randomUUID());
+
+/** Writes a bigint as an integer, and throws a TypeError for what JSON cannot carry. */
+export function stringify(document: unknown): string {
+  let marked = false;
+  const text = JSON.stringify(document, function (this: Record<string, unknown>, key, value: unknown) {
+    if (typeof value === "bigint") {
+      marked = true;
+      return mark() + value;
+    }
+    if (value === undefined && key !== "" && !Array.isArray(this)) return undefined; // an optional field
+    const unfit = value === null ? invalidDate(this[key]) : unfitness(value);
+    if (unfit) throw new TypeError(`the body has ${unfit}${key && ` at "${key}"`}, which JSON cannot carry`);
+    return value;
+  });
+  return marked ? text.replace(new RegExp(`"${mark()}(-?\\d+)"`, "g"), "$1") : text;
+}
+
+function invalidDate(original: unknown): string | undefined {
+  return original instanceof Date ? "an invalid Date" : undefined;
+}
+
+/** Names a value if JSON would lose it. Its `toJSON`, if any, has been called. */
+function unfitness(value: unknown): string | undefined {
+  if (typeof value === "string" || typeof value === "boolean" || Array.isArray(value)) return undefined;
+  if (typeof value === "number" || value instanceof Number) return Number.isFinite(+value) ? undefined : String(value);
+  if (typeof value !== "object") return value === undefined ? "undefined" : `a ${typeof value}`;
+  // A Map, a Set, a Promise and their like keep their contents out of their properties.
+  const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
+  const hides = !["Object", "String", "Boolean"].includes(kind) && Object.keys(value!).length === 0;
+  return hides ? `a ${kind}` : undefined;
+}
+
+/** Reads an integer as a bigint if it is beyond `Number.MAX_SAFE_INTEGER`. */
+export function parse(text: string): unknown {
+  if (!/[:,[\s-]\d{16}/.test(text)) return JSON.parse(text); // a document is an object, so no number begins it
+  let inString = false;
+  const marked = text.replace(/\\.|"|-?\d[\d.eE+-]*/g, (token) => {
+    if (token === '"') inString = !inString;
+    const large = !inString && /^-?\d{16,}$/.test(token) && !Number.isSafeInteger(Number(token));
+    return large ? `"${mark()}${token}"` : token;
+  });
+  return JSON.parse(marked, (_, value: unknown) =>
+    typeof value === "string" && value.startsWith(mark()) ? BigInt(value.slice(mark().length)) : value,
+  );
+}
