@@ -116,7 +116,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 		return fmt.Errorf("a batch of %d sends got %d results", len(outcomes), len(document.Results))
 	}
 	for i, r := range document.Results {
-		if r.Status == http.StatusOK && r.Position > 0 {
+		if r.Status == http.StatusOK {
 			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, Reply: []byte(r.Reply)}
 		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position}); problem.Genuine(r.Status) {
 			outcomes[i].err = problem

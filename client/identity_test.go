@@ -85,7 +85,7 @@ func TestAnswerOfAProxyLeavesDoubt(t *testing.T) {
 		{504, `{"status": 504, "code": "upstream_timeout"}`},
 		{502, `{"status": 502, "code": "refused"}`},
 		{500, `{"status": 400, "code": "invalid"}`},
-		{200, `{"results": [{"status": 200}]}`},
+		{200, `{"queued": true}`},
 		{200, `{"results": [{"status": 502, "code": "refused"}]}`},
 	} {
 		inWorld(t, client.Config{}, func(w *world) {

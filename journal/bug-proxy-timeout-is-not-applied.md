@@ -7,7 +7,7 @@ Python and TypeScript raised a `Problem`, which means "not applied", and the fee
 known one under any status, so a proxy's `502 {"code": "refused"}` fooled it too. TypeScript took any 200 for an acknowledgement.
 
 **Fix.** In all three, an error is a node's only if its code is known and came with the status that a node gives that code. A 200
-must have an acknowledgement's position. Anything else, in a batch's results too, counts as no answer: it is retried, and leaves doubt.
+must have the form of an acknowledgement. Anything else, in a batch's results too, counts as no answer: it is retried, and leaves doubt.
 
 **Tests.** `TestAnswerOfAProxyLeavesDoubt`, and "what no node would say leaves doubt" in the Python and TypeScript suites.
 
