@@ -16,6 +16,7 @@ import (
 )
 
 // ReplaceByBackup backs the cluster up, wipes its nodes, and restores it in other shards.
+// That makes another cluster, and so it replaces the Client too.
 func (c *Cluster) ReplaceByBackup(store backup.Store) {
 	reach := func() *backup.Cluster { return &backup.Cluster{URLs: []string{c.Nodes[0].URL}, HTTP: c.HTTP} }
 	_, err := backup.Take(c.t.Context(), reach(), store, backup.Options{})
@@ -42,5 +43,7 @@ func (c *Cluster) ReplaceByBackup(store backup.Store) {
 	}
 	_, err = backup.Restore(c.t.Context(), store, backup.Target{Cluster: reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found}, backup.Options{})
 	c.Must(err)
+	c.Client.Close()
+	c.connect()
 	time.Sleep(10 * time.Second)
 }

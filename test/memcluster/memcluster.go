@@ -68,9 +68,7 @@ func Run(t *testing.T, types []actor.Definition, story func(*testing.T, *Cluster
 			DialContext:       func(ctx context.Context, _, addr string) (net.Conn, error) { return dial(ctx, addr) },
 			DisableKeepAlives: true,
 		}}
-		var err error
-		c.Client, err = client.New(client.Config{URLs: []string{"http://10.0.0.1:80"}, Types: types, Dial: dial})
-		c.Must(err)
+		c.connect()
 		defer func() {
 			c.Client.Close()
 			for _, n := range c.Nodes {
@@ -80,6 +78,13 @@ func Run(t *testing.T, types []actor.Definition, story func(*testing.T, *Cluster
 		}()
 		story(t, c)
 	})
+}
+
+// connect makes the cluster's Client.
+func (c *Cluster) connect() {
+	var err error
+	c.Client, err = client.New(client.Config{URLs: []string{"http://10.0.0.1:80"}, Types: c.types, Dial: c.Net.Host("10.0.1.1").Dial})
+	c.Must(err)
 }
 
 // Add returns another node, which is not started.
