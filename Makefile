@@ -59,6 +59,10 @@ audit: build ## Check the documents' promises from the outside; needs root, nft,
 	cd clients/typescript && npm install --no-audit --no-fund
 	bin/audit $(if $(JOBS),-jobs $(JOBS)) $(if $(SEED),-seed $(SEED)) $(PLANS)
 
+.PHONY: promises
+promises: ## Check docs/promises.md on real nodes under faults; needs root, nft, strace and Python, and most of an hour
+	@JOBS=$(JOBS) test/record/all.sh $(RUNS)
+
 SEEDS ?= 1-200 failed
 sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=417 to replay one
 	go run ./test/sim/sweep $(if $(JOBS),-jobs $(JOBS)) $(SEEDS)
