@@ -73,3 +73,11 @@ func TestVersionAndCompletion(t *testing.T) {
 	expect(t, "completion bash", exitOK, "__start_keelhaul")
 	expect(t, "__complete token add keys a --role s", exitOK, "send")
 }
+
+// As from --type "$TYPE", with that variable unset.
+func TestAnEmptyTypeGrantsNothing(t *testing.T) {
+	dir := t.TempDir()
+	expect(t, "keys new "+dir, exitOK, "")
+	expect(t, "token add "+dir+" all --role send --type=", exitUsage, "--type is empty")
+	expect(t, "token add "+dir+" all --role send --type=shipment,", exitFailed, "cannot be empty")
+}

@@ -37,7 +37,10 @@ func (c *cli) addTokenCommand() *cobra.Command {
 		Short:   "Make a token and print it, this once",
 		Example: "  keelhaul token add keys carrier --role send --type shipment > carrier.token",
 		Args:    cobra.ExactArgs(2),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if cmd.Flags().Changed("type") && len(types) == 0 {
+				return usagef("--type is empty; name an actor type, or leave the flag out to grant all")
+			}
 			grant := api.Grant{Name: args[1], Types: types}
 			for _, role := range roles {
 				grant.Roles = append(grant.Roles, api.Role(role))

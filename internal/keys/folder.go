@@ -23,6 +23,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -129,5 +130,28 @@ func (f Folder) write(file string, data []byte, mode fs.FileMode) error {
 	if err := errors.Join(err, temp.Chmod(mode), temp.Sync(), temp.Close()); err != nil {
 		return err
 	}
-	return os.Rename(temp.Name(), f.Path(file))
+	if err := os.Rename(temp.Name(), f.Path(file)); err != nil {
+		return err
+	}
+	folder, err := os.Open(string(f))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close()) // or a power cut could undo a revocation
+}
+
+// lock waits until nobody else is changing the folder. Whoever reads a file in order to replace it must hold it.
+func (f Folder) lock() (unlock func(), err error) {
+	folder, err := os.Open(string(f))
+	if err != nil {
+		return nil, err
+	}
+	for err = syscall.EINTR; err == syscall.EINTR; {
+		err = syscall.Flock(int(folder.Fd()), syscall.LOCK_EX)
+	}
+	if err != nil {
+		folder.Close()
+		return nil, fmt.Errorf("cannot lock %s; keep the folder on a local disk: %w", f, err)
+	}
+	return func() { folder.Close() }, nil
 }

@@ -68,6 +68,11 @@ const (
 
 // Rotate takes the next step towards new keys, and returns it.
 func (f Folder) Rotate() (Step, error) {
+	unlock, err := f.lock()
+	if err != nil {
+		return 0, err
+	}
+	defer unlock()
 	text, err := os.ReadFile(f.Path(ClusterFile))
 	if err != nil {
 		return 0, err

@@ -73,6 +73,14 @@ func (f Folder) Tokens() ([]Token, error) {
 
 // AddToken makes a token and returns it. A zero expires means never.
 func (f Folder) AddToken(grant api.Grant, expires time.Time) (string, error) {
+	if grant.Types != nil && len(grant.Types) == 0 || slices.ContainsFunc(grant.Types, func(t string) bool { return strings.TrimSpace(t) == "" }) {
+		return "", errors.New("a token's type cannot be empty; name each that it may reach, or give none at all for every type")
+	}
+	unlock, err := f.lock()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
 	tokens, err := f.Tokens()
 	if err != nil {
 		return "", err
@@ -91,6 +99,11 @@ func (f Folder) AddToken(grant api.Grant, expires time.Time) (string, error) {
 
 // RevokeToken removes a token.
 func (f Folder) RevokeToken(name string) error {
+	unlock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	tokens, err := f.Tokens()
 	if err != nil {
 		return err
