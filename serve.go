@@ -58,7 +58,7 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.StringVar(&n.Machine, "machine", "", "the machine, so that replicas are kept apart (default: the host name)")
 	flags.StringVar(&n.Zone, "zone", "", "the zone, so that replicas are kept apart")
 	flags.StringVar(&n.Keys, "keys", "", "the `folder` with the cluster.key and tokens.json from 'keelhaul keys new'")
-	flags.StringSliceVar(&n.APIHosts, "api-hosts", nil, "more `names` for the API's certificate, such as a load balancer's")
+	flags.StringSliceVar(&n.APIHosts, "api-hosts", nil, "more `names` for the API's certificate, or for browsers without keys, such as a load balancer's")
 	flags.BoolVar(&n.Insecure, "insecure", false, "run without TLS and without authentication")
 	flags.Var((*byteSize)(&n.Memory), "memory", "the budget for caches and queues; the default follows the machine")
 	flags.DurationVar(&n.RepairAfter, "repair-after", directory.DefaultRepairAfter, "how long a node stays dead before its replicas are rebuilt elsewhere")

@@ -49,9 +49,12 @@ var (
 // before any other verdict, so a request without a good token learns nothing and
 // claims no memory.
 func (g *Gateway) authorize(x *exchange, a audience) *api.Error {
+	x.gateway, x.audience = g, a
 	if g.Keys == nil {
-		x.grant = everything
-		return nil
+		if x.grant = everything; a == anyone {
+			return nil
+		}
+		return g.checkBrowser(x.r)
 	}
 	if x.grant = g.Keys.Grant(api.Bearer(x.r)); x.grant == nil && x.unread {
 		_ = http.NewResponseController(x.w).SetReadDeadline(time.Now().Add(strangerPatience))
@@ -77,6 +80,14 @@ func (g *Gateway) authorize(x *exchange, a audience) *api.Error {
 		return x.needRole(api.RoleRead)
 	}
 	return x.needRole(api.RoleAdmin)
+}
+
+// reauthorize is for a request that has waited: its token may have been revoked or narrowed since it began.
+func (x *exchange) reauthorize() *api.Error {
+	if x.gateway.Keys == nil {
+		return nil
+	}
+	return x.gateway.authorize(x, x.audience)
 }
 
 func (x *exchange) needRole(r api.Role) *api.Error {

@@ -12,13 +12,18 @@ const (
 	defaultBudget = 256 << 20
 	requestCost   = 8 << 10 // a goroutine's stack and the parsed request, with a small response
 	sendCost      = 1 << 10 // a send's bookkeeping, here and on its way to the host
+	// Reports, such as the metrics and the cluster's status, have a budget of their own, of one part
+	// in so many. So neither they nor sends can crowd the other out.
+	reportsPart = 8
 )
 
 // account is what one token has of the budget. Its bulk counts apart, so that its own
 // batches and slow readers leave room for its small requests.
 type account struct {
 	small, bulk admission.Holder
+	reports     admission.Holder
 	refused     admission.LastRefusal
+	gathering   sync.Mutex // its scrapes take turns, since each needs about a MiB until it is encoded
 }
 
 // footprint is the memory of one request. Nothing waits for it: a queue in front of an
@@ -27,14 +32,16 @@ type footprint struct {
 	queue *admission.Queue // is told of refusals
 	small admission.Claim
 
-	mu   sync.Mutex // answers arrive on other goroutines, and perhaps too late
-	bulk admission.Claim
-	over bool
+	mu     sync.Mutex // answers arrive on other goroutines, and perhaps too late
+	bulk   admission.Claim
+	report admission.Claim // empty; takes bulk's place in holdReport
+	over   bool
 }
 
 func (g *Gateway) openFootprint(x *exchange) {
 	a := g.accounts.Of(x.caller.Token)
 	x.memory.queue, x.memory.small, x.memory.bulk = g.Queue, g.Memory.Claim(&a.small), g.Memory.Claim(&a.bulk)
+	x.memory.report = g.reports.Claim(&a.reports)
 }
 
 // grow claims n bytes for the request itself.
@@ -52,6 +59,17 @@ func (f *footprint) growBulk(n int) *api.Error {
 
 // hasRoom claims an answer's bytes as it arrives.
 func (f *footprint) hasRoom(n int) bool { return n <= smallResponse || f.growBulk(n) == nil }
+
+// holdReport claims room for an answer of n bytes, unless that was claimed as its parts arrived.
+func (f *footprint) holdReport(n int) *api.Error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n <= smallResponse || f.bulk.Bytes() > 0 {
+		return nil
+	}
+	f.bulk = f.report
+	return f.judge(f.bulk.Grow(n))
+}
 
 // setBulk says what is in use now.
 func (f *footprint) setBulk(n int) {

@@ -2,9 +2,8 @@ package gateway
 
 import (
 	"context"
-	"net/http"
+	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 )
@@ -28,8 +27,9 @@ func (g *Gateway) vitals(x *exchange) error {
 // consoleFile serves one of the console's files. Anyone may ask, so it bypasses
 // the budget, which strangers must not be able to use up.
 func consoleFile(f console.File) func(*exchange) error {
+	read := sync.OnceValues(f.Read)
 	return func(x *exchange) error {
-		body, err := f.Read()
+		body, err := read()
 		if err != nil {
 			return err
 		}
@@ -37,8 +37,7 @@ func consoleFile(f console.File) func(*exchange) error {
 		header.Set("Content-Security-Policy", console.Policy)
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-cache")
-		x.memory.bulk = admission.Claim{}
-		x.write(http.StatusOK, []string{f.ContentType}, body)
+		x.writeShared([]string{f.ContentType}, body)
 		return nil
 	}
 }

@@ -34,6 +34,9 @@ type exchange struct {
 	timing
 	memory footprint
 	grant  *api.Grant // nil without a good token
+	// What it was authorized by, for a request that lasts.
+	gateway  *Gateway
+	audience audience
 
 	caller   api.Caller
 	demand   *demand
@@ -95,6 +98,9 @@ func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 		switch {
 		case err == io.EOF && len(body) <= limit:
 			x.unread = false
+			if err := x.reauthorize(); err != nil { // a body may take minutes
+				return nil, err
+			}
 			return body, nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			x.w.Header().Set("Connection", "close")
@@ -169,6 +175,12 @@ func (x *exchange) write(status int, contentType []string, body ...[]byte) {
 	}
 }
 
+// writeShared answers with bytes that all requests share, and that therefore cost none of them anything.
+func (x *exchange) writeShared(contentType []string, body []byte) {
+	x.memory.bulk = admission.Claim{}
+	x.write(http.StatusOK, contentType, body)
+}
+
 // parts builds a body. It copies what is small, and refers to what is large.
 type parts struct {
 	done [][]byte
@@ -200,6 +212,11 @@ func (x *exchange) respond(document any) error {
 	body, err := api.Encode(document)
 	if err != nil {
 		return err
+	}
+	if x.r.Method != http.MethodPost { // whose work is done, and cannot be refused any more
+		if err := x.memory.holdReport(len(body)); err != nil {
+			return err
+		}
 	}
 	x.write(http.StatusOK, typeJSON, body)
 	return nil

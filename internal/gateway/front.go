@@ -32,10 +32,10 @@ type Front struct {
 	set     chan struct{} // closed by the next Set
 }
 
-// NewFront returns a front with no gateway behind it. The types and keys are those
+// NewFront returns a front with no gateway behind it. The types, keys and hosts are those
 // that its gateways will have.
-func NewFront(types app.Registry, keys Keys) *Front {
-	door := New(Config{Env: env.Env{Metrics: prometheus.NewRegistry()}, Types: types, Keys: keys})
+func NewFront(types app.Registry, keys Keys, hosts ...string) *Front {
+	door := New(Config{Env: env.Env{Metrics: prometheus.NewRegistry()}, Types: types, Keys: keys, Hosts: hosts})
 	return &Front{door: door, set: make(chan struct{})}
 }
 

@@ -61,6 +61,8 @@ type Config struct {
 	Backups  Backups
 	// Keys is nil if the node is insecure, and then anyone may do anything.
 	Keys Keys
+	// Hosts are the names by which a browser may call a node without keys.
+	Hosts []string
 	// Memory is for requests in flight and their answers; 256 MiB if nil.
 	Memory *admission.Budget
 	// Watchers is how many there may be, each with its connection; 1,024 if zero.
@@ -74,8 +76,9 @@ type Config struct {
 type Gateway struct {
 	Config
 	accounts admission.Accounts[string, account] // by token
-	watchers atomic.Int64
-	id       atomic.Pointer[[]string] // see clusterID
+	id       atomic.Pointer[[]string]            // see clusterID
+	reports  *admission.Budget
+	watchers watchers
 	demand   demand
 	metrics  *metrics
 	routes   routes
@@ -85,8 +88,8 @@ type Gateway struct {
 // [http.ServeMux] between them would redirect the paths of keys such as "..".
 func New(c Config) *Gateway {
 	c.Memory, c.Watchers = cmp.Or(c.Memory, admission.NewBudget(defaultBudget)), cmp.Or(c.Watchers, 1024)
-	g := &Gateway{Config: c}
-	g.metrics = newMetrics(c.Env.Metrics, c.Memory)
+	g := &Gateway{Config: c, reports: admission.NewBudget(c.Memory.Limit() / reportsPart)}
+	g.metrics = newMetrics(c.Env.Metrics, c.Memory, g.reports)
 	g.routes = g.newRoutes()
 	return g
 }

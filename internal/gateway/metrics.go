@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"bytes"
+	"cmp"
+	"maps"
 	"net/http"
 	"strconv"
 	"time"
@@ -23,7 +26,7 @@ type metrics struct {
 	exporter           http.Handler
 }
 
-func newMetrics(registry *prometheus.Registry, b *admission.Budget) *metrics {
+func newMetrics(registry *prometheus.Registry, requests, reports *admission.Budget) *metrics {
 	prefixed := prometheus.WrapRegistererWithPrefix("keelhaul_", registry)
 	prefixed.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 
@@ -31,7 +34,7 @@ func newMetrics(registry *prometheus.Registry, b *admission.Budget) *metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keelhaul_http_in_flight_bytes",
 		Help: "Memory claimed by requests in flight. Requests are shed when it reaches the budget.",
-	}, func() float64 { return float64(b.Used()) })
+	}, func() float64 { return float64(requests.Used() + reports.Used()) })
 	m := &metrics{
 		requests: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "keelhaul_http_requests_total",
@@ -56,12 +59,35 @@ func newMetrics(registry *prometheus.Registry, b *admission.Budget) *metrics {
 	return m
 }
 
-// serve serves GET /metrics.
-func (m *metrics) serve(x *exchange) error {
-	x.status = http.StatusOK
-	m.exporter.ServeHTTP(x.w, x.r)
+// scrape serves GET /metrics. The answer is made first, so that a slow reader holds only its bytes.
+func (g *Gateway) scrape(x *exchange) error {
+	page := g.gather(x)
+	if err := x.memory.holdReport(page.Len()); err != nil {
+		return err
+	}
+	maps.Copy(x.w.Header(), page.header)
+	x.write(cmp.Or(page.status, http.StatusOK), page.header["Content-Type"], bytes.Clone(page.Bytes()))
 	return nil
 }
+
+func (g *Gateway) gather(x *exchange) *recording {
+	turn := &g.accounts.Of(x.caller.Token).gathering
+	turn.Lock()
+	defer turn.Unlock()
+	page := &recording{header: http.Header{}}
+	g.metrics.exporter.ServeHTTP(page, x.r)
+	return page
+}
+
+// recording is a response in memory.
+type recording struct {
+	bytes.Buffer
+	header http.Header
+	status int
+}
+
+func (r *recording) Header() http.Header    { return r.header }
+func (r *recording) WriteHeader(status int) { r.status = status }
 
 func (m *metrics) countSends(results ...api.Result) {
 	applied := 0

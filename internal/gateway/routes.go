@@ -68,7 +68,7 @@ func (g *Gateway) newRoutes() routes {
 			"/v1/refused":         get("refused", g.listStuck(true)).to(readers),
 			"/healthz":            get("healthz", healthz).to(anyone),
 			"/readyz":             get("readyz", g.readyz).to(anyone),
-			"/metrics":            get("metrics", g.metrics.serve).to(readers),
+			"/metrics":            get("metrics", g.scrape).to(readers),
 			"/openapi.json":       get("openapi", describe(g.Types)).to(anyToken),
 			"/v1/keys":            get("keys", g.keys),
 		},
@@ -157,7 +157,7 @@ func describe(types app.Registry) func(*exchange) error {
 	return func(x *exchange) error {
 		body, err := document()
 		if err == nil {
-			x.write(http.StatusOK, typeJSON, body)
+			x.writeShared(typeJSON, body)
 		}
 		return err
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"maps"
 	"net/http"
 	"slices"
@@ -121,8 +122,14 @@ func normalize(body []byte) ([]byte, *api.Error) {
 	if api.TooDeep(value) {
 		return nil, invalid("the body nests more than %d levels deep", api.MaxBodyDepth)
 	}
+	if cap(value) > len(value)+len(value)/8+slack {
+		return bytes.Clone(value), nil // a body is charged by its length, here and at its host
+	}
 	return value, nil
 }
+
+// slack is the unused room behind a body that the cost of its send covers.
+const slack = 256
 
 func notJSON(what string, err error) *api.Error {
 	return invalid("%s is not valid JSON: %.200s", what, strings.TrimPrefix(err.Error(), "jsontext: "))

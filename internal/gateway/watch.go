@@ -51,10 +51,14 @@ func (g *Gateway) watch(x *exchange) error {
 		return bad
 	}
 	// Watchers stay, so they are counted among the connections, where they keep no send out.
-	defer g.watchers.Add(-1)
-	if g.watchers.Add(1) > int64(g.Watchers) {
+	ctx, end := context.WithCancel(x.r.Context())
+	defer end()
+	leave, ok := g.watchers.enter(x.caller.Token, g.Watchers, end)
+	if !ok {
 		return api.Errorf(api.CodeOverloaded, "this node has too many watchers; try another, or give it more --memory")
 	}
+	defer leave()
+	x.r = x.r.WithContext(ctx)
 	w := &watcher{
 		Gateway: g, x: x, silence: min(max(x.work.Sub(x.start), minSilence), maxSilence),
 		next: next, limit: maxWatchPage,
@@ -130,8 +134,8 @@ func (w *watcher) stream(turns []api.Turn) {
 
 // await returns the next turns, or none if the actor has been quiet for a while.
 func (w *watcher) await() ([]api.Turn, error) {
-	if err := w.authorize(w.x, typeReaders); err != nil {
-		return nil, err // the token has been revoked or narrowed since the stream began
+	if err := w.x.reauthorize(); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(w.x.readContext(), w.silence)
 	defer cancel()
@@ -152,6 +156,9 @@ func (w *watcher) fetch(ctx context.Context) ([]api.Turn, error) {
 	}
 	page, err := w.Actors.History(ctx, w.x.actor, w.next, w.limit)
 	if err != nil {
+		return nil, err
+	}
+	if err := w.x.reauthorize(); err != nil { // after all waiting, so that it sees no turn that came after its revocation
 		return nil, err
 	}
 	turns, oldest := page.Turns, w.reached+1

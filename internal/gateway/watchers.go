@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"container/list"
+	"context"
+	"sync"
+)
+
+// watchers shares a node's places for watchers among tokens. One token may use them all, but
+// then loses its newest to any token that has fewer. That watcher resumes on another node.
+type watchers struct {
+	mu      sync.Mutex
+	taken   int
+	byToken map[string]*list.List // of context.CancelFunc, oldest first
+}
+
+// enter takes one of so many places, unless there is none. end is called if it is taken away again.
+func (ws *watchers) enter(token string, places int, end context.CancelFunc) (leave func(), ok bool) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.byToken == nil {
+		ws.byToken = map[string]*list.List{}
+	}
+	own := ws.byToken[token]
+	if own == nil {
+		own = list.New()
+		ws.byToken[token] = own
+	}
+	if ws.taken >= places {
+		most := own
+		for _, other := range ws.byToken {
+			if other.Len() > most.Len() {
+				most = other
+			}
+		}
+		if most.Len() <= own.Len()+1 {
+			return nil, false
+		}
+		most.Back().Value.(context.CancelFunc)()
+		ws.vacate(most, most.Back())
+	}
+	place := own.PushBack(end)
+	ws.taken++
+	return func() {
+		ws.mu.Lock()
+		defer ws.mu.Unlock()
+		ws.vacate(own, place)
+	}, true
+}
+
+// vacate may be repeated.
+func (ws *watchers) vacate(held *list.List, place *list.Element) {
+	ws.taken -= held.Len()
+	held.Remove(place)
+	ws.taken += held.Len()
+}
