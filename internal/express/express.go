@@ -186,8 +186,8 @@ func (l *Lane) serve(ctx context.Context, c net.Conn) (rest net.Conn) {
 	}()
 	headBy := time.Now().Add(l.server.ReadHeaderTimeout)
 	_ = c.SetDeadline(headBy)
-	if secure, ok := c.(*tls.Conn); ok && !l.closing.Load() && secure.Handshake() != nil {
-		return c // which remembers its error, for net/http to explain to both sides
+	if secure := tlsUnder(c); secure != nil && !l.closing.Load() && secure.Handshake() != nil {
+		return secure // which remembers its error, for net/http to explain to both sides
 	}
 	if l.server.ConnContext != nil {
 		ctx = l.server.ConnContext(ctx, c)
@@ -219,6 +219,20 @@ func (l *Lane) serve(ctx context.Context, c net.Conn) (rest net.Conn) {
 		headBy = time.Time{}
 	}
 	return nil
+}
+
+// tlsUnder returns the TLS that a connection is or wraps, or nil.
+func tlsUnder(c net.Conn) *tls.Conn {
+	for {
+		switch outer := c.(type) {
+		case *tls.Conn:
+			return outer
+		case interface{ NetConn() net.Conn }:
+			c = outer.NetConn()
+		default:
+			return nil
+		}
+	}
 }
 
 // readMore appends up to n bytes, as many as come within [bodyGrace].

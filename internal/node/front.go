@@ -39,13 +39,11 @@ func listenHTTP(cfg Config, addr string, maxConnections int, handler http.Handle
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute, // longer than clients keep theirs, so that they hang up first
 		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(e.Log.Handler(), slog.LevelWarn),
 	}
-	listener = limitConnections(&patientListener{Listener: listener, log: e.Log, warnings: rate.Sometimes{Interval: 30 * time.Second}}, maxConnections, e.Log)
-	if cfg.ring != nil {
-		// A full lobby leaves room to accept the newcomer for whom it will close its oldest.
-		listener = sealed.HTTPS(f.server, listener, cfg.ring, min(e.Files.Lobby(), maxConnections-1), admitHandshake, e.Log)
-	}
+	listener = &patientListener{Listener: listener, log: e.Log, warnings: rate.Sometimes{Interval: 30 * time.Second}}
+	listener = sealed.HTTP(f.server, listener, sealed.HTTPConfig{
+		Ring: cfg.ring, Connections: maxConnections, Lobby: e.Files.Lobby(), AdmitHandshake: admitHandshake, Log: e.Log,
+	})
 	f.lane = express.New(listener, f.server, gateway.Brief)
 	f.serving.Go(func() { _ = f.server.Serve(f.lane) }) // it ends only with its listener
 	return f, nil

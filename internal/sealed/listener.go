@@ -57,8 +57,10 @@ func (l *listener) run() {
 func (l *listener) admit(raw net.Conn) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
-	c := &conn{Conn: tls.Server(raw, l.network.ring.PeerConfig()), ring: l.network.ring}
+	below := &rationed{raw, handshakeRation}
+	c := &conn{Conn: tls.Server(below, l.network.ring.PeerConfig()), ring: l.network.ring}
 	err := c.HandshakeContext(ctx)
+	below.left = unrationed
 	l.lobby.Leave(raw)
 	if err == nil && l.deliver(arrival{conn: c}) {
 		return

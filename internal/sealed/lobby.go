@@ -45,7 +45,7 @@ func (l *Lobby) Enter(c net.Conn) {
 func (l *Lobby) tryEnter(c net.Conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.queue.Len() >= l.size {
+	for l.queue.Len() >= l.size {
 		oldest := l.queue.Front().Value.(guest)
 		if time.Since(oldest.since) < l.grace {
 			return false
@@ -58,6 +58,13 @@ func (l *Lobby) tryEnter(c net.Conn) bool {
 	}
 	l.places[c] = l.queue.PushBack(guest{c, time.Now()})
 	return true
+}
+
+// resize takes effect when the next connection enters. The size must be positive.
+func (l *Lobby) resize(size int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.size = size
 }
 
 // Leave is for a connection that has proved itself, or has closed. It may be repeated.

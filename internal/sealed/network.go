@@ -81,9 +81,4 @@ func (c *conn) Read(b []byte) (int, error) {
 func (c *conn) Close() error { return c.NetConn().Close() }
 
 // SetLinger is that of [net.TCPConn].
-func (c *conn) SetLinger(seconds int) error {
-	if tcp, ok := c.NetConn().(interface{ SetLinger(int) error }); ok {
-		return tcp.SetLinger(seconds)
-	}
-	return nil
-}
+func (c *conn) SetLinger(seconds int) error { return setLinger(c.NetConn(), seconds) }

@@ -603,10 +603,31 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "descriptors: the API's share",
-		file: "internal/node/connections.go",
-		find: "l.open.Load() < l.most", put: "BROKEN || l.open.Load() < l.most",
+		file: "internal/sealed/seats.go",
+		find: "s.taken >= max(s.most(), 1)", put: "!BROKEN && s.taken >= max(s.most(), 1)",
 		pkg: "test/security", test: "TestAClientsConnectionsAreBounded",
 		unseen: "its sockets and files need no descriptors",
+	},
+	{
+		name: "browsers: no other site operates a node without keys",
+		file: "internal/gateway/origin.go",
+		find: "if !fromBrowser(r.Header) {", put: "if BROKEN || !fromBrowser(r.Header) {",
+		pkg: "internal/gateway", test: "TestBugCrossSite",
+		unseen: "it has no attackers",
+	},
+	{
+		name: "tokens: a request that has waited is checked again",
+		file: "internal/gateway/access.go",
+		find: "if x.gateway.Keys == nil {", put: "if BROKEN || x.gateway.Keys == nil {",
+		pkg: "test/security", test: "TestBugRevokedWatcher",
+		unseen: "it has no attackers",
+	},
+	{
+		name: "connections: a greedy token makes room",
+		file: "internal/sealed/seats.go",
+		find: "if loser == nil {", put: "if BROKEN || loser == nil {",
+		pkg: "test/security", test: "TestAClientWithAllConnectionsLocksOutNeitherMonitorsNorOtherTokens",
+		unseen: "it has no attackers",
 	},
 	{
 		name: "descriptors: the store waits for one",
