@@ -60,7 +60,9 @@ func rumourOf(name string) []byte {
 	text := func(s string) string { return string(binary.BigEndian.AppendUint16([]byte{0xda}, uint16(len(s)))) + s }
 	profile, _ := (&membershippb.Profile{Name: name, Addr: strangerIP + gossipPort, Machine: name, Version: 1}).MarshalVT()
 	versions := []byte{memberlist.ProtocolVersionMin, memberlist.ProtocolVersionMax, memberlist.ProtocolVersionMax, 0, 0, 0}
-	const label, alive, mapOfSix = "\xf4\x08keelhaul", "\x04", "\x86"
+	const alive, mapOfSix = "\x04", "\x86"
+	stem := "keelhaul" + strconv.Itoa(transport.WireVersion)
+	label := string([]byte{0xf4, byte(len(stem))}) + stem
 	return []byte(label + alive + mapOfSix +
 		text("Incarnation") + "\x01" + text("Node") + text(ident.Node(0x66).String()+".1") +
 		text("Addr") + text(string(net.ParseIP(strangerIP).To4())) + text("Port") + "\xcd\x1c\xe8" +
