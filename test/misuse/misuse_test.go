@@ -36,6 +36,7 @@ type ring struct {
 	// Next, if set, is when to ring again, and after that each second. Beats that are
 	// in the past are not skipped.
 	Next time.Time
+	Pad  string `json:",omitempty"` // makes the body large
 }
 
 func (m ring) Apply(t *actor.Turn[alarm]) error {

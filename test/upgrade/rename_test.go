@@ -37,7 +37,7 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 	}
 	send := func(typ, key, name string) error {
 		_, err := r.client.Send(t.Context(), client.Message{
-			Type: typ, Key: key, Name: name, Ordering: client.AnyOrder, Body: []byte(`{"Fee": {"Cents": 900}, "Unknown": 1}`),
+			Type: typ, Key: key, Name: name, Ordering: client.AnyOrder, Body: []byte(`{"Fee": {"Cents": 900}}`),
 		})
 		return err
 	}

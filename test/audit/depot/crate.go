@@ -35,6 +35,8 @@ type Pack struct {
 	Note []byte `json:"note"`
 	Size int    `json:"size"`
 	Rant int    `json:"rant"`
+	// Digest is for whoever checks the history. The crate does not look at it.
+	Digest string `json:"digest,omitempty"`
 }
 
 // Packed is the reply to a Pack.
