@@ -34,7 +34,7 @@ type Service[Q, R any] string
 func Call[S, Q, R any](t *Turn[S], service Service[Q, R], request Q, then Sequel[S, R]) {
 	if err := checkName(string(service)); err != nil {
 		t.failure = fmt.Errorf("service %.70q: %w", service, err)
-	} else if body, ok := t.marshal(&request); ok {
+	} else if body, ok := t.marshal(&request, nil); ok {
 		t.await(app.NewExchange(t.rand), t.now, &app.Call{Service: string(service), Request: body}, then)
 	}
 }

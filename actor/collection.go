@@ -78,7 +78,11 @@ func (c Collection[S, K, V]) Get(t *Turn[S], key K) (value V, found bool) {
 // Put stores a value under a key. If the key is not valid, or the value is over
 // [MaxValueBytes], the turn's own message is refused.
 func (c Collection[S, K, V]) Put(t *Turn[S], key K, value V) {
-	data, err := schema.Encode(&value)
+	var earlier conversions
+	if held := t.collections[string(c)]; held != nil {
+		earlier = held.conversions
+	}
+	data, err := earlier.encode(&value)
 	switch {
 	case err != nil:
 		t.failure = fmt.Errorf("cannot encode a value of the collection %q: %w", string(c), err)

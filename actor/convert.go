@@ -28,11 +28,13 @@ type Conversion struct {
 // a message, to [OnAnswer] for a sequel or its reply, to [Holds] for a collection's
 // values, and to [Service.Provide] for a request. Old is the type as it was.
 //
-// These are stored without a version. So each is read as New if that loses nothing, and
-// otherwise as the first Old that loses nothing. The JSON must tell the two apart:
-// whenever a field's meaning changes, give it a new name.
+// These are stored without a version, so the JSON must tell the two apart: whenever a field's
+// meaning changes, give it a new name. A value is read as the type that loses nothing of it. If
+// both do, as when that field was left out, it is read as the one that would have written just
+// these fields. If both would, they must come to the same New, or the turn fails. To rule that
+// out, do not tag the new field omitempty or omitzero.
 //
-// A client's body is read as an Old if that knows more of its fields than New does.
+// A client's body is read in the same way.
 func Convert[Old, New any](convert func(Old) (New, error)) Conversion {
 	return Conversion{reflect.TypeFor[Old](), reflect.TypeFor[New](), func(old, into any) (err error) {
 		*into.(*New), err = convert(*old.(*Old))
@@ -64,45 +66,102 @@ func (cs conversions) check(read ...reflect.Type) error {
 
 // decode reads a stored value. For errors, what names it and where names the function that takes its conversions.
 func (cs conversions) decode(data []byte, into any, what, where string) error {
-	err := schema.Decode(data, into)
-	if err == nil {
-		return nil
-	}
 	t := reflect.TypeOf(into).Elem()
-	for _, c := range cs {
-		if old := reflect.New(c.from).Interface(); c.to == t && schema.Decode(data, old) == nil {
-			if err := c.apply(old, into); err != nil {
-				return fmt.Errorf("cannot convert %s from %v to %v: %w", what, c.from, t, err)
-			}
-			return nil
-		}
+	switch fits, err := cs.read(data, into, false); {
+	case err == nil:
+		return nil
+	case fits:
+		return fmt.Errorf("cannot convert %s to %v: %w", what, t, err)
+	default:
+		return fmt.Errorf("cannot read %s as %v; if the type has changed, keep the old one and give %s an actor.Convert(func(Old) (%s, error)), %s: %w",
+			what, t, where, t.Name(), orDrop, perhapsNewer(err))
 	}
-	return fmt.Errorf("cannot read %s as %v; if the type has changed, keep the old one and give %s an actor.Convert(func(Old) (%s, error)), %s: %w",
-		what, t, where, t.Name(), orDrop, perhapsNewer(err))
 }
 
-// decodeRequest reads a client's body, as whichever type ignores the fewest of its fields.
-func (cs conversions) decodeRequest(body []byte, into any) error {
-	err := schema.DecodeRequest(body, into)
-	if len(cs) == 0 {
-		return err
+// reading is one of the types that some JSON fits.
+type reading struct {
+	value      any         // a pointer
+	conversion *Conversion // nil for the present type
+	gaps       schema.Gaps
+}
+
+// read decodes JSON as the type that it was written from, and converts it. It never guesses:
+// where several may have written it, they must agree. If no type fits, the error is the present one's.
+func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, err error) {
+	t := reflect.TypeOf(into).Elem()
+	if !slices.ContainsFunc(cs, func(c Conversion) bool { return c.to == t }) {
+		if fromClient {
+			return false, schema.DecodeRequest(data, into)
+		}
+		return false, schema.Decode(data, into)
 	}
-	fewest := schema.CountUnknown(body, reflect.TypeOf(into).Elem())
-	var convert func() error
-	for _, c := range cs {
-		unknown := schema.CountUnknown(body, c.from)
-		if unknown > fewest || unknown == fewest && err == nil {
+
+	var readings []reading
+	present := reflect.New(t).Interface()
+	gaps, err := schema.Weigh(data, present, fromClient)
+	if err == nil {
+		readings = append(readings, reading{present, nil, gaps})
+	}
+	for i, c := range cs {
+		if c.to != t {
 			continue
 		}
 		old := reflect.New(c.from).Interface()
-		if oldErr := schema.DecodeRequest(body, old); oldErr == nil || unknown < fewest {
-			fewest, err, convert = unknown, oldErr, func() error { return c.apply(old, into) }
+		if gaps, oldErr := schema.Weigh(data, old, fromClient); oldErr == nil {
+			readings = append(readings, reading{old, &cs[i], gaps})
+		} else if fromClient && unknownFields(oldErr) < unknownFields(err) {
+			err = oldErr // the client means this form, and can do more with its error
 		}
 	}
-	if err != nil || convert == nil {
-		return err
+
+	var first reading
+	for _, r := range readings {
+		if slices.ContainsFunc(readings, func(other reading) bool { return other.gaps.Fewer(r.gaps) }) {
+			continue
+		}
+		value := r.value
+		if r.conversion != nil {
+			value = reflect.New(t).Interface()
+			err = r.conversion.apply(r.value, value)
+		}
+		switch {
+		case first.value == nil && r.conversion != nil && err != nil:
+			return true, fmt.Errorf("as a %v: %w", r.conversion.from, err)
+		case first.value == nil:
+			first = r
+			reflect.ValueOf(into).Elem().Set(reflect.ValueOf(value).Elem())
+		case err != nil || !schema.Equal(into, value):
+			return true, errAmbiguous(reflect.TypeOf(first.value).Elem(), r.conversion.from, fromClient)
+		}
 	}
-	return convert()
+	if first.value == nil {
+		return false, err
+	}
+	return true, nil
+}
+
+func unknownFields(err error) int {
+	if unknown, ok := errors.AsType[*schema.UnknownField](err); ok {
+		return 1 + unknown.Others
+	}
+	return 0
+}
+
+func errAmbiguous(one, other reflect.Type, fromClient bool) error {
+	if fromClient {
+		return errors.New("it could be in either of two forms that the message has had, which mean different things: leave no field out")
+	}
+	return fmt.Errorf("its JSON could be that of a %v or of a %v, and actor.Convert makes them differ: have the newer type always write its new field, without omitempty or omitzero", one, other)
+}
+
+// encode is [schema.Encode] for a value that will be read by these conversions. It fails if they would not give it back.
+func (cs conversions) encode(value any) ([]byte, error) {
+	data, err := schema.Encode(value)
+	if err != nil || len(cs) == 0 {
+		return data, err
+	}
+	_, err = cs.read(data, reflect.New(app.TypeOf(value)).Interface(), false)
+	return data, err
 }
 
 const orDrop = "or to discard a field give it the type actor.Dropped"

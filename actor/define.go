@@ -14,7 +14,15 @@ import (
 
 // Definition is an actor type, as [Define] describes it.
 type Definition struct {
-	compile func(*app.Names) (*app.Type, error)
+	compile func(*program) (*app.Type, error)
+}
+
+// program is what a turn must know of all the actor types. It is complete before any turn runs.
+type program struct {
+	names app.Names
+	// sent has the conversions that a message is read with, by the Go types of its receiver's state
+	// and of itself. Those of replies have no receiver, since the writer does not know the asker.
+	sent map[[2]reflect.Type]conversions
 }
 
 // Part is one line of the definition of the actors whose state is S.
@@ -27,7 +35,7 @@ type kind[S any] struct {
 	handlers    map[string]*app.Handler
 	collections map[string]*collection
 	state       stateCodec[S]
-	names       *app.Names // of the whole program; filled in before any turn runs
+	program     *program
 }
 
 // Define describes an actor type. Its name, and those of its messages, appear in
@@ -37,8 +45,8 @@ type kind[S any] struct {
 //
 // Mistakes in a definition are reported, all together, when the program starts.
 func Define[S any](name string, parts ...Part[S]) Definition {
-	return Definition{func(names *app.Names) (*app.Type, error) {
-		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]*collection{}, names: names}
+	return Definition{func(whole *program) (*app.Type, error) {
+		k := &kind[S]{handlers: map[string]*app.Handler{}, collections: map[string]*collection{}, program: whole}
 		errs := []error{checkName(name)}
 		for _, p := range parts {
 			errs = append(errs, p.add(k))
@@ -120,6 +128,10 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 			return fmt.Errorf("message %q: %w", name, err)
 		}
 		k.handlers[name] = h
+		k.program.sent[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = o.conversions
+		if reply := [2]reflect.Type{nil, sig.takes}; sig.takes != nil {
+			k.program.sent[reply] = append(k.program.sent[reply], o.conversions...)
+		}
 		return nil
 	}}
 }
@@ -167,7 +179,7 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 	var (
 		registry = app.Registry{}
 		states   = map[reflect.Type]string{}
-		names    = new(app.Names)
+		whole    = &program{sent: map[[2]reflect.Type]conversions{}}
 		errs     []error
 	)
 	for _, d := range definitions {
@@ -175,7 +187,7 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 			errs = append(errs, errors.New("empty actor.Definition: make it with actor.Define"))
 			continue
 		}
-		t, err := d.compile(names)
+		t, err := d.compile(whole)
 		errs = append(errs, err)
 		if registry[t.Name] != nil {
 			errs = append(errs, fmt.Errorf("actor type %q is given twice: drop or rename one", t.Name))
@@ -187,6 +199,6 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 	if err := errors.Join(errs...); err != nil {
 		return nil, err
 	}
-	*names = registry.Names()
+	whole.names = registry.Names()
 	return registry, nil
 }

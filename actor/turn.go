@@ -34,7 +34,8 @@ type Turn[S any] struct {
 // would help. What came from code fails the turn, so that the message is still
 // there when the code is mended.
 type effects struct {
-	names       *app.Names
+	program     *program
+	own         reflect.Type // of the actor's state
 	rand        *rand.Rand
 	sends       []app.Send
 	timers      []app.Timer
@@ -69,12 +70,12 @@ func send[T any](e *effects, to Key[T], m any, exchange string) {
 		e.refusal = fmt.Errorf("cannot send %T to the key %.40q: a key is 1 to %d bytes of UTF-8", m, to, ident.MaxKeyBytes)
 		return
 	}
-	typ, err := e.names.Type(reflect.TypeFor[T]())
+	typ, err := e.program.names.Type(reflect.TypeFor[T]())
 	if err != nil {
 		e.failure = err
 		return
 	}
-	if name, body, ok := e.encode(m); ok {
+	if name, body, ok := e.encode(reflect.TypeFor[T](), m); ok {
 		e.sends = append(e.sends, app.Send{To: ident.Actor{Type: typ, Key: string(to)}, Message: name, Body: body, Exchange: exchange})
 	}
 }
@@ -110,7 +111,7 @@ func (t *Turn[S]) setTimer(name string, due time.Time, every time.Duration, m Me
 		t.refusal = fmt.Errorf("cannot set the timer %.40q: a name is 1 to %d bytes of UTF-8", name, ident.MaxKeyBytes)
 		return
 	}
-	if message, body, ok := t.encode(m); ok {
+	if message, body, ok := t.encode(t.own, m); ok {
 		t.putTimer(app.Timer{Name: name, Every: every, Message: message, Body: body}.At(due))
 	}
 }
@@ -131,18 +132,19 @@ func (e *effects) putTimer(timer app.Timer) {
 	e.timers = append(e.timers, timer)
 }
 
-func (e *effects) encode(m any) (name string, body []byte, ok bool) {
-	name, err := e.names.Message(m)
+// encode names and encodes a message for the actors whose state has the Go type to.
+func (e *effects) encode(to reflect.Type, m any) (name string, body []byte, ok bool) {
+	name, err := e.program.names.Message(to, m)
 	if err != nil {
 		e.failure = err
 		return "", nil, false
 	}
-	body, ok = e.marshal(m)
+	body, ok = e.marshal(m, e.program.sent[[2]reflect.Type{to, app.TypeOf(m)}])
 	return name, body, ok
 }
 
-func (e *effects) marshal(m any) (body []byte, ok bool) {
-	body, err := schema.Encode(m)
+func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
+	body, err := earlier.encode(m)
 	switch {
 	case err != nil:
 		e.failure = fmt.Errorf("cannot encode the message %T: %w", m, err)
@@ -159,7 +161,7 @@ func (e *effects) marshal(m any) (body []byte, ok bool) {
 func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
 		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result,
-		effects: effects{names: k.names, rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}},
+		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}},
 	}
 	if err := k.state.load(in.State, &t.State); err != nil {
 		return app.Output{}, err
@@ -188,7 +190,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if reply != nil {
 		encode := schema.Show
 		if in.Stored { // an actor asked, whose sequel will read the reply back
-			encode = schema.Encode
+			encode = k.program.sent[[2]reflect.Type{nil, app.TypeOf(reply)}].encode
 		}
 		if out.Reply, err = encode(reply); err != nil {
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
@@ -206,19 +208,21 @@ func decodeMessage[M any](in app.Input, earlier conversions) (m M, err error) {
 	return m, err
 }
 
-// decodeRequest ignores fields that it does not know, so that clients can be
-// upgraded before nodes.
+// decodeRequest reads a client's body. A field that the message does not have is an error:
+// it may be a misspelling, and the field that was meant would be applied as zero.
 func decodeRequest[M any](body []byte, m *M, earlier conversions) error {
 	if string(body) == "null" && reflect.TypeFor[M]().Kind() == reflect.Struct {
 		return errors.New("the message is null: send an object")
 	}
-	err := earlier.decodeRequest(body, m)
+	_, err := earlier.read(body, m, true)
 	// The sender knows the JSON, and has no use for the names of Go types.
 	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
 		if mismatch.Field == "" {
 			return fmt.Errorf("the message cannot be a JSON %s", mismatch.Value)
 		}
 		return fmt.Errorf("the field %q takes %v, not a JSON %.60s", mismatch.Field, mismatch.Type.Kind(), mismatch.Value)
+	} else if unknown, ok := errors.AsType[*schema.UnknownField](err); ok {
+		return fmt.Errorf("the message has no place for the field %.64q: see /openapi.json, and upgrade all nodes before you send a new field", unknown.Name)
 	}
 	return err
 }

@@ -102,10 +102,13 @@ func (w *World) Advance(d time.Duration) {
 
 func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 	w.t.Helper()
-	name, err := w.names.Message(m)
+	name, err := w.names.Message(w.types[to.Type].State, m)
 	w.must(err)
 	body, err := schema.Encode(m)
 	w.must(err)
+	if len(body) > limits.Body {
+		w.t.Fatalf("actortest: %q is %d bytes, and a node takes at most %d from a client", name, len(body), limits.Body)
+	}
 	a := alarm{delivery: delivery{to: to, message: name, body: body}}
 	out, err := w.run(a.delivery)
 	if failed(err) {
@@ -179,6 +182,8 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	}
 	if written.Size() > limits.Output {
 		return app.Output{}, written.TooLarge()
+	} else if asked := d.exchange != "" && d.result.Ending == 0; asked && len(out.Reply) > limits.Body {
+		return app.Output{}, app.ErrLongReply
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		refusal.Reason = limits.Cut(refusal.Reason, limits.Reason) // as the journal does

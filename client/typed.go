@@ -60,7 +60,7 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	if err != nil {
 		return Message{}, err
 	}
-	name, err := c.names.Message(m)
+	name, err := c.names.Message(reflect.TypeFor[S](), m)
 	if err != nil {
 		return Message{}, err
 	}

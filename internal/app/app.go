@@ -54,7 +54,7 @@ type Input struct {
 	Now      time.Time
 	Body     []byte // JSON
 	// Stored says that Body is mail, a timer or a sequel, and so was written by some
-	// release of the program. Unlike a client's, it may have no unknown field.
+	// release of the program. If it does not fit, that is a failure and no [BadMessage].
 	Stored bool
 	State  State
 	Rows   Rows       // of the actor's collections

@@ -8,16 +8,19 @@ import (
 // Names maps Go types to the names that journals and the HTTP API know them by.
 type Names struct {
 	types    map[reflect.Type]string
-	messages map[reflect.Type]string
+	messages map[delivery]string
 }
+
+// delivery is a message to an actor type, by the Go types of the state and the message.
+type delivery struct{ state, message reflect.Type }
 
 // Names indexes the registry.
 func (r Registry) Names() Names {
-	n := Names{map[reflect.Type]string{}, map[reflect.Type]string{}}
+	n := Names{map[reflect.Type]string{}, map[delivery]string{}}
 	for _, t := range r {
 		n.types[t.State] = t.Name
 		for name, h := range t.Handlers {
-			n.messages[h.Message] = name
+			n.messages[delivery{t.State, h.Message}] = name
 		}
 	}
 	return n
@@ -31,14 +34,20 @@ func (n Names) Type(state reflect.Type) (string, error) {
 	return "", fmt.Errorf("no actor type has the state %v: declare it with actor.Define, and pass it in along with the program's other types", state)
 }
 
-// Message returns the name of a message, given as a value or a pointer. Its Go
-// type is enough, because a message's one method ties it to one actor type.
-func (n Names) Message(m any) (string, error) {
+// TypeOf returns the Go type of a message, which may be given as a value or a pointer.
+func TypeOf(m any) reflect.Type {
 	t := reflect.TypeOf(m)
 	if t != nil && t.Kind() == reflect.Pointer {
-		t = t.Elem()
+		return t.Elem()
 	}
-	if name, ok := n.messages[t]; ok {
+	return t
+}
+
+// Message returns the name of a message among those of the actor type with the given state.
+// One Go type may be a question to one actor type and a sequel of another, under two names.
+func (n Names) Message(state reflect.Type, m any) (string, error) {
+	t := TypeOf(m)
+	if name, ok := n.messages[delivery{state, t}]; ok {
 		return name, nil
 	}
 	return "", fmt.Errorf("the message %v is not registered: list it in its actor's actor.Define, with actor.On, actor.OnQuestion or actor.OnAnswer", t)

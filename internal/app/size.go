@@ -1,6 +1,7 @@
 package app
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -12,6 +13,9 @@ const rowOverhead = 256
 
 // MaxTurnRows is more rows than fit in a turn.
 const MaxTurnRows = limits.Output/rowOverhead + 1
+
+// ErrLongReply fails a turn whose reply to another actor is over [limits.Body].
+var ErrLongReply = errors.New("its reply is over the 1 MiB that one actor may send another")
 
 // sizes counts a name as often as the journal may write it.
 func (o *Output) sizes() (sends, timers, rows int) {

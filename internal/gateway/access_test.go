@@ -99,7 +99,7 @@ func TestTypesAreCheckedInsideABatch(t *testing.T) {
 	settle := `{"type":"account","key":"a","message":"settle","id":"2","body":{}}`
 	twoFaced := `{"type":"shipment","type":"account","key":"a","message":"settle","id":"3","body":{}}`
 	got := statuses(t, call(g, "POST /v1/batch", batchOf(entry("a", "1"), settle, twoFaced), "Authorization", "Bearer send/shipment"))
-	if !slices.Equal(got, []int{200, 403, 403}) || len(f.sends) != 1 {
+	if !slices.Equal(got, []int{200, 403, 400}) || len(f.sends) != 1 {
 		t.Errorf("got %v, and %d sends went on", got, len(f.sends))
 	}
 }

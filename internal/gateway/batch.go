@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -85,7 +86,7 @@ func (p *batchParser) document() error {
 	found := false
 	err := p.object(func(name []byte) error {
 		if string(name) != "sends" {
-			return p.dec.SkipValue()
+			return invalid(`a batch has no field %.64q: it is {"sends": [...]}, and nothing else`, name)
 		}
 		if found {
 			return errBatchShape
@@ -128,8 +129,18 @@ func (p *batchParser) entry() (s *api.Send, flaw *api.Error, err error) {
 		return nil, errNotObject, p.dec.SkipValue()
 	}
 	s = new(api.Send)
+	seen := make([]*string, 0, 8) // nil stands for the body
 	err = p.object(func(name []byte) error {
 		field, isBody := textField(s, name), string(name) == "body"
+		switch {
+		case flaw != nil:
+		case field == nil && !isBody: // a misspelt "after" would cost the send its order
+			flaw = invalid("a send has no field %.64q: it has type, key, message, id, after, traceparent and body", name)
+		case slices.Contains(seen, field):
+			flaw = invalid("a send has the field %q twice", name)
+		default:
+			seen = append(seen, field)
+		}
 		value, err := p.dec.ReadValue()
 		switch {
 		case err != nil:
@@ -176,7 +187,7 @@ func (p *batchParser) object(member func(name []byte) error) error {
 		if err != nil {
 			return err
 		}
-		p.text, _ = jsontext.AppendUnquote(p.text[:0], quoted) // a name that is not UTF-8 is just not one of ours
+		p.text, _ = jsontext.AppendUnquote(p.text[:0], quoted) // a name that is not UTF-8 is not one of ours
 		if err := member(p.text); err != nil {
 			return err
 		}

@@ -66,6 +66,7 @@ func TestProblems(t *testing.T) {
 		{"init again", "POST /v1/cluster/init", `{"nodes":409}`, nil, 409, "already_initialized"},
 		{"empty batch", "POST /v1/batch", ``, nil, 400, "invalid"},
 		{"batch without sends", "POST /v1/batch", `{}`, nil, 400, "invalid"},
+		{"batch with another field", "POST /v1/batch", `{"timeout_ms":1,"sends":[` + entry("box", "a") + `]}`, nil, 400, "invalid"},
 		{"batch as a list", "POST /v1/batch", `[]`, nil, 400, "invalid"},
 		{"batch cut short", "POST /v1/batch", `{"sends":[` + entry("box", "a") + `,`, nil, 400, "invalid"},
 		{"batch with a tail", "POST /v1/batch", batchOf(entry("box", "a")) + `x`, nil, 400, "invalid"},
@@ -120,7 +121,7 @@ func TestARetryLooksTheSameHoweverItIsWritten(t *testing.T) {
 	f := new(fake)
 	h := gateway.New(config(t, f))
 	call(h, "POST /v1/actors/shipment/%C3%A9/payment", "{ \"cents\": 1,\n \"note\": \"<é>\" }", api.HeaderID, "b", api.HeaderAfter, "a", "traceparent", trace)
-	call(h, "POST /v1/batch", `{"extra":[1],"sends":[{"b\u006fdy":{"cents":1,"note":"\u003c\u00e9\u003e"},"x":{},
+	call(h, "POST /v1/batch", `{"sends":[{"b\u006fdy":{"cents":1,"note":"\u003c\u00e9\u003e"},
 		"type":"shipment","key":"\u00e9","message":"payment","id":"b","after":"a","traceparent":"`+trace+`"}]}`)
 
 	want := api.Send{Type: "shipment", Key: "é", Message: "payment", ID: "b", After: "a", Body: []byte(`{"cents":1,"note":"<é>"}`), Trace: trace}

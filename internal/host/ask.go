@@ -1,8 +1,6 @@
 package host
 
 import (
-	"errors"
-
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
@@ -36,8 +34,6 @@ func (j *job) resume(timer *pb.Timer) {
 		j.result = &pb.Result{Ending: uint32(app.TimedOut)}
 	}
 }
-
-var errLongReply = errors.New("its reply is over the 1 MiB that one actor may send another")
 
 // asked reports whether another actor waits for the job's reply.
 func (j *job) asked() bool { return j.exchange != "" && j.result == nil }

@@ -111,7 +111,10 @@ func (p *parking) forgive() (left bool) {
 func (a *activation) turnAway(j *job, why error) {
 	sh := a.shard
 	failure, ok := errors.AsType[*api.Error](why)
-	if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage {
+	if ok && failure.Code == api.CodeInvalid && j.id != "" {
+		a.answerWhenConfirmed(j, why) // a successor that runs another release may have applied this very id
+		return
+	} else if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage {
 		sh.answer(j, api.Ack{}, why)
 		return
 	} else if j.id != "" {

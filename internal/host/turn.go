@@ -138,7 +138,7 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 		return a.failed(j, out.TooLarge())
 	}
 	if err = a.shard.checkVersion(out); err == nil && j.asked() && len(out.Reply) > api.MaxBodyBytes {
-		return a.failed(j, errLongReply)
+		return a.failed(j, app.ErrLongReply)
 	}
 	return err
 }

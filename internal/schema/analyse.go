@@ -65,6 +65,7 @@ func (a *analysis) node(t placed, path string) *node {
 		return n
 	}
 	n := &node{typ: t.Type, form: a.form(t, path)}
+	n.unmarshals = n.form != timestamp && n.form != dropped && (has(t.Type, jsonUnmarshaler) || has(t.Type, textUnmarshaler))
 	a.nodes[t], a.open[n] = n, true
 	defer delete(a.open, n)
 	if n.form != structural {
@@ -180,7 +181,7 @@ func (a *analysis) addFields(object *node, e embedding, path string) {
 			}
 			a.addField(object, &field{
 				node: a.node(placed{f.Type, e.inMap}, path), name: cmp.Or(tag, f.Name), label: labelOf(e.Type, f), index: index,
-				optional: e.optional || omitsZero || slices.Contains(options, "omitempty"),
+				optional: e.optional || omitsZero || slices.Contains(options, "omitempty"), quoted: slices.Contains(options, "string"),
 			})
 		}
 	}

@@ -40,7 +40,7 @@ func EncodeState(state any) ([]byte, error) {
 	if !binary {
 		return Encode(state)
 	}
-	data, err := b.MarshalBinary()
+	data, err := marshalBinary(b)
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +57,15 @@ func EncodeState(state any) ([]byte, error) {
 	return data, (&comparison{binary: true}).check(v, back.Elem())
 }
 
+// marshalBinary returns bytes that are the caller's own. The type may use its buffer again,
+// and would then change a state that the host holds.
+func marshalBinary(state any) ([]byte, error) {
+	data, err := state.(Binary).MarshalBinary()
+	return bytes.Clone(data), err
+}
+
+func unmarshalBinary(data []byte, state any) error { return state.(Binary).UnmarshalBinary(data) }
+
 // DecodeState is the inverse of [EncodeState].
 func DecodeState(data []byte, state any) error {
 	b, binary := state.(Binary)
@@ -72,12 +81,12 @@ func DecodeState(data []byte, state any) error {
 	}
 	// Either its binary form is JSON, or this was stored before it had one, and a
 	// decoder that checks nothing has made something of it.
-	if again, err := b.MarshalBinary(); err != nil || !json.Valid(again) {
+	if again, err := marshalBinary(b); err != nil || !json.Valid(again) {
 		return errors.New("it was stored as JSON, and the type now has a binary form")
 	}
-	var unknown unknownFields
-	if err := checkRewrite(data, b.MarshalBinary, reflect.TypeOf(state).Elem(), &unknown); err != nil || unknown.count == 0 {
+	f := fitting{from: stored}
+	if err := f.rewrite(data, coding{reflect.TypeOf(state).Elem(), unmarshalBinary, marshalBinary}); err != nil || f.unknown.count == 0 {
 		return err
 	}
-	return unknown.first
+	return f.unknown.first
 }

@@ -22,7 +22,7 @@ type source uint8
 const (
 	stored   source = iota // some release of this program: everything must fit
 	response               // a node, for a client: it may have fields that were added since
-	request                // a client: it may have any unknown fields, and spell names in any case
+	request                // a client: everything must fit, but it may spell names in any case, and round fractions
 )
 
 // Decode reads JSON that some release of the program stored, into what a pointer points
@@ -34,26 +34,18 @@ func Decode(data []byte, into any) error { return targetOf(into).decode(data, in
 // It fails where it would have to show a wrong value.
 func DecodeResponse(data []byte, into any) error { return targetOf(into).decode(data, into, response) }
 
-// DecodeRequest reads a client's body by the rules of encoding/json, except that it
-// neither rounds an integer in an interface nor cuts an array short.
-func DecodeRequest(data []byte, into any) error {
-	if s := targetOf(into); s.dynamic || s.arrays {
-		return s.decode(data, into, request)
-	}
-	return json.Unmarshal(data, into)
-}
-
-// CountUnknown returns how many of the fields in a client's body t would ignore.
-func CountUnknown(data []byte, t reflect.Type) int {
-	unknown, _ := schemaOf(t).fit(data, request) // an error is DecodeRequest's to report
-	return unknown.count
-}
+// DecodeRequest reads a client's body. It fails unless all of it has a place: for a field that
+// the type lacks, with an [*UnknownField]. A field that is left out is zero.
+func DecodeRequest(data []byte, into any) error { return targetOf(into).decode(data, into, request) }
 
 // UnknownField is a stored field that its type lacks, where the type lacks nothing else.
-// Either this release has removed it, or a later one has added it.
+// Either this release has removed it, or a later one has added it. In a client's body it
+// is any field that the type lacks.
 type UnknownField struct {
 	Name string
 	In   reflect.Type
+	// Others counts the further ones in a client's body.
+	Others int
 }
 
 func (u *UnknownField) Error() string {
@@ -63,14 +55,28 @@ func (u *UnknownField) Error() string {
 func targetOf(pointer any) *schema { return schemaOf(reflect.TypeOf(pointer).Elem()) }
 
 func (s *schema) decode(data []byte, into any, from source) error {
-	if s.plain() && s.decodePlain(data, into) {
+	if s.plain() && s.decodePlain(data, into, from) {
 		return nil
 	}
-	if err := json.Unmarshal(data, into); err != nil {
-		return err
+	return s.decodeFully(data, into, from, nil)
+}
+
+func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) error {
+	lent := data
+	if s.custom || s.dynamic {
+		// If an unmarshaler kept the host's bytes, the handler would change the state that its turn began from.
+		lent = bytes.Clone(data)
 	}
-	unknown, err := s.fit(data, from)
+	refused := json.Unmarshal(lent, into)
+	if refused != nil && (from != request || gaps == nil) {
+		return refused
+	}
+	unknown, err := s.fit(data, from, gaps)
+	err = cmp.Or(refused, err)
 	if err == nil && from == stored && unknown.count > 0 {
+		return unknown.first
+	} else if from == request && unknown.count > 0 {
+		unknown.first.Others = unknown.count - 1
 		return unknown.first
 	}
 	return err
@@ -83,6 +89,8 @@ type fitting struct {
 	input   bytes.Buffer
 	dec     jsontext.Decoder
 	unknown unknownFields
+	gaps    Gaps // nil unless they are wanted
+	quoted  bool // the field that is being read has the option "string"
 }
 
 type unknownFields struct {
@@ -91,19 +99,24 @@ type unknownFields struct {
 }
 
 func (u *unknownFields) add(name string, in reflect.Type) {
-	u.first, u.count = cmp.Or(u.first, &UnknownField{name, in}), u.count+1
+	u.first, u.count = cmp.Or(u.first, &UnknownField{Name: name, In: in}), u.count+1
 }
 
 var (
 	fittings   = sync.Pool{New: func() any { return new(fitting) }}
 	syntaxOnly = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
+	namesOnce  = []jsontext.Options{jsontext.AllowInvalidUTF8(true)}
 )
 
-func (s *schema) fit(data []byte, from source) (unknownFields, error) {
+func (s *schema) fit(data []byte, from source, gaps Gaps) (unknownFields, error) {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
-	f.from, f.input, f.unknown = from, *bytes.NewBuffer(data), unknownFields{}
-	f.dec.Reset(&f.input, syntaxOnly...)
+	f.from, f.input, f.unknown, f.gaps, f.quoted = from, *bytes.NewBuffer(data), unknownFields{}, gaps, false
+	if from == request { // of two members with one name, only the last would count
+		f.dec.Reset(&f.input, namesOnce...)
+	} else {
+		f.dec.Reset(&f.input, syntaxOnly...)
+	}
 	err := f.value(s.root, s.root.typ.String())
 	return f.unknown, err
 }
@@ -112,12 +125,12 @@ func (f *fitting) value(n *node, label string) error {
 	next, kind := f.dec.PeekKind(), n.typ.Kind()
 	switch {
 	case n.form == dropped:
-	case n.form == opaque:
-		if f.from != request {
-			return f.opaque(n.typ)
-		}
+	case (n.form == opaque || n.unmarshals) && (next != 'n' || f.from != request || n.readsNull()):
+		return f.opaque(n)
 	case next == 'n':
-		if f.from != request && !nullable(n.typ) {
+		if !nullable(n.typ) && f.from == request {
+			return fmt.Errorf("the value at %.100q is null, which would be taken for zero: give it a value", f.next())
+		} else if !nullable(n.typ) {
 			return fmt.Errorf("%s is stored as null, which a %v would turn into its zero value", label, n.typ)
 		}
 	case n.form == timestamp:
@@ -135,6 +148,22 @@ func (f *fitting) value(n *node, label string) error {
 		return f.float(n.typ, n.typ.Bits(), label)
 	}
 	return f.dec.SkipValue()
+}
+
+// next skips a value, and says where it was.
+func (f *fitting) next() jsontext.Pointer {
+	_ = f.dec.SkipValue() // encoding/json has read it
+	return f.dec.StackPointer()
+}
+
+// readsNull reports whether a type that decodes itself has a value for null, which it then writes as null.
+func (n *node) readsNull() bool {
+	value := reflect.New(n.typ).Interface()
+	if json.Unmarshal([]byte("null"), value) != nil {
+		return false
+	}
+	again, _ := json.Marshal(value)
+	return nullable(n.typ) || string(again) == "null"
 }
 
 // each calls visit for every member or element of the object or array that is next.
@@ -162,8 +191,11 @@ func (f *fitting) name() ([]byte, error) {
 }
 
 func (f *fitting) object(n *node) error {
-	var unknown *string
-	required := 0
+	var (
+		unknown  *string
+		required int
+		seen     []*field // only for a client's body, or for the gaps
+	)
 	err := f.each(func() error {
 		name, err := f.name()
 		if err != nil {
@@ -171,22 +203,41 @@ func (f *fitting) object(n *node) error {
 		}
 		field := n.byName[string(name)]
 		if field == nil && f.from != stored {
-			field = n.folded(string(name))
+			if field = n.folded(string(name)); field != nil {
+				f.gap(0, string(name), lacking)
+			}
 		}
 		if field != nil {
+			if f.from == request && slices.Contains(seen, field) {
+				return fmt.Errorf("the field %q is given twice", field.name)
+			} else if f.from == request || f.gaps != nil {
+				seen = append(seen, field)
+			}
 			if !field.optional {
 				required++
+			} else if f.from == request && f.dec.PeekKind() == 'n' { // a common way to leave it out
+				return f.dec.SkipValue()
 			}
+			f.quoted = field.quoted
 			return f.value(field.node, field.label)
 		}
-		// A null has no value to lose, unless encoding/json has put it in a field
+		// A stored null has no value to lose, unless encoding/json has put it in a field
 		// whose name differs only in case.
-		if name := string(name); f.dec.PeekKind() != 'n' || n.folded(name) != nil {
+		if name := string(name); f.dec.PeekKind() != 'n' || n.folded(name) != nil || f.from == request {
 			unknown = &name
 			f.unknown.add(name, n.typ)
+		} else {
+			f.gap(0, name, lacking)
 		}
 		return f.dec.SkipValue()
 	})
+	if f.gaps != nil && required < n.required {
+		for _, field := range n.fields {
+			if !field.optional && !slices.Contains(seen, field) {
+				f.gap(1, field.name, gained)
+			}
+		}
+	}
 	if err == nil && unknown != nil && required < n.required && f.from != request {
 		// A release that had only added fields would still write all of ours.
 		return fmt.Errorf("%v has no field for the stored %.64q, and has one that is not stored, as if it were renamed", n.typ, *unknown)
@@ -204,15 +255,37 @@ func (n *node) folded(name string) *field {
 
 // entries reads an object into a map or an interface.
 func (f *fitting) entries(n *node, label string) error {
+	var given map[any]bool // a client may spell a key as it likes, but not in two ways
 	return f.each(func() error {
 		key, err := f.name()
 		if err != nil {
 			return err
 		} else if n.elem != nil && f.from != request && !keepsKey(n.typ.Key(), key) {
 			return fmt.Errorf("%s has a stored key that a %v would change", label, n.typ.Key())
+		} else if n.elem != nil && f.from == request && n.typ.Key() != reflect.TypeFor[string]() {
+			read := readKey(n.typ.Key(), key)
+			if given[read] {
+				return fmt.Errorf("the key %.64q is given twice, in different spellings", key)
+			} else if given == nil {
+				given = map[any]bool{}
+			}
+			given[read] = true
 		}
 		return f.value(cmp.Or(n.elem, n), label)
 	})
+}
+
+// readKey returns what a map's key, which encoding/json has accepted, is read as.
+func readKey(t reflect.Type, key []byte) any {
+	read := reflect.New(t)
+	if unmarshaler, custom := read.Interface().(encoding.TextUnmarshaler); custom && unmarshaler.UnmarshalText(bytes.Clone(key)) == nil {
+		return read.Elem().Interface()
+	} else if number, err := strconv.ParseInt(string(key), 10, 64); err == nil && t.Kind() != reflect.String {
+		return number
+	} else if t.Kind() != reflect.String {
+		return strings.TrimLeft(string(key), "0")
+	}
+	return string(key)
 }
 
 // keepsKey reports whether a map's key would be written as it was read. If not, two

@@ -106,22 +106,6 @@ func TestStoredValuesAreNeverLost(t *testing.T) {
 	}
 }
 
-func TestClientsMaySendUnknownFields(t *testing.T) {
-	type body struct {
-		Cents int
-		Any   any
-		Pair  [2]float32
-	}
-	for data, want := range map[string]string{
-		`{"cents":9,"Amount":1,"Pair":null}`:            "",
-		`{"Any":[7,0.12345678901234567890],"Pair":[1]}`: "",
-		`{"any":{"id":9007199254740993}}`:               "would round",
-		`{"Pair":[1,2,3]}`:                              "room for 2",
-	} {
-		wantError(t, data, DecodeRequest([]byte(data), new(body)), want)
-	}
-}
-
 func TestDistinct(t *testing.T) {
 	for _, c := range []struct {
 		written, read any
@@ -219,7 +203,8 @@ func FuzzDecode(f *testing.F) {
 	f.Add(`{"V":{"Fee":{"Cents":1},"ByNumber":{"-1":null},"Pair":[1,2],"Large":"1e3"}}`)
 	f.Add(`{"V":{"fee":{"\u0043ents":[}}}`)
 	f.Fuzz(func(t *testing.T, data string) {
-		CountUnknown([]byte(data), reflect.TypeFor[of[plain]]())
+		_, _ = Weigh([]byte(data), new(of[plain]), true)
+		_ = DecodeRequest([]byte(data), new(of[map[colour]wrapped]))
 		_ = DecodeRequest([]byte(data), new(of[any]))
 		_ = Decode([]byte(data), new(of[map[colour]wrapped]))
 		var value of[plain]

@@ -7,6 +7,9 @@
 //   - In a turn, [Encode] refuses what only a value shows, such as invalid UTF-8.
 //   - After a release, [Decode] refuses stored JSON that the type no longer holds.
 //
+// Code of the program's own, such as an unmarshaler, never gets the caller's bytes, and
+// what it returns is copied. So it may keep a slice, or use a buffer again.
+//
 // The invariant between the last two is that what Encode returns, Decode accepts
 // for the same type, and yields an equal value. Proving that takes a round trip
 // and a comparison, but most types cannot fail in a way that needs one. So each
@@ -55,6 +58,8 @@ type node struct {
 	byName map[string]*field
 	// required counts the fields that are written whatever their values.
 	required int
+	// unmarshals says that it has an unmarshaler of its own, with or without a marshaler.
+	unmarshals bool
 }
 
 // form says where a type's JSON comes from.
@@ -74,6 +79,7 @@ type field struct {
 	label    string // in Go, for errors
 	index    []int
 	optional bool // some values are not written
+	quoted   bool // it has the option "string"
 }
 
 // Dropped is the type of a field whose stored values are to be discarded.

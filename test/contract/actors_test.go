@@ -82,7 +82,7 @@ func testRefusals(a, b, c caller) {
 func testRejection(a, b, c caller) {
 	const box = "shipment/rejection"
 	for _, n := range []caller{a, b, c} {
-		for _, body := range []string{``, `{`, `null`, `[]`, `{"cents":"5"}`, `{"cents":1.5}`, `{"cents":99999999999999999999}`, `{"cents":5,"note":5}`} {
+		for _, body := range []string{``, `{`, `null`, `[]`, `{"cents":"5"}`, `{"cents":1.5}`, `{"cents":99999999999999999999}`, `{"cents":5,"note":5}`, `{"cents":5,"nite":"n"}`} {
 			n.send(box, "payment", "1", body).expectCode(400, "invalid")
 		}
 		n.do("POST", pathOf(box)+"/payment", `{"cents":5}`).expectCode(400, "invalid")
@@ -200,16 +200,13 @@ func testSizes(a, b, c caller) {
 
 // Whatever is accepted must come back in the history, through any node.
 func testAwkwardBodies(a, b, c caller) {
-	nested := func(depth int) string {
-		return `{"x":` + strings.Repeat("[", depth-1) + strings.Repeat("]", depth-1) + `}`
-	}
-	a.send("shipment/deep", "carrier_event", "1", nested(100)).expect(200, `{}`)
-	deep := a.send("shipment/deep", "carrier_event", "2", nested(9999))
+	// No message of Parcelwise's can nest deeply. test/roundtrip has one that can.
+	deep := a.send("shipment/deep", "carrier_event", "1", `{"note":`+strings.Repeat("[", 9998)+strings.Repeat("]", 9998)+`}`)
 	for i := range 12 { // six times the size, if escaped for HTML
 		a.send("shipment/escapes", "carrier_event", fmt.Sprint(i), `{"note":"`+strings.Repeat("<", 1_000_000)+`"}`).expect(200, `{}`)
 	}
 	for _, n := range []caller{a, b, c} {
-		n.get(pathOf("shipment/deep")+"/history").expect(200, `{"turns":[{"id":"1"}]}`)
+		n.get(pathOf("shipment/deep")+"/history").expect(200, `{"turns":[]}`)
 		n.get(pathOf("shipment/escapes")+"/history").expect(200, `{"turns":[{},{},{},{},{},{},{},{},{},{},{},{}]}`)
 	}
 	deep.expectCode(400, "invalid")

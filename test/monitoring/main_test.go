@@ -45,6 +45,7 @@ const lines actor.Collection[note, string, string] = "lines"
 type write struct {
 	Text string
 	To   actor.Key[note]
+	Pad  string `json:",omitempty"` // makes the body large
 }
 
 func (m write) Apply(t *actor.Turn[note]) error {

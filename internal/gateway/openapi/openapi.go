@@ -69,7 +69,7 @@ func (d *document) addActor(t *app.Type) {
 	}
 
 	for name, h := range t.Handlers {
-		message := d.define(t.Name+".Message."+name, schemaOf(h.Message)) // a history shows closed messages too
+		message := d.define(t.Name+".Message."+name, schemaOfMessage(h.Message)) // a history shows closed messages too
 		if !h.Open {
 			continue
 		}

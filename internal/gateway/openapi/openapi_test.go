@@ -82,7 +82,7 @@ func TestSchemasFitTheJSON(t *testing.T) {
 		fits   bool
 	}{
 		{"shipment.Message.customs_fee", freight.CustomsFee{Account: "acme", Cents: 900}, true},
-		{"shipment.Message.customs_fee", json.RawMessage(`{"account":"acme","cents":9,"newer":true}`), true},
+		{"shipment.Message.customs_fee", json.RawMessage(`{"account":"acme","cents":9,"newer":true}`), false},
 		{"shipment.Message.customs_fee", json.RawMessage(`{"account":"acme","cents":"9"}`), false},
 		{"shipment.Reply.payment", freight.Receipt{Events: 1}, true},
 		{"shipment.State", freight.Account{}, false},

@@ -13,14 +13,19 @@ import (
 
 // schemaOf describes a Go type's JSON. A schema may be vague but must not be
 // wrong, so a type that defeats the library, such as a recursive one, is "any".
-func schemaOf(t reflect.Type) *jsonschema.Schema {
+func schemaOf(t reflect.Type) *jsonschema.Schema { return describe(t, false) }
+
+// schemaOfMessage also says that there may be no other fields, since a node refuses those.
+func schemaOfMessage(t reflect.Type) *jsonschema.Schema { return describe(t, true) }
+
+func describe(t reflect.Type, closed bool) *jsonschema.Schema {
 	special := map[reflect.Type]*jsonschema.Schema{}
 	findSpecial(t, special, map[reflect.Type]bool{})
 	s, err := jsonschema.ForType(t, &jsonschema.ForOptions{IgnoreInvalidTypes: true, TypeSchemas: special})
 	if err != nil || s == nil {
 		return anyJSON()
 	}
-	loosen(s)
+	loosen(s, closed)
 	return s
 }
 
@@ -59,21 +64,23 @@ func findSpecial(t reflect.Type, special map[reflect.Type]*jsonschema.Schema, se
 }
 
 // loosen undoes what the library is too strict about.
-func loosen(s *jsonschema.Schema) {
+func loosen(s *jsonschema.Schema, closed bool) {
 	if s == nil {
 		return
 	}
 	switch more := s.AdditionalProperties; {
 	case more != nil && more.Not != nil:
-		s.AdditionalProperties = nil // a later release may add fields
+		if !closed {
+			s.AdditionalProperties = nil // a later release may add fields
+		}
 	case more != nil:
 		s.Type, s.Types = "", []string{"null", "object"} // a map may be nil
 	case len(s.Types) == 1 && s.Types[0] == "null":
 		s.Types = nil // a pointer to "any"
 	}
-	loosen(s.AdditionalProperties)
-	loosen(s.Items)
+	loosen(s.AdditionalProperties, closed)
+	loosen(s.Items, closed)
 	for _, p := range s.Properties {
-		loosen(p)
+		loosen(p, closed)
 	}
 }

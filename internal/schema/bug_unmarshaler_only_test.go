@@ -1,0 +1,34 @@
+package schema_test
+
+// A type that has an unmarshaler and no marshaler must write again what it has read, like one that
+// has both. Otherwise a retype, or an old host during an upgrade, changes a stored value without an error.
+
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/schema"
+)
+
+// lenientStage takes what it does not know for "unknown", as enums often do.
+type lenientStage string
+
+func (s *lenientStage) UnmarshalText(text []byte) error {
+	if *s = lenientStage(text); *s != "at_sea" && *s != "in_port" {
+		*s = "unknown"
+	}
+	return nil
+}
+
+func TestBugUnmarshalerOnly(t *testing.T) {
+	stored, err := schema.Encode(struct{ Stage string }{"held_by_customs"}) // by another release
+	if err != nil {
+		t.Fatal(err)
+	}
+	var state struct{ Stage lenientStage }
+	if err := schema.DecodeState(stored, &state); err != nil {
+		return // the turn fails, and the stored value is left alone
+	}
+	if saved, err := schema.EncodeState(&state); err == nil && string(saved) != string(stored) {
+		t.Errorf("%s was stored, and a turn that does not touch the field saves %s", stored, saved)
+	}
+}

@@ -1,0 +1,44 @@
+package schema
+
+import "reflect"
+
+// Gaps are the signs that some JSON, though a type reads it without loss, was not written
+// from that type: it lacks a field that the type always writes, or has one that it never
+// does. They tell the forms of a type apart where the field that was renamed has no value.
+type Gaps map[gap]bool
+
+type gap struct {
+	depth int
+	name  string
+	how   how
+}
+
+func (f *fitting) gap(below int, name string, how how) {
+	if f.gaps != nil {
+		f.gaps[gap{f.dec.StackDepth() + below, name, how}] = true
+	}
+}
+
+// Weigh is [Decode], or for a client's body [DecodeRequest], and also returns the gaps.
+func Weigh(data []byte, into any, fromClient bool) (Gaps, error) {
+	gaps, from := Gaps{}, stored
+	if fromClient {
+		from = request
+	}
+	return gaps, targetOf(into).decodeFully(data, into, from, gaps)
+}
+
+// Fewer reports whether other has all of these gaps, and more.
+func (g Gaps) Fewer(other Gaps) bool {
+	for gap := range g {
+		if !other[gap] {
+			return false
+		}
+	}
+	return len(g) < len(other)
+}
+
+// Equal reports whether two pointers of one type point to values that are as good as each other once saved.
+func Equal(a, b any) bool {
+	return (&comparison{}).compare(reflect.ValueOf(a).Elem(), reflect.ValueOf(b).Elem()) == nil
+}

@@ -1,0 +1,16 @@
+# Behind a marshaler, an old host dropped a newer field that was false, 0 or ""
+
+`marshaler_drops_zero`. If that field was a pointer, "no" became "not yet decided".
+
+**Cause.** An empty member that was not written again was put down to `omitempty`.
+
+**Fix.** That excuse now needs evidence: a [probe](bug-convert-misses-client-body.md) must show that the type reads the member. Otherwise it is an unknown field, and the old host says 503.
+
+Two related faults went with it. A marshaler that was seen to vary anywhere, such as by one encrypted field, was excused everywhere; now only the parts that vary are.
+And `actor.Dropped` did not work behind a marshaler.
+
+**Tests.** `TestBugMarshalerDropsZero`, `TestWhatAMarshalerMayWriteDifferently`, `TestGeneratedReleasesLoseNothing`.
+
+**Cost.** None where a value is written as it was read. Elsewhere, a few decodes. Not measured. More actors wait during an upgrade, as they already did for plain structs.
+
+**Rejected.** Refusing every missing zero. A field that has gained `omitempty` would then stop its actors for good.

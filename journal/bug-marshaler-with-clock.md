@@ -1,0 +1,15 @@
+# A marshaler that showed a figure from the clock stopped its actor for good
+
+`marshaler_with_clock`. A state added `HoursInPort` for its readers. An hour after the turn it wrote 1 where 0 was stored, which was taken for a changed type: 500 to every read and send.
+
+**Fix.** A member that is written differently is no loss if it is *derived*: the struct has no field of that name, and a [probe](bug-convert-misses-client-body.md) shows that
+the unmarshaler does not read it. Both are needed, since a lenient unmarshaler may read an unknown name as zero and object to nothing.
+
+**Tests.** `TestBugMarshalerWithClock`, `TestWhatAMarshalerMayWriteDifferently`.
+
+**Cost.** Six more decodes of that value on each read, while the figure differs from the stored one. Not measured.
+
+**What is left.** A derived member that was stored and is now left out looks just like a field of a later release, and gets 503 until it is always written, or declared `actor.Dropped`.
+And a member that one release derives and another stores is overwritten by the first. Give it a new name when it changes sides.
+
+**Rejected.** Skipping the check where the same build wrote the value. The actor would stop at the next release instead.

@@ -1,0 +1,11 @@
+# A type with only an unmarshaler changed stored values in silence
+
+`unmarshaler_only`. An enum that reads any name it does not know as "unknown" did so to a name stored by another release, and the next turn saved that.
+
+**Cause.** Only types with a marshaler had to write again what they had read.
+
+**Fix.** Every type with an unmarshaler must (`node.unmarshals`).
+
+**Tests.** `TestBugUnmarshalerOnly`, and `TestGeneratedReleasesLoseNothing`, which generates pairs of types that differ in one place, and checks that a turn under the second fails or keeps every value.
+
+**Cost.** A decode and an encode for each such value. Not measured. An unmarshaler that was used to migrate stored values now fails the turn, and needs a `Migrate` or a `Convert`.
