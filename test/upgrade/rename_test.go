@@ -35,17 +35,16 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 			r.replace(n, filepath.Join(dir, release))
 		}
 	}
-	send := func(typ, key, name string) error {
-		_, err := r.client.Send(t.Context(), client.Message{
-			Type: typ, Key: key, Name: name, Ordering: client.AnyOrder, Body: []byte(`{"Fee": {"Cents": 900}}`),
-		})
+	const oldForm, newForm = `{"Fee": {"Cents": 900}}`, `{"Fee": {"Amount": 7}}`
+	send := func(typ, key, name, body string) error {
+		_, err := r.client.Send(t.Context(), client.Message{Type: typ, Key: key, Name: name, Ordering: client.AnyOrder, Body: []byte(body)})
 		return err
 	}
 	places := []string{"mail", "timer", "sequel", "reply", "request", "result", "item"}
 	for _, place := range places {
-		r.must(send("till", place, "keep"))
+		r.must(send("till", place, "keep", oldForm))
 	}
-	r.must(send("purse", "p", "fill"))
+	r.must(send("purse", "p", "fill", oldForm))
 	r.await("the first release to park what it cannot take", func() bool { return r.parked(r.Nodes[0]) == 5 })
 
 	upgrade("careless")
@@ -66,9 +65,9 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 		err  error
 		want string
 	}{
-		{"a turn on the state", send("purse", "p", "fill"), "actor.Migrate(1, "},
+		{"a turn on the state", send("purse", "p", "fill", newForm), "actor.Migrate(1, "},
 		{"a read of the state", readErr, "actor.Migrate(1, "},
-		{"a turn on the item", send("till", "item", "audit"), "actor.Holds an actor.Convert"},
+		{"a turn on the item", send("till", "item", "audit", "{}"), "actor.Holds an actor.Convert"},
 		{"a read of the item", r.Nodes[0].Get(t.Context(), "/v1/actors/till/item/collections/fees", nil), "actor.Holds an actor.Convert"},
 	} {
 		if c.err == nil || !strings.Contains(c.err.Error(), c.want) {
@@ -85,10 +84,10 @@ func TestRenamedFieldLosesNothing(t *testing.T) {
 	if !reads("purse/p", `{"Amount":900}`) || !reads("till/item/collections/fees", `{"Amount":900}`) {
 		t.Error("the state or the item does not read as 900")
 	}
-	r.must(send("till", "item", "audit"))
+	r.must(send("till", "item", "audit", "{}"))
 	for _, place := range places {
 		r.await("the fee in the "+place, func() bool { return reads("till/"+place, `{"Got":900}`) })
 	}
-	r.must(send("till", "timer", "keep")) // from a client that still has the old name
+	r.must(send("till", "timer", "keep", oldForm)) // from a client that still has the old name
 	r.await("the old client's fee", func() bool { return reads("till/timer", `{"Got":1800}`) })
 }
