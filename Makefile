@@ -1,7 +1,7 @@
 TOOL := go tool -modfile=tools/go.mod
 CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 
-.PHONY: clients build run test race bench lint generate golden seal chaos audit sim sabotage fuzz
+.PHONY: clients build run test race bench lint generate golden seal chaos audit sim sabotage bugs fuzz
 
 build: ## Build bin/parcelwise and bin/keelhaul, and bin/testbed for keelhaul chaos
 	CGO_ENABLED=0 go build -trimpath -o bin/ ./examples/parcelwise ./cmd/keelhaul ./test/testbed
@@ -28,7 +28,7 @@ bench: build ## Run the standard benchmark on a fresh local cluster
 
 lint: ## Check formatting, go vet and staticcheck
 	@test -z "$$(gofmt -l .)" || { echo "run gofmt on:"; gofmt -l .; exit 1; }
-	go vet ./...
+	go vet -tags openbugs ./...
 	go vet -C bench/peers ./...
 	go vet -C test/monitoring/collector ./...
 	$(TOOL) staticcheck ./...
@@ -69,6 +69,9 @@ sim: ## Simulate whole clusters under faults: make sim SEEDS=1-10000, or SEEDS=4
 
 sabotage: ## Break each safeguard in turn, and show what catches it
 	go run ./test/sabotage $(if $(JOBS),-jobs $(JOBS))
+
+bugs: ## Run the tests of the open bugs, which are expected to fail; some need root
+	go run ./test/bugs $(if $(JOBS),-jobs $(JOBS)) $(BUGS)
 
 FUZZTIME ?= 30s
 fuzz: ## Run every fuzzer for FUZZTIME, which is a time such as 10m or a count such as 500x

@@ -1,0 +1,44 @@
+//go:build openbugs
+
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/memnet"
+	"github.com/keelhaul/keelhaul/test/rig"
+)
+
+// The log that gathers during a snapshot is kept for only 10 s after it (catchUpTime), however well the
+// receiver is getting on with it. If more than the replica's share of LogBytes is left then, the leader
+// throws it all away and sends the whole shard again, and so on for ever. So a large shard that is busy is
+// never rebuilt or moved, although the newcomer takes entries several times as fast as they come.
+//
+// The story is scaled down: 64 MiB of rows and a share of 2 MiB. A node with 41 replicas has 50 MiB.
+func TestBugCopyNeverCatchesUp(t *testing.T) {
+	for name, logBytes := range map[string]int{"control, with room for the whole log": 0, "with a share of 2 MiB": 2 << 20} {
+		t.Run(name, func(t *testing.T) {
+			config := rig.Config{Nodes: 3, Replicas: 2, Tune: func(c *replication.Config) { c.LogBytes = logBytes }}
+			inWorld(t, config, func(t *testing.T, w *world) {
+				leader, newcomer := w.Nodes[0], w.Nodes[2]
+				l := w.Prefer(leader, rig.Shard)
+				w.fill(l, 512, 128<<10)
+				// A copy goes at about 1 MB a second, and 0.2 MB are written in that time.
+				w.Net.Degrade([]string{leader.IP}, []string{newcomer.IP}, memnet.Conditions{Delay: 260 * time.Millisecond})
+
+				began := time.Now()
+				for i := 0; !l.Reshape(rig.IDs(w.Nodes...)); i++ {
+					if time.Since(began) > 10*time.Minute {
+						t.Fatalf("after 10 minutes the newcomer has installed %.0f snapshots, and still does not vote", snapshots(newcomer))
+					}
+					w.set(l, ident.Slice(1+i%16), make([]byte, 20<<10))
+					time.Sleep(100 * time.Millisecond)
+				}
+				t.Logf("it votes after %v and %.0f snapshots", time.Since(began).Round(time.Second), snapshots(newcomer))
+			})
+		})
+	}
+}

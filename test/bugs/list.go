@@ -1,0 +1,66 @@
+package main
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+const (
+	listFile = "test/bugs/open.txt"
+	tag      = "openbugs"
+)
+
+// bug is a line of the list: one test of a bug that is open.
+type bug struct {
+	name   string
+	always bool           // else the test depends on luck or on real time
+	file   string         // a Go test or a script, from the repository's root
+	sign   *regexp.Regexp // what the test prints when it fails for this bug
+}
+
+func (b bug) isGo() bool { return strings.HasSuffix(b.file, ".go") }
+
+var line = regexp.MustCompile(`^([a-z0-9_]+) +(always|sometimes) +(\S+) +(\S.*)$`)
+
+func parse(list string) (bugs []bug, err error) {
+	for text := range strings.Lines(list) {
+		if text = strings.TrimSpace(text); text == "" || text[0] == '#' {
+			continue
+		}
+		fields := line.FindStringSubmatch(text)
+		if fields == nil {
+			return nil, fmt.Errorf("%s: want a name, always or sometimes, a file and a pattern, not %q", listFile, text)
+		}
+		sign, err := regexp.Compile(fields[4])
+		if err != nil {
+			return nil, fmt.Errorf("%s: %s: %w", listFile, fields[1], err)
+		}
+		bugs = append(bugs, bug{fields[1], fields[2] == "always", fields[3], sign})
+	}
+	return bugs, nil
+}
+
+// outcome is how a test's run ended.
+type outcome string
+
+const (
+	shown     outcome = "shown"
+	passed    outcome = "passed"
+	otherwise outcome = "failed for another reason"
+	unbuilt   outcome = "does not build"
+)
+
+// judge goes by the exit code and the output. A test that panics or times out exits 2.
+func (b bug) judge(exit int, output string) outcome {
+	switch {
+	case exit == 0:
+		return passed
+	case exit == 1 && b.sign.MatchString(output) && !strings.Contains(output, "Traceback (most recent call last)"):
+		return shown
+	}
+	return otherwise
+}
+
+// expects reports whether an outcome lets the run pass.
+func (b bug) expects(o outcome) bool { return o == shown || !b.always && o != unbuilt }

@@ -1,0 +1,56 @@
+//go:build openbugs
+
+// A leader's quorum check (1.5 s), a ballot (1 s) and a dial (1 s) have fixed limits, however long a round
+// trip takes. With round trips of 1.6 s between nodes, a failed node's actors never resume, although
+// every packet arrives and a majority is up. With 0.8 to 1.2 s they take up to 75 s. Promise 5 in
+// docs/guarantees.md says 15 s, and has no such limit.
+package memcluster_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+	"github.com/keelhaul/keelhaul/test/memnet"
+)
+
+func TestBugSlowLinksStopShards(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3)
+		time.Sleep(10 * time.Second)
+		all := []string{c.Nodes[0].IP, c.Nodes[1].IP, c.Nodes[2].IP}
+		c.Net.Degrade(all, all, memnet.Conditions{Delay: 800 * time.Millisecond})
+		time.Sleep(20 * time.Second)
+		c.Nodes[2].PowerOff()
+
+		// Each send is tried at both survivors in turn, for eight times as long as is promised.
+		var sends sync.WaitGroup
+		for k := range 16 {
+			sends.Go(func() {
+				var answer []byte
+				for try, end := 0, time.Now().Add(2*time.Minute); time.Now().Before(end); try++ {
+					url := fmt.Sprint(c.Nodes[try%2].URL, "/v1/actors/shipment/k", k, "/payment")
+					request, _ := http.NewRequest("POST", url, strings.NewReader(`{"cents": 1}`))
+					request.Header.Set("Idempotency-Key", "p")
+					request.Header.Set("Keelhaul-Timeout-Ms", "10000")
+					if response, err := c.HTTP.Do(request); err == nil {
+						answer, _ = io.ReadAll(response.Body)
+						if response.Body.Close(); response.StatusCode == http.StatusOK {
+							return
+						}
+					}
+					time.Sleep(200 * time.Millisecond)
+				}
+				t.Errorf("shipment/k%d has not resumed after two minutes: %s", k, answer)
+			})
+		}
+		sends.Wait()
+	})
+}

@@ -1,0 +1,70 @@
+//go:build openbugs
+
+package misuse_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+type payer struct{ Paid int }
+
+const instantBank actor.Service[string, string] = "bank"
+
+// pay makes so many calls, whose sequels take that long.
+type pay struct {
+	Calls int
+	Takes time.Duration
+}
+
+func (m pay) Apply(t *actor.Turn[payer]) error {
+	for range m.Calls {
+		actor.Call(t, instantBank, string(t.Key()), paid{m.Takes})
+	}
+	return nil
+}
+
+type paid struct{ Takes time.Duration }
+
+func (m paid) Resume(t *actor.Turn[payer], _ string, _ error) error {
+	time.Sleep(m.Takes)
+	t.State.Paid++
+	return nil
+}
+
+// An attempt at a call keeps its place in the service's Concurrency until its result has been
+// through its actor's mailbox. So one slow actor with many calls holds all of a node's places,
+// while the service is idle, and no other actor's call leaves that node for minutes.
+func TestBugSlowActorHoldsCallSlots(t *testing.T) {
+	types := []actor.Definition{actor.Define("payer", actor.On[pay]("pay"), actor.OnAnswer[paid]("paid"))}
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		var called atomic.Bool // for the bystander
+		services, err := actor.Services(instantBank.Provide(func(_ context.Context, _, who string) (string, error) {
+			called.CompareAndSwap(false, who == "bystander")
+			time.Sleep(time.Millisecond)
+			return "done", nil
+		}, actor.Limits{}))
+		c.Must(err)
+		for range 3 {
+			c.Add().Config.Services = services
+		}
+		c.Found(3, `"shards": 1`)
+
+		c.Must(client.Send(t.Context(), c.Client, "slow", "slow", pay{Calls: 2000, Takes: 200 * time.Millisecond}))
+		time.Sleep(5 * time.Second)
+		c.Must(client.Send(t.Context(), c.Client, "one", "bystander", pay{Calls: 1}))
+		saved := time.Now()
+		for !called.Load() && time.Since(saved) < 10*time.Minute {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if waited := time.Since(saved); waited > 15*time.Second {
+			t.Errorf("beside one slow actor, another's call to a service that answers in 1 ms left %v after its turn was saved", waited)
+		}
+	})
+}

@@ -1,0 +1,78 @@
+//go:build openbugs
+
+package poison_test
+
+// Once four runs of one kind of message have hung on an actor, the host runs no further message of
+// that kind for it, however sound, until the process ends: hung.bars comes before the sandbox, where
+// docs/actors.md says that further calls run. Clients get 500, and other actors' mail is parked.
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+type purse struct{ Cents int }
+
+// credit hangs on a negative amount.
+type credit struct{ Cents int }
+
+var creditHangsUntil chan struct{}
+
+func (m credit) Apply(t *actor.Turn[purse]) error {
+	if m.Cents < 0 {
+		<-creditHangsUntil
+	}
+	t.State.Cents += m.Cents
+	return nil
+}
+
+type transfer struct{ To actor.Key[purse] }
+
+func (m transfer) Apply(t *actor.Turn[purse]) error {
+	actor.Send(t, m.To, credit{900})
+	return nil
+}
+
+func TestBugHungBarsSoundMessages(t *testing.T) {
+	purses := actor.Define("purse", actor.On[credit]("credit"), actor.On[transfer]("transfer"))
+	memcluster.Run(t, []actor.Definition{purses}, func(t *testing.T, c *memcluster.Cluster) {
+		creditHangsUntil = make(chan struct{})
+		defer close(creditHangsUntil)
+		c.Mortal = true // for the sandbox
+		c.Found(3, `"shards": 1`)
+		send := func(path, id, body string) (status int, answer string) {
+			request, _ := http.NewRequest(http.MethodPost, c.Nodes[0].URL+"/v1/actors/purse/"+path, strings.NewReader(body))
+			request.Header.Set("Idempotency-Key", id)
+			response, err := c.HTTP.Do(request)
+			c.Must(err)
+			defer response.Body.Close()
+			text, _ := io.ReadAll(response.Body)
+			return response.StatusCode, string(text)
+		}
+		for i, id := range strings.Fields("a b c d") {
+			if status, answer := send("acme/credit", id, fmt.Sprintf(`{"Cents": %d}`, -1-i)); status != 500 {
+				t.Fatalf("a handler that hangs gave %d %s", status, answer)
+			}
+		}
+
+		time.Sleep(20 * time.Minute)
+		if status, answer := send("other/credit", "e", `{"Cents": 900}`); status != 200 {
+			t.Fatalf("the sandbox does not work: %d %s", status, answer)
+		}
+		if status, answer := send("acme/credit", "e", `{"Cents": 900}`); status != 200 {
+			t.Errorf("20 minutes later, a sound message got %d %s", status, answer)
+		}
+		send("other/transfer", "f", `{"To": "acme"}`)
+		time.Sleep(20 * time.Minute)
+		if _, parked := c.Nodes[0].Get("/v1/parked"); strings.Contains(parked, "purse/acme") {
+			t.Errorf("another actor's sound mail is parked: %s", parked)
+		}
+	})
+}
