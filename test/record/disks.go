@@ -139,7 +139,7 @@ func oldDisks(victims []*node, reboot bool, hold float64) {
 }
 
 // killAfterMoves adds a node, or drains one if there are more than at the founding. Each time that a move is seen
-// to have ended, it kills one node or all. Syncs take so many milliseconds more, which widens the moment.
+// to have ended, it kills one node or all. Writes to the log are held for so many milliseconds, so that a kill loses them as a power cut would.
 func killAfterMoves(v *node, slowMs int, hold float64, r *rand.Rand) (draining bool) {
 	excuse()
 	draining = len(all()) > *size
@@ -152,7 +152,7 @@ func killAfterMoves(v *node, slowMs int, hold float64, r *rand.Rand) (draining b
 		var menders []func()
 		for _, n := range all() {
 			if out(false, n); slowMs > 0 {
-				menders = append(menders, n.slowDisk(slowMs))
+				menders = append(menders, n.slowDisk("pwrite64", "enter", slowMs))
 			}
 		}
 		moved := false
