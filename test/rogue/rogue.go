@@ -49,7 +49,7 @@ func Types(upgraded bool) []actor.Definition {
 
 func define[S any](name string, parts ...actor.Part[S]) actor.Definition {
 	return actor.Define(name, append(parts,
-		actor.OnQuestion[question[S]](Question, actor.KeepID),
+		actor.OnQuestion[question[S]](Question, actor.ForgetID), // Parcelwise has only ids that are kept
 		actor.On[mail[S]](Mail, actor.Internal),
 		actor.OnAnswer[sequel[S]](Sequel),
 		actor.Holds(items[S]()),

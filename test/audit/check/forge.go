@@ -220,6 +220,9 @@ var forgedAnswers = []Forgery{
 	{"retention", "a payment's id forgotten", where(record.Send, func(f *facts, e *record.Event) bool {
 		return f.setup.Retention > 0 && e.Duplicate && e.Message == "payment" && e.Start > f.firstSent(message{e.Actor, e.ID})+f.setup.Retention
 	}, func(e *record.Event) { e.Duplicate = false })},
+	{"retention", "an event's id forgotten", where(record.Send, func(f *facts, e *record.Event) bool {
+		return f.setup.Retention > 0 && e.Duplicate && e.Message == "carrier_event" && e.Start > f.firstSent(message{e.Actor, e.ID})+f.setup.Retention
+	}, func(e *record.Event) { e.Duplicate = false })},
 	{"retention", "turns that expired early", where(record.Page, func(f *facts, e *record.Event) bool { return f.setup.Retention > 0 && len(e.Turns) > 30 },
 		func(e *record.Event) { e.Turns = nil })},
 	{"minority", "a minority that answers", where(record.Read, inMinority, succeed)},

@@ -73,8 +73,8 @@ func list(j *judge) {
 	}
 }
 
-// retention: ids and turns last as long as the retention and then go, but the ids
-// of fees and payments stay. It judges the actors that have a Total.
+// retention: turns last as long as the retention and then go, but every id
+// stays. It judges the actors that have a Total.
 func retention(j *judge) {
 	span := j.setup.Retention
 	if span == 0 {
@@ -84,7 +84,7 @@ func retention(j *judge) {
 	for _, e := range j.of[record.Total] {
 		totals[e.Actor] = new(record.State)
 	}
-	var charges, forgotten, trimmed int64
+	var charges, late, trimmed int64
 	acknowledged := map[string][]*record.Event{} // the first answers, as if to the first attempts
 	for m, attempts := range j.attempts {
 		var first *record.Event
@@ -99,10 +99,9 @@ func retention(j *judge) {
 				acknowledged[m.actor] = append(acknowledged[m.actor], first)
 			default:
 				remembered := e.Duplicate && e.Position == first.Position && e.Token == first.Token && e.Reply == first.Reply
-				if e.Message != "carrier_event" || e.End-first.Start < span {
-					j.that(remembered, "an id was forgotten", first, e)
-				} else if !remembered {
-					forgotten++
+				j.that(remembered, "an id was forgotten", first, e)
+				if e.Message == "carrier_event" && e.Start-first.End > span*8/5 { // no id that expires lasts so long
+					late++
 				}
 			}
 		}
@@ -140,5 +139,6 @@ func retention(j *judge) {
 		}
 		j.that(e.State != nil && e.State.PaidCents == want.PaidCents && e.State.Fees == want.Fees && e.State.Charges == want.Charges, "the wrong totals", e, want)
 	}
-	j.that(forgotten > 0 && trimmed > 0, "nothing expired")
+	j.that(trimmed > 0, "nothing expired")
+	j.that(late > 0, "no repeat came late enough to show that ids are kept")
 }

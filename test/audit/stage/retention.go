@@ -9,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/audit/record"
 )
 
-// shortRetention repeats every message about when its id is due to expire. Since
+// shortRetention repeats every message about when its turn is due to expire. Since
 // no whole journal is left, each is worth a cent and the totals are checked.
 func shortRetention(s *stage) {
 	counted, account := shipments[:12], "account/acme"
