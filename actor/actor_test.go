@@ -40,7 +40,7 @@ var script func(*actor.Turn[Gauge]) error
 func (Script) Apply(t *actor.Turn[Gauge]) error { return script(t) }
 
 var gauges = actor.Define("gauge",
-	actor.OnQuestion[Fill]("fill", actor.KeepID),
+	actor.OnQuestion[Fill]("fill", actor.ForgetID),
 	actor.On[Ping]("ping", actor.Internal),
 	actor.On[Script]("script"),
 )
@@ -71,7 +71,7 @@ func ending(err error) string {
 
 func TestOptions(t *testing.T) {
 	h := compile(t, gauges).Handlers
-	if !h["fill"].Open || !h["fill"].KeepID || h["ping"].Open || h["ping"].KeepID {
+	if !h["fill"].Open || !h["fill"].ForgetID || h["ping"].Open || h["ping"].ForgetID {
 		t.Errorf("fill = %+v, ping = %+v", h["fill"], h["ping"])
 	}
 }

@@ -68,7 +68,7 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 	}}
 }
 
-// Option changes how a kind of message is treated. It is [Internal], [KeepID] or a [Conversion].
+// Option changes how a kind of message is treated. It is [Internal], [ForgetID] or a [Conversion].
 type Option interface{ addTo(*options) }
 
 // options are those of one kind of message.
@@ -92,10 +92,14 @@ const (
 	// Internal closes a message to clients: only actors and timers can send it.
 	Internal flag = 1 << iota
 
-	// KeepID remembers a client's id for the message as long as the actor lives,
-	// not only for the cluster's retention. It costs a row for each message, and
-	// suits those that move money, where a duplicate a year late still matters.
+	// KeepID asks for what every message has unless it is given [ForgetID]: a client's id is
+	// remembered for as long as the actor lives. A message cannot have both.
 	KeepID
+
+	// ForgetID waives that. A client's id for the message is remembered only for the cluster's
+	// retention, and a redelivery after that is applied again. It saves a row for each message
+	// on the disk, and suits only those that do no harm when they are repeated a week late.
+	ForgetID
 )
 
 // On registers the message M under a name.
@@ -116,7 +120,10 @@ type signature struct{ gives, takes reflect.Type }
 
 func handle[M, S any](name string, o options, sig signature, handler func(M, *Turn[S]) (any, error)) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
-		h := &app.Handler{Open: o.flags&Internal == 0, KeepID: o.flags&KeepID != 0, Message: reflect.TypeFor[M](), Reply: sig.gives}
+		if o.flags&KeepID != 0 && o.flags&ForgetID != 0 {
+			return fmt.Errorf("message %q: it has both KeepID and ForgetID; give it one", name)
+		}
+		h := &app.Handler{Open: o.flags&Internal == 0, ForgetID: o.flags&ForgetID != 0, Message: reflect.TypeFor[M](), Reply: sig.gives}
 		h.Run = func(in app.Input) (app.Output, error) {
 			m, err := decodeMessage[M](in, o.conversions)
 			if err != nil {

@@ -38,8 +38,8 @@ type State struct {
 
 // Handler runs one kind of message.
 type Handler struct {
-	Open   bool // clients may send it
-	KeepID bool // its id is remembered for the actor's life
+	Open     bool // clients may send it
+	ForgetID bool // its id is remembered only for the retention, and not for the actor's life
 	// Run takes one turn. A [*Refusal] consumes the message and a [*BadMessage]
 	// rejects it; any other error, or a panic, is a failure that may be retried.
 	Run func(Input) (Output, error)

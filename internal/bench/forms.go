@@ -30,7 +30,7 @@ func forms() []Form {
 
 	// Nobody can wait for a week, so the week is made short: each of its seven eras lasts
 	// ten seconds, and the warm-up outlasts them all. The ids that a real week would leave
-	// with the busiest shipments come first, as payments, which do not expire.
+	// with the busiest shipments come first, as payments.
 	week := form("week", 20_000, func(w *Workload) { w.RandomIDs = true })
 	week.Retention = 70 * time.Second
 	week.Open.PastEvents, week.Open.Warmup, week.Open.Duration = 2_000_000, 85*time.Second, 20*time.Second

@@ -76,7 +76,7 @@ func (r *run) touch(ctx context.Context) error {
 	})
 }
 
-// age gives the busiest shipments their past. It is of payments, whose ids never expire.
+// age gives the busiest shipments their past. It is of payments.
 func (r *run) age(ctx context.Context) error {
 	// In each round, shipment i takes one in i+1 of the turns that the first does.
 	const turnsOfFirst = 12

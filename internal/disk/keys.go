@@ -13,11 +13,11 @@ const (
 
 	// Rows that are replicated.
 	KindDirectory = 0x10
-	KindJournal   = 0x20 // the first of the journal's kinds, which run up to 0x3f
+	KindJournal   = 0x20 // the first of the journal's kinds, which run up to 0x4f
 	// From this one on, each of those is a partition: it is written for a while, and later
 	// deleted whole. No table holds rows of two, so none is rewritten for the sake of another.
 	KindPartition = 0x30
-	kindsEnd      = 0x40
+	kindsEnd      = 0x50
 
 	// No row is of this kind. It comes last, so that no table of rows spans it.
 	kindNothing = 0xff

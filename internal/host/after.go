@@ -88,8 +88,10 @@ func (a *activation) giveUp(j *job, until time.Time) {
 var errUnconfirmed error = api.Errorf(api.CodeUnavailable,
 	"the actor's host has not seen the message that this one comes after, and could not reach a majority to be sure; retry with the same id")
 
+// errPredecessor cannot tell an id that never came from one that has expired. Only the sender can.
 func errPredecessor(j *job) error {
-	return api.Errorf(api.CodePredecessorMissing, "message %q has not been applied; send it, then retry this one", j.after)
+	return api.Errorf(api.CodePredecessorMissing, "the actor does not know the id %q. If that message has had no 200 or 422, send it, and then retry this one. "+
+		"If it has, its id has expired: do not send it again, and retry this one without naming it", j.after)
 }
 
 // expire takes a job out, if it is still postponed.

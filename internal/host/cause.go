@@ -11,7 +11,7 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 		return nil
 	case len(j.cause) > 0:
 		return j.cause
-	case j.id != "" && handler.KeepID: // an id that expires may be applied again, and that is another turn
+	case j.id != "" && !handler.ForgetID: // an id that expires may be applied again, and that is another turn
 		return app.Cause(nil).Then(uint64(a.shard.Lineage()), a.actor.Type, a.actor.Key, j.id)
 	}
 	return app.RandomCause(a.shard.Env.Rand)

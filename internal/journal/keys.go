@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -35,8 +36,9 @@ const (
 	kindPlainEnd
 
 	// Each of these is the first of a [ring].
-	kindHistory       kind = disk.KindPartition     // name: position → Record; and see [feedKey]
-	kindRecentReceipt      = kindHistory + ringEras // name: id → Receipt
+	kindHistory          kind = disk.KindPartition                          // name: position → Record; and see [feedKey]
+	kindInheritedReceipt      = kindHistory + ringEras                      // name: id → Receipt
+	kindRecentReceipt         = kindInheritedReceipt + ringEras/receiptEras // name: id → Receipt
 )
 
 // kinds lists them all, in order.
@@ -44,12 +46,7 @@ var kinds = func() (all []kind) {
 	for k := kindHead; k < kindPlainEnd; k++ {
 		all = append(all, k)
 	}
-	for _, r := range rings {
-		for i := range r.size() {
-			all = append(all, r.first+kind(i))
-		}
-	}
-	return all
+	return slices.Concat(all, historyRing.all(), inheritedRing.all(), receiptRing.all())
 }()
 
 const sliceKeyLen = 3

@@ -54,6 +54,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	switch {
 	case e.Fence != nil:
 		v.Meta.Token = max(v.Meta.Token+1, e.Fence.AtLeast)
+		v.Meta.KeepsIds = v.Meta.KeepsIds || e.Fence.KeepsIds
 	case e.Load != nil:
 		v.Rejected = load(tx, v.Meta, e.Load)
 	case e.Token != v.Meta.Token:
@@ -209,7 +210,7 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 		case w.Kind <= uint32(kindHead) || w.Kind >= uint32(kindPlainEnd):
 			return fmt.Errorf("a turn writes a row of kind %#x, which this version does not know", w.Kind)
 		case w.Expires && kind(w.Kind) == kindReceipt:
-			a.set(o, receiptRing.at(a.meta.Era), nil, w.Name, w.Value)
+			a.set(o, expiringIDs(a.meta).at(a.meta.Era), nil, w.Name, w.Value)
 		case w.Delete:
 			a.delete(o, kind(w.Kind), w.Order, w.Name)
 		default:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -11,11 +12,25 @@ import (
 
 // A receipt that is kept for the actor's life is of kindReceipt. One that expires is in a
 // partition of [receiptRing], which the replicas choose as they apply it. Until then, and in
-// the actor's filters, both go by kindReceipt.
+// the actor's filters, both go by kindReceipt. One that an earlier version meant to expire is
+// in [inheritedRing], and is kept for the actor's life too.
 
 // receiptKinds lists where a saved receipt may be, the likeliest first.
 func (s *Session) receiptKinds() []kind {
-	return append(receiptRing.live(s.proposedEras().current), kindReceipt)
+	return slices.Concat([]kind{kindReceipt}, s.inherited, receiptRing.live(s.proposedEras().current))
+}
+
+// inheritedKinds lists the partitions of [inheritedRing] that are worth a search. None gains a row after a fence.
+func (s *Session) inheritedKinds() (found []kind, err error) {
+	for _, k := range inheritedRing.all() {
+		err = errors.Join(err, walk(s.DB, span(k, s.desc.Range), func(it *disk.Iterator) error {
+			if it.First() {
+				found = append(found, k)
+			}
+			return nil
+		}))
+	}
+	return found, err
 }
 
 // findReceipt is [Actor.lookup] for a receipt. It returns nil if there is none.

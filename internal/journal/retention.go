@@ -9,9 +9,9 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// Ids and history expire by a shard's age, not by the date. The age is the time
-// for which the shard has been hosted, summed from its hosts' monotonic clocks.
-// It can run slow, but no stepped clock can make it forget an id early.
+// History, and the ids of messages that have waived keeping them, expire by
+// a shard's age, not by the date. The age is the time for which the shard has been hosted, summed from
+// its hosts' monotonic clocks. It can run slow, but no stepped clock can make it forget an id early.
 //
 // Age is divided into eras, and the rows that expire are partitioned by them. A partition
 // is a kind of its own, so in the store it is one span for each shard. New rows never fall
@@ -34,18 +34,40 @@ type ring struct {
 // ringEras is how long a ring takes to come round. A partition is then empty again.
 const ringEras = 12
 
+// An id must be looked for in every partition, so these are few. It is therefore
+// remembered for up to so many eras longer than it need be.
+const receiptEras = 4
+
 var (
 	historyRing = ring{kindHistory, 1}
-	// An id must be looked for in every partition, so these are few. It is therefore
-	// remembered for up to four eras longer than it need be.
-	receiptRing = ring{kindRecentReceipt, 4}
+	receiptRing = ring{kindRecentReceipt, receiptEras}
+	// inheritedRing was receiptRing up to cluster version 2, in which ids expired unless their
+	// message asked otherwise. A later host's fence stops it for good, with all that it holds.
+	inheritedRing = ring{kindInheritedReceipt, receiptEras}
 
+	// rings are those that still turn.
 	rings = []ring{historyRing, receiptRing}
 )
+
+// expiringIDs is the ring in which a shard files the ids that expire. Entries from before such a fence
+// must be applied as they were by the replicas that had them then, or the replicas' rows would differ.
+func expiringIDs(meta *pb.Meta) ring {
+	if meta.KeepsIds {
+		return receiptRing
+	}
+	return inheritedRing
+}
 
 func (r ring) size() uint32 { return ringEras / r.eras }
 
 func (r ring) has(k kind) bool { return k >= r.first && uint32(k-r.first) < r.size() }
+
+func (r ring) all() (partitions []kind) {
+	for i := range r.size() {
+		partitions = append(partitions, r.first+kind(i))
+	}
+	return partitions
+}
 
 // at is the partition of an era's rows.
 func (r ring) at(era uint32) kind { return r.first + kind(era/r.eras%r.size()) }
@@ -130,7 +152,7 @@ func (a *appender) expire(meta *pb.Meta, e *pb.Entry) error {
 		return nil
 	}
 	for era := max(was.oldest, now.oldest-min(now.oldest, ringEras)); era < now.oldest; era++ {
-		for _, r := range rings {
+		for _, r := range []ring{historyRing, expiringIDs(meta)} {
 			if k := r.at(era); k != r.at(era+1) { // its last era
 				a.Write.DeleteSpan(span(k, a.Descriptor.Range))
 			}

@@ -51,13 +51,14 @@ type Config struct {
 // Any append that is not plainly accepted ends it, with all that it cached.
 type Session struct {
 	Config
-	desc     replication.Descriptor
-	token    ident.Token
-	born     time.Time
-	bornAge  time.Duration
-	restored *pb.Restored // nil unless the cluster began as a backup
-	ctx      context.Context
-	end      context.CancelCauseFunc
+	desc      replication.Descriptor
+	token     ident.Token
+	born      time.Time
+	bornAge   time.Duration
+	restored  *pb.Restored // nil unless the cluster began as a backup
+	inherited []kind       // the partitions of inheritedRing in which the shard has rows
+	ctx       context.Context
+	end       context.CancelCauseFunc
 
 	activations atomic.Uint64
 	backlog     atomic.Int64
@@ -89,7 +90,7 @@ func (b *batch) weight() int { return max(len(b.appends), 1) }
 // disk holds all that they did.
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
-	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: uint64(desc.Epoch) * api.TokensPerRecovery}}
+	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: uint64(desc.Epoch) * api.TokensPerRecovery, KeepsIds: true}}
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err
@@ -103,6 +104,9 @@ func Fence(ctx context.Context, c Config) (*Session, error) {
 	}
 	s.meta.Store(meta)
 	s.ctx, s.end = context.WithCancelCause(c.Log.Context())
+	if s.inherited, err = s.inheritedKinds(); err != nil {
+		return nil, s.checked(err)
+	}
 	return s, nil
 }
 

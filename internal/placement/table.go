@@ -43,7 +43,7 @@ type Settings struct {
 	Cluster        ident.Cluster
 	ClusterVersion uint32        // the newest formats that every member speaks
 	Replicas       int           // wanted for each shard: 1, 3 or 5
-	Retention      time.Duration // of message ids and history
+	Retention      time.Duration // of history, and of the ids that expire
 
 	// Shards split until there are at least Pieces of them. As the cluster grows,
 	// Pieces doubles so as to give each member PiecesPerNode shards or, if that is

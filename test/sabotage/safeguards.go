@@ -243,6 +243,20 @@ var safeguards = []safeguard{
 		pkg: "internal/host", test: "TestRepeatedIdGetsTheFirstAnswer", seed: 1,
 	},
 	{
+		name: "ids kept unless waived",
+		file: "internal/host/turn.go",
+		find: "KeepID: !handler.ForgetID", put: "KeepID: !handler.ForgetID && !BROKEN",
+		pkg: "test/misuse", test: "TestBugIDForgottenAfterRetention",
+		unseen: noExpiry,
+	},
+	{
+		name: "an earlier version's ids kept",
+		file: "internal/journal/retention.go",
+		find: "if meta.KeepsIds {", put: "if meta.KeepsIds && !BROKEN {",
+		test:   "TestInheritedIdsOutlastFailoversAndSplits",
+		unseen: "it starts from no earlier version's disk",
+	},
+	{
 		name: "size of a reason",
 		file: "internal/journal/turn.go",
 		find: "limits.Cut(t.Record.Reason, limits.Reason)", put: "func() string { if BROKEN { return t.Record.Reason }; return limits.Cut(t.Record.Reason, limits.Reason) }()",

@@ -10,7 +10,7 @@ import (
 // Accounts is the actor type of [Account].
 var Accounts = actor.Define("account",
 	actor.On[Charge]("charge", actor.Internal),
-	actor.On[Settle]("settle", actor.KeepID),
+	actor.On[Settle]("settle"),
 	actor.OnAnswer[Debited]("debited"),
 	actor.OnQuestion[CreditCheck]("credit_check", actor.Internal),
 )

@@ -19,8 +19,8 @@ import (
 // Shipments is the actor type of [Shipment].
 var Shipments = actor.Define("shipment",
 	actor.OnQuestion[CarrierEvent]("carrier_event"),
-	actor.OnQuestion[CustomsFee]("customs_fee", actor.KeepID),
-	actor.OnQuestion[Payment]("payment", actor.KeepID),
+	actor.OnQuestion[CustomsFee]("customs_fee"),
+	actor.OnQuestion[Payment]("payment"),
 	actor.OnQuestion[SetDeadline]("set_deadline"),
 	actor.OnQuestion[CancelDeadline]("cancel_deadline"),
 	actor.OnQuestion[SetManifest]("set_manifest"),

@@ -312,7 +312,8 @@ func (x *Redaction) GetLast() bool {
 
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	AtLeast       uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"` // for the token
+	AtLeast       uint64                 `protobuf:"varint,1,opt,name=at_least,json=atLeast,proto3" json:"at_least,omitempty"`    // for the token
+	KeepsIds      bool                   `protobuf:"varint,2,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"` // sets that of Meta
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +353,13 @@ func (x *Fence) GetAtLeast() uint64 {
 		return x.AtLeast
 	}
 	return 0
+}
+
+func (x *Fence) GetKeepsIds() bool {
+	if x != nil {
+		return x.KeepsIds
+	}
+	return false
 }
 
 type Turn struct {
@@ -666,15 +674,18 @@ func (x *Trim) GetTopic() uint32 {
 
 // Meta belongs to a shard as a whole.
 type Meta struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
-	AgeMs         uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
-	BackupEpoch   uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
-	OldestEra     uint32                 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it are gone
-	Era           uint32                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
-	Fed           uint64                 `protobuf:"varint,6,opt,name=fed,proto3" json:"fed,omitempty"`                          // the last number in the feed
-	FeedEras      []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"` // oldest first
-	Restored      *Restored              `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Token       uint64                 `protobuf:"varint,1,opt,name=token,proto3" json:"token,omitempty"`
+	AgeMs       uint64                 `protobuf:"varint,2,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	BackupEpoch uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	OldestEra   uint32                 `protobuf:"varint,4,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it are gone
+	Era         uint32                 `protobuf:"varint,5,opt,name=era,proto3" json:"era,omitempty"`
+	Fed         uint64                 `protobuf:"varint,6,opt,name=fed,proto3" json:"fed,omitempty"`                          // the last number in the feed
+	FeedEras    []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"` // oldest first
+	// The ids that a host of cluster version 2 or less meant to expire are kept for good, and
+	// those that do expire have partitions of their own.
+	KeepsIds      bool      `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
+	Restored      *Restored `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -756,6 +767,13 @@ func (x *Meta) GetFeedEras() []*FeedEra {
 		return x.FeedEras
 	}
 	return nil
+}
+
+func (x *Meta) GetKeepsIds() bool {
+	if x != nil {
+		return x.KeepsIds
+	}
+	return false
 }
 
 func (x *Meta) GetRestored() *Restored {
@@ -1702,9 +1720,10 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\fR\x04keys\x12\x12\n" +
-	"\x04last\x18\x04 \x01(\bR\x04last\"\"\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\"?\n" +
 	"\x05Fence\x12\x19\n" +
-	"\bat_least\x18\x01 \x01(\x04R\aatLeast\"\x99\x03\n" +
+	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1b\n" +
+	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\"\x99\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -1738,7 +1757,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\x89\x02\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xa6\x02\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -1747,7 +1766,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"oldest_era\x18\x04 \x01(\rR\toldestEra\x12\x10\n" +
 	"\x03era\x18\x05 \x01(\rR\x03era\x12\x10\n" +
 	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
-	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x126\n" +
+	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x12\x1b\n" +
+	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x126\n" +
 	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"1\n" +
 	"\aFeedEra\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x14\n" +
