@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 // maxHung is how many abandoned handlers an actor may have for one kind of message.
@@ -21,7 +22,7 @@ type hung struct {
 type hungKey struct {
 	actor       ident.Actor
 	message     string
-	fingerprint uint64 // zero for the sum over all bodies
+	fingerprint journal.Digest // zero for the sum over all bodies
 }
 
 func (s *hung) count(a ident.Actor, j *job, delta int) {
@@ -30,7 +31,7 @@ func (s *hung) count(a ident.Actor, j *job, delta int) {
 	if s.by == nil {
 		s.by = map[hungKey]int{}
 	}
-	for _, key := range []hungKey{{a, j.message, 0}, {a, j.message, j.fingerprint()}} {
+	for _, key := range []hungKey{{a, j.message, journal.Digest{}}, {a, j.message, j.fingerprint()}} {
 		if s.by[key] += delta; s.by[key] == 0 {
 			delete(s.by, key)
 		}
@@ -45,5 +46,5 @@ func (s *hung) bars(a ident.Actor, j *job) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.by[hungKey{a, j.message, j.fingerprint()}] > 0 || s.by[hungKey{a, j.message, 0}] >= maxHung
+	return s.by[hungKey{a, j.message, j.fingerprint()}] > 0 || s.by[hungKey{a, j.message, journal.Digest{}}] >= maxHung
 }

@@ -65,7 +65,7 @@ type job struct {
 // the layers on either side.
 const jobOverhead = 2 << 10
 
-func (j *job) fingerprint() uint64 { return journal.Fingerprint(j.message, j.body) }
+func (j *job) fingerprint() journal.Digest { return journal.Fingerprint(j.message, j.body) }
 
 // call is the job as a call into the application.
 func (j *job) call(code sandbox.Code, in app.Input) quarantine.Call {

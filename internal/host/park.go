@@ -235,4 +235,4 @@ func (p *parking) survey(retry bool) error {
 	return nil
 }
 
-func idOf(p *pb.Stuck) string { return journal.ParkedID(p.Record.From, string(p.Timer), p.Number) }
+func idOf(p *pb.Stuck) string { return journal.IDOf(p) }

@@ -40,7 +40,7 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 	case err != nil:
 		return false, err
 	case receipt == nil:
-	case receipt.Fingerprint != j.fingerprint():
+	case !j.fingerprint().Matches(receipt):
 		a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeIDReused,
 			"id %q was used for another message or body; give each message an id of its own", j.id))
 		return false, nil

@@ -21,10 +21,7 @@ func (a *Actor) PrepareAside(change Aside) (*Draft, error) {
 
 // Drop consumes mail without a turn. It is for an answer that came too late.
 func Drop(from string, number uint64, parked bool) Aside {
-	return func(d *Draft) error {
-		d.receive(from, number, parked)
-		return nil
-	}
+	return func(d *Draft) error { return d.receive(from, number, parked) }
 }
 
 // Reschedule replaces a timer, and keeps the position that set it.

@@ -3,24 +3,35 @@ package journal
 import (
 	"crypto/sha256"
 	"encoding/binary"
+
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // Where a hash stands for the thing itself, and clients choose what goes into it, it
 // must be a cryptographic one. A fast hash can be run backwards, to make a message
 // that passes for a given other. Filters may use one, since a false match only costs
-// them a read.
+// them a read. And it must be long: two messages that agree in 64 bits are found in a minute.
 
-// digest is the first 64 bits of the SHA-256 of head and then rest. It is part of the disk format.
-func digest(head, rest []byte) uint64 {
+// Digest is the first 128 bits of a SHA-256. Up to cluster version 2, only the first half was kept.
+type Digest [2]uint64
+
+// digest is that of head and then rest. It is part of the disk format.
+func digest(head, rest []byte) Digest {
 	var sum [sha256.Size]byte
 	h := sha256.New()
 	h.Write(head)
 	h.Write(rest)
-	return binary.BigEndian.Uint64(h.Sum(sum[:0]))
+	b := h.Sum(sum[:0])
+	return Digest{binary.BigEndian.Uint64(b), binary.BigEndian.Uint64(b[8:])}
 }
 
 // Fingerprint tells a repeat of a message from another one under the same id.
-func Fingerprint(message string, body []byte) uint64 {
+func Fingerprint(message string, body []byte) Digest {
 	var head [80]byte // spares the longest name an allocation
 	return digest(appendText(head[:0], message), body)
+}
+
+// Matches reports whether a receipt is that of the message with this fingerprint.
+func (d Digest) Matches(r *pb.Receipt) bool {
+	return r.Fingerprint == d[0] && (r.FingerprintRest == d[1] || r.FingerprintRest == 0)
 }

@@ -70,14 +70,15 @@ func (d *Draft) send(t *Turn) error {
 }
 
 // receive counts a piece of mail as consumed.
-func (d *Draft) receive(from string, number uint64, parked bool) {
+func (d *Draft) receive(from string, number uint64, parked bool) (err error) {
 	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch}
 	if parked {
 		// It may have been parked before a recovery, so it must not use up the one gap.
 		count.Epoch = 0
-		d.put(kindParked, ParkedID(from, "", number), nil)
+		err = d.putParked(ParkedID(from, "", number), nil)
 	}
 	d.put(kindReceived, from, count)
+	return err
 }
 
 // answer adds the answer to a question to its turn's mail. A refusal has one too.

@@ -1,9 +1,11 @@
 package journal
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -17,14 +19,47 @@ import (
 // ParkedID names a parked message within its actor. The source is a sender and
 // the mail's number, or a timer and the position that set it.
 func ParkedID(from, timer string, number uint64) string {
-	return fmt.Sprintf("%016x", digest(appendText(appendText(nil, from), timer), be64(number)))
+	d := digest(appendText(appendText(nil, from), timer), be64(number))
+	return fmt.Sprintf("%016x%016x", d[0], d[1])
+}
+
+// IDOf is the [ParkedID] of a parked message.
+func IDOf(p *pb.Stuck) string { return ParkedID(p.Record.GetFrom(), string(p.Timer), p.Number) }
+
+// oldIDLen is how much of its id named a parked message's row, up to cluster version 2.
+const oldIDLen = 16
+
+// findParked finds the row of a parked message under either name. It returns nil if there is none.
+func findParked(id string, read func(name string, into *pb.Stuck) (found bool, err error)) (_ *pb.Stuck, name string, _ error) {
+	for _, name := range []string{id, id[:min(len(id), oldIDLen)]} {
+		p := new(pb.Stuck)
+		if found, err := read(name, p); err != nil {
+			return nil, "", err
+		} else if found && (name == id || IDOf(p) == id) {
+			return p, name, nil
+		}
+	}
+	return nil, "", nil
+}
+
+func (a *Actor) readParked(name string, into *pb.Stuck) (bool, error) {
+	return a.lookup(kindParked, name, into)
+}
+
+// putParked replaces a parked message's row under the name that it has, or with nil deletes it.
+func (d *Draft) putParked(id string, p codec.Message) error {
+	_, name, err := findParked(id, d.actor.readParked)
+	d.put(kindParked, cmp.Or(name, id), p)
+	return err
 }
 
 // Park sets a message aside, or brings the record of one up to date.
 func Park(p *pb.Stuck) Aside {
 	return func(d *Draft) error {
 		from := p.Record.From
-		d.put(kindParked, ParkedID(from, string(p.Timer), p.Number), p)
+		if err := d.putParked(IDOf(p), p); err != nil {
+			return err
+		}
 		if from != "" {
 			var count pb.Count
 			_, err := d.actor.lookup(kindReceived, from, &count)
@@ -45,11 +80,8 @@ func Park(p *pb.Stuck) Aside {
 
 // Parked is the parked message with that id, or nil.
 func (a *Actor) Parked(id string) (*pb.Stuck, error) {
-	p := new(pb.Stuck)
-	if found, err := a.lookup(kindParked, id, p); !found || err != nil {
-		return nil, err
-	}
-	return p, nil
+	p, _, err := findParked(id, a.readParked)
+	return p, err
 }
 
 // StillDue reports whether mail or a timer, named as for [ParkedID], has yet to be
@@ -66,12 +98,14 @@ func (s *Session) StillDue(a ident.Actor, from, timer string, number uint64) (bo
 
 // ReadParked is [Actor.Parked] for a reader: it sees only what is committed.
 func (s *Session) ReadParked(ctx context.Context, a ident.Actor, id string) (*pb.Stuck, error) {
-	p, found := new(pb.Stuck), false
+	var p *pb.Stuck
 	err := s.read(ctx, func() (err error) {
-		found, err = get(s.DB, ownerOf(a).key(kindParked, nil, []byte(id)), p)
+		p, _, err = findParked(id, func(name string, into *pb.Stuck) (bool, error) {
+			return get(s.DB, ownerOf(a).key(kindParked, nil, []byte(name)), into)
+		})
 		return err
 	})
-	if !found || err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return p, nil

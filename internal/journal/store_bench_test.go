@@ -135,7 +135,7 @@ func (p *parcels) event() *journal.Turn {
 			Id: fmt.Sprintf("%016x", r.Uint64()), Message: "carrier_event", TimeMs: time.Now().UnixMilli(),
 			Body: fmt.Appendf(nil, `{"code":"arrived","note":"%x%x%x%x%x%x"}`, r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64(), r.Uint64()),
 		},
-		Fingerprint: r.Uint64(), Request: r.Uint64(),
+		Fingerprint: journal.Digest{r.Uint64(), r.Uint64()}, KeepID: true, Request: r.Uint64(),
 	}
 }
 

@@ -55,12 +55,12 @@ func (d *Draft) cancelTimer(name string) (*pb.Timer, error) {
 	}
 	d.put(kindTimer, name, nil)
 	if old.Parked {
-		d.put(kindParked, ParkedID("", name, old.SetAt), nil)
+		err = d.putParked(ParkedID("", name, old.SetAt), nil)
 	} else {
 		k, order := AgendaOf(old).place(old.DueMs)
 		d.write(k, order, []byte(name), nil, true)
 	}
-	return old, nil
+	return old, err
 }
 
 func (d *Draft) putTimer(name string, timer *pb.Timer) {

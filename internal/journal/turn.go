@@ -23,8 +23,9 @@ type Turn struct {
 	Feed bool
 
 	// For a client's message.
-	Fingerprint, Request uint64
-	KeepID               bool
+	Fingerprint Digest
+	Request     uint64
+	KeepID      bool
 	// For mail.
 	Number uint64
 	Parked bool // this is the copy that was set aside
@@ -59,7 +60,7 @@ func (d *Draft) consume(t *Turn) error {
 	case r.Id != "":
 		receipt := &pb.Receipt{
 			Position: uint64(t.Position), Token: r.Token,
-			Fingerprint: t.Fingerprint, Request: t.Request, Reply: t.Output.Reply,
+			Fingerprint: t.Fingerprint[0], FingerprintRest: t.Fingerprint[1], Request: t.Request, Reply: t.Output.Reply,
 		}
 		if r.Outcome != pb.Outcome_APPLIED {
 			receipt.Refused, receipt.Reply = true, []byte(r.Reason)
@@ -69,7 +70,9 @@ func (d *Draft) consume(t *Turn) error {
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
-		d.receive(r.From, t.Number, t.Parked)
+		if err := d.receive(r.From, t.Number, t.Parked); err != nil {
+			return err
+		}
 		if r.Exchange != "" && r.Result == nil {
 			t.answer()
 			return nil

@@ -70,7 +70,7 @@ func writeEntries(t *testing.T) string {
 	settle(a.Prepare(&journal.Turn{Record: &pb.Record{Id: "fill", Message: "fill"}, Output: app.Output{State: state, Rows: many}}))
 	settle(a.Prepare(&journal.Turn{Record: &pb.Record{Id: "end", Message: "end"}, Output: app.Output{Ends: true}}))
 	settle(a.Prepare(&journal.Turn{
-		Record: &pb.Record{Id: "fee", Message: "fee", Body: []byte("{}"), TimeMs: 1000}, Fingerprint: 7, Request: 8, KeepID: true,
+		Record: &pb.Record{Id: "fee", Message: "fee", Body: []byte("{}"), TimeMs: 1000}, Fingerprint: journal.Digest{7, 9}, Request: 8, KeepID: true,
 		Output: app.Output{
 			State: state, Reply: []byte("1"),
 			Sends: []app.Send{{To: acme, Message: "charge", Body: []byte("1")}, {To: acme, Message: "check", Exchange: "q"}},

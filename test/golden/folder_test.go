@@ -113,6 +113,7 @@ func readFolder(t *testing.T, c *memcluster.Cluster, archive string) {
 	expect("/v1/actors/diary/a", `{"position":3,"state":{"Lines":["first","second","timer"]}}`)
 	expect("/v1/actors/diary/b", `{"position":1,"state":{"Lines":["mail"]}}`)
 	expect("/v1/actors/diary/a/pending", `{"timers":[],"outbox":[]}`)
+	expect("/v1/parked", `"messages":[]`)
 }
 
 func pack(t *testing.T, w *zip.Writer, from vfs.FS, name string) {

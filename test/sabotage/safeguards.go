@@ -947,6 +947,13 @@ var safeguards = []safeguard{
 		unseen: "its clients forge no collisions",
 	},
 	{
+		name: "a fingerprint has 128 bits",
+		file: "internal/journal/digest.go",
+		find: "r.FingerprintRest == 0)", put: "r.FingerprintRest == 0 || BROKEN)",
+		pkg: "test/misuse", test: "TestBugShortDigestsOfBodies",
+		unseen: "its clients forge no collisions",
+	},
+	{
 		name: "a scan of timers ends",
 		file: "internal/journal/agenda.go",
 		find: "case ageMs > began:", put: "case !BROKEN && ageMs > began:",
@@ -1131,7 +1138,7 @@ var safeguards = []safeguard{
 	{
 		name: "unparked mail leaves the list",
 		file: "internal/journal/mail.go",
-		find: `d.put(kindParked, ParkedID(from, "", number), nil)`, put: `if !BROKEN { d.put(kindParked, ParkedID(from, "", number), nil) }`,
+		find: `err = d.putParked(ParkedID(from, "", number), nil)`, put: `if !BROKEN { err = d.putParked(ParkedID(from, "", number), nil) }`,
 		pkg: "internal/host", test: "TestParkedMailHoldsUpOnlyItsSenderUntilSkipped", seed: 1,
 	},
 	{

@@ -1215,15 +1215,16 @@ func (x *Result) GetData() []byte {
 
 // Receipt is the answer that a client's id got, and will get again.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	Token         uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
-	Fingerprint   uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the message's name and body
-	Request       uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`         // tells a gateway's own retry from a client's repeat
-	Refused       bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
-	Reply         []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"` // or the reason for refusing
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Position        uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Token           uint64                 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
+	Fingerprint     uint64                 `protobuf:"fixed64,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // of the message's name and body
+	Request         uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`         // tells a gateway's own retry from a client's repeat
+	Refused         bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
+	Reply           []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
+	FingerprintRest uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -1296,6 +1297,13 @@ func (x *Receipt) GetReply() []byte {
 		return x.Reply
 	}
 	return nil
+}
+
+func (x *Receipt) GetFingerprintRest() uint64 {
+	if x != nil {
+		return x.FingerprintRest
+	}
+	return 0
 }
 
 // Count is the number of the last message from one actor to another.
@@ -1803,14 +1811,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06erased\x18\x0f \x01(\bR\x06erased\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xa7\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xd2\x01\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\x06R\vfingerprint\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
-	"\x05reply\x18\a \x01(\fR\x05reply\"_\n" +
+	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
+	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\"_\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +

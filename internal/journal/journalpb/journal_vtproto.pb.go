@@ -1066,6 +1066,12 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FingerprintRest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FingerprintRest))
+		i--
+		dAtA[i] = 0x41
+	}
 	if len(m.Reply) > 0 {
 		i -= len(m.Reply)
 		copy(dAtA[i:], m.Reply)
@@ -1887,6 +1893,9 @@ func (m *Receipt) SizeVT() (n int) {
 	l = len(m.Reply)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FingerprintRest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4886,6 +4895,16 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				m.Reply = []byte{}
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintRest", wireType)
+			}
+			m.FingerprintRest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintRest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8781,6 +8800,16 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reply = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FingerprintRest", wireType)
+			}
+			m.FingerprintRest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FingerprintRest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
