@@ -20,6 +20,7 @@ type Message struct {
 	// ID makes the message count once, however often and by whomever it is sent.
 	// Prefer an id that comes with the event, such as an invoice number. If ID is
 	// empty the Client draws one, which covers its own retries but not yours.
+	// It must fit a header: up to 128 bytes, no space at either end, no control character.
 	ID string
 	// Body is JSON. It must not be changed once the Client has it.
 	Body     json.RawMessage
@@ -146,8 +147,8 @@ func (m *Message) check() error {
 	switch {
 	case !ident.ValidKey(m.Key):
 		return errBadKey()
-	case len(m.ID) > api.MaxIDBytes || !utf8.ValidString(m.ID):
-		return api.Errorf(api.CodeInvalid, "an id must be 1 to %d bytes of UTF-8", api.MaxIDBytes)
+	case !api.ValidID(m.ID):
+		return api.Errorf(api.CodeInvalid, "an id must be %s", api.IDRule)
 	case len(m.Type) > maxNameBytes || len(m.Name) > maxNameBytes || !utf8.ValidString(m.Type) || !utf8.ValidString(m.Name):
 		return api.Errorf(api.CodeInvalid, "the names of the type and of the message must be short, and UTF-8")
 	case len(m.Body) > api.MaxBodyBytes:

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -76,10 +75,10 @@ func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
 	switch err := g.checkAddress(x, s.Actor(), s.Message); {
 	case err != nil:
 		return err
-	case !validID(s.ID):
-		return invalid("a send needs an id (%s) of 1 to %d bytes of UTF-8, the same on every attempt", api.HeaderID, api.MaxIDBytes)
-	case s.After != "" && !validID(s.After):
-		return invalid("after (%s) must be an id: 1 to %d bytes of UTF-8", api.HeaderAfter, api.MaxIDBytes)
+	case !api.ValidID(s.ID):
+		return invalid("a send needs an id (%s), the same on every attempt: %s", api.HeaderID, api.IDRule)
+	case s.After != "" && !api.ValidID(s.After):
+		return invalid("after (%s) must be an id: %s", api.HeaderAfter, api.IDRule)
 	case s.After == s.ID:
 		return invalid("a message cannot come after itself: after (%s) names an earlier message's id", api.HeaderAfter)
 	}
@@ -91,10 +90,6 @@ func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
 
 func openMessages(typ *app.Type) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(typ.Handlers)), func(name string) bool { return !typ.Handlers[name].Open })
-}
-
-func validID(id string) bool {
-	return id != "" && len(id) <= api.MaxIDBytes && utf8.ValidString(id)
 }
 
 // validTrace checks a traceparent's length and alphabet: enough to store it safely.

@@ -19,7 +19,7 @@ import (
 )
 
 // oddNames are prefixes and neighbours of each other, in bytes that mean something to
-// a URL, an address or a row's key. Each fits an id.
+// a URL, an address or a row's key. Each is short enough for an id.
 var oddNames = []string{
 	"a", "a\x00", "a\x00\x00", "a\x01", "b", "\x00", "\x01a", "a/", "a/b", "/", "//", "a%2F", "a#", "a?b", " a", "a ", "a+", "a\n",
 	".", "..", "history", "collections", "shelf/a", "\x7f", "\u00ff", "\u2028", "\ufffd", "\U0010ffff", "\U0010ffff\U0010ffff",
@@ -63,9 +63,16 @@ var shelves = []actor.Definition{actor.Define("shelf", actor.On[stock]("stock"),
 func TestOddNamesAreNeverTakenForEachOther(t *testing.T) {
 	memcluster.Run(t, shelves, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 2`)
+		var oddIDs []string
+		for _, name := range oddNames {
+			if !api.ValidID(name) {
+				name = url.QueryEscape(name) + "!"
+			}
+			oddIDs = append(oddIDs, name)
+		}
 		for _, key := range oddNames {
-			for _, name := range oddNames {
-				c.Must(client.Send(t.Context(), c.Client, name, actor.Key[shelf](key), stock{name}))
+			for i, name := range oddNames {
+				c.Must(client.Send(t.Context(), c.Client, oddIDs[i], actor.Key[shelf](key), stock{name}))
 			}
 		}
 		const ended = "a"
@@ -99,7 +106,7 @@ func TestOddNamesAreNeverTakenForEachOther(t *testing.T) {
 					ids = append(ids, turn.ID)
 				}
 			}
-			if !slices.Equal(got, items) || !slices.Equal(ids, oddNames) {
+			if !slices.Equal(got, items) || !slices.Equal(ids, oddIDs) {
 				t.Errorf("%q has the items %q and the ids %q", key, got, ids)
 			}
 		}

@@ -1,0 +1,15 @@
+# An id that ended in a space was two ids
+
+`padded_id_applies_twice`: a fee with the id `"INV-812   "` was sent by `keelhaul send` and repeated with `curl`, and was charged twice.
+
+**Cause.** HTTP strips spaces and tabs from the ends of a header, and a batch kept them. A column of fixed width gives such ids.
+
+**Fix.** An id is valid only if a header can carry it unchanged (`api.ValidID`): no space or tab at either end, and no other control character. A batch gives 400 for any other,
+as an `id` or in `after`, and the Go client refuses it before sending. The Python and TypeScript clients did so already. A single send cannot see the padding, so that copy is applied, once, under the bare id.
+
+**Test.** `TestBugPaddedIDAppliesTwice`.
+
+**Cost.** A sender whose batches had such ids now gets 400, and must trim or escape them. Those that an earlier version saved with their padding stay so, and the bare id is
+another one: such a sender must not trim and resend what was acknowledged before the upgrade. [Upgrading](../docs/upgrading.md) says so.
+
+**Not taken.** Trimming ids in a batch would have made `"a"` and `"a "` one id in silence, and would have applied again every padded id that was saved before.
