@@ -130,8 +130,9 @@ func badRequest(p *plot) ident.Actor {
 	}
 	switch flaw {
 	case 2:
-		s.ID = p.unique(api.MaxIDBytes)
-		s.ID = pad(s.ID, api.MaxIDBytes+1)
+		if s.ID = p.unique(api.MaxIDBytes); api.ValidID(s.ID) { // or else it has a flaw already
+			s.ID = pad(s.ID, api.MaxIDBytes+1)
+		}
 	case 3:
 		s.ID += "\xff"
 	case 4:

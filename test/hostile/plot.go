@@ -145,6 +145,17 @@ func (p *plot) unique(limit int) string {
 	return text + own
 }
 
+// asID replaces the bytes that an id cannot have. Keys and timers' names still carry those.
+func asID(text string) string {
+	id := []byte(text)
+	for i, c := range id {
+		if c < ' ' || c == 0x7f || c == ' ' && i == 0 {
+			id[i] = '_'
+		}
+	}
+	return string(id)
+}
+
 func pad(text string, size int) string { return text + strings.Repeat("x", size-len(text)) }
 
 func (p *plot) newActor() ident.Actor {
@@ -168,7 +179,7 @@ func (p *plot) trial(a ident.Actor, d rogue.Deed, t checker.Trial) *checker.Tria
 
 // send prepares a client's message.
 func (p *plot) send(a ident.Actor, d rogue.Deed, fate checker.Fate) send {
-	s := api.Send{Type: a.Type, Key: a.Key, Message: rogue.Question, ID: p.unique(api.MaxIDBytes), Body: encode(d)}
+	s := api.Send{Type: a.Type, Key: a.Key, Message: rogue.Question, ID: asID(p.unique(api.MaxIDBytes)), Body: encode(d)}
 	t := p.trial(a, d, checker.Trial{Fate: fate, ID: s.ID, Reply: digest([]byte(d.Answer()))})
 	return send{Send: s, trial: t, hangs: d.Fail == rogue.Hang}
 }
