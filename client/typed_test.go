@@ -57,8 +57,12 @@ func TestHistoryGoesOnPastAPage(t *testing.T) {
 func TestAwkwardKeysArriveWhole(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
 		for _, key := range []string{".", "..", "a/b", "100%", "?#", `"\`, "\x00\n", "história", "history"} {
-			w.send(w.Context(), key, key, client.InOrder).want(nil)
-			w.wantTurns(key, key)
+			id := key
+			if !api.ValidID(id) {
+				id = "a\tb"
+			}
+			w.send(w.Context(), key, id, client.InOrder).want(nil)
+			w.wantTurns(key, id)
 			if state, err := w.c.Read(w.Context(), "shipment", key); err != nil || state.Position != 1 {
 				w.Errorf("reading %q gave position %d, %v", key, state.Position, err)
 			}
