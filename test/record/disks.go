@@ -3,7 +3,9 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"syscall"
@@ -43,6 +45,18 @@ func bareMajority(r *rand.Rand) (key string, majority []*node, loser *node) {
 func (n *node) copyDisk()    { sh("rm -rf %s.old; cp -a %[1]s %[1]s.old", n.data()) }
 func (n *node) restoreDisk() { sh("rm -rf %s; mv %[1]s.old %[1]s", n.data()) }
 func (n *node) reboot()      { sh("rm -rf %s/run/%s/*", *dir, n) } // its page is gone
+
+// files waits until n has opened its store, and lists what is in its data folder.
+func (n *node) files() (paths []string) {
+	for end := now() + 5000; now() < end && ask(n, "GET", "/v1/cluster?brief=true", "", 1000).Status != 200; {
+		sleep(0.01)
+	}
+	_ = filepath.Walk(n.data(), func(path string, _ fs.FileInfo, _ error) error {
+		paths = append(paths, path)
+		return nil
+	})
+	return paths
+}
 
 // told checks that a node which waits says for whom, or what to do.
 func told(n *node) {
@@ -152,7 +166,7 @@ func killAfterMoves(v *node, slowMs int, hold float64, r *rand.Rand) (draining b
 		var menders []func()
 		for _, n := range all() {
 			if out(false, n); slowMs > 0 {
-				menders = append(menders, n.slowDisk("pwrite64", "enter", slowMs))
+				menders = append(menders, n.slowDisk("write", "enter", slowMs, n.files()...))
 			}
 		}
 		moved := false
