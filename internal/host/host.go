@@ -108,6 +108,7 @@ type Host struct {
 	relay    *relay
 	workers  workers
 	hung     hung
+	untold   untold
 	heat     heat
 	progress sync.Map // of *progress, by ident.Shard
 

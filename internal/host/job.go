@@ -31,6 +31,7 @@ type job struct {
 	afterRefusal bool // see [api.Send]
 	request      uint64
 	deadline     time.Time
+	began        time.Time   // its run
 	expiry       *time.Timer // while it is postponed
 
 	// An actor.

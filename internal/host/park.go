@@ -118,6 +118,7 @@ func (a *activation) turnAway(j *job, why error) {
 		sh.answer(j, api.Ack{}, why)
 		return
 	} else if j.id != "" {
+		sh.untold.keep(a.actor, j, failure)
 		a.answerWhenConfirmed(j, why) // a failure may come of an old state, or quote an unsaved one
 		return
 	}

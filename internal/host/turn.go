@@ -32,7 +32,7 @@ func (w *worker) try(a *activation, j *job) error {
 	for unscreened := *j; ; {
 		now := a.shard.timeOf(j)
 		owed, err := a.screen(j, now)
-		if owed {
+		if owed && !a.retell(j) {
 			err = w.turn(a, j, now)
 		}
 		short, ok := err.(shortage)

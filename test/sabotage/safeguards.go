@@ -441,6 +441,13 @@ var safeguards = []safeguard{
 		unseen: "a caller must give up twice on one id",
 	},
 	{
+		name: "a failure that came too late is told to the next attempt",
+		file: "internal/host/turn.go",
+		find: "!a.retell(j)", put: "(BROKEN || !a.retell(j))",
+		test:   "TestBugSlowFailureIsNeverTold",
+		unseen: "a handler must fail slowly",
+	},
+	{
 		name: "a request names its cluster",
 		file: "internal/gateway/identity.go",
 		find: "case meant != id[0]:", put: "case !BROKEN && meant != id[0]:",
