@@ -30,9 +30,24 @@ func (c *Client) Read(ctx context.Context, actorType, key string) (State, error)
 // the oldest that is kept. It fetches pages as it goes, and ends at an error.
 func (c *Client) History(ctx context.Context, actorType, key string, from uint64) iter.Seq2[Turn, error] {
 	return func(yield func(Turn, error) bool) {
-		for next := max(from, 1); ; {
+		of, limit := ident.Actor{Type: actorType, Key: key}, api.MaxHistory
+		if !ident.ValidKey(key) {
+			yield(Turn{}, errBadKey())
+			return
+		}
+		for next := max(from, 1); ; limit = min(2*limit, api.MaxHistory) {
 			var page api.History
-			err := c.get(ctx, ident.Actor{Type: actorType, Key: key}, fmt.Sprintf("/history?from=%d", next), &page)
+			err := c.persist(ctx, of.Slice(), "reading "+of.String(), func(ctx context.Context, n *node, late bool) (time.Duration, error) {
+				path := fmt.Sprintf("%s/history?from=%d", api.ActorPath(of), next)
+				if limit < api.MaxHistory {
+					path += fmt.Sprint("&limit=", limit)
+				}
+				retryAfter, err := c.fetch(path, &page)(ctx, n, late)
+				if err != nil { // the page may be too long for some link on its way
+					limit = max(limit/4, 1)
+				}
+				return retryAfter, err
+			})
 			if err != nil {
 				yield(Turn{}, err)
 				return
@@ -99,7 +114,12 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 		c.mu.Unlock()
 
 		left := time.Now()
+		credentials := c.credentials.Load()
 		retryAfter, err := try(ctx, n, late)
+		if (api.HasCode(err, api.CodeUnauthenticated) || api.HasCode(err, api.CodeForbidden)) && c.credentials.Load().Token != credentials.Token {
+			failures-- // the verdict is on a token that has been replaced since, as a watch's may long have been
+			continue
+		}
 		if err == nil && failures > 0 { // it may have been a breaker's trial
 			c.mu.Lock()
 			c.succeeded(c.routing.find(slice), time.Now())

@@ -83,10 +83,11 @@ func (g *Gateway) history(x *exchange) error {
 	defer cancel()
 
 	body := parts{last: []byte(`{"turns":[`)}
-	for n, size := 0, 0; n < limit && size < maxHistoryBytes; {
+	for n, size, large := 0, 0, false; n < limit && size < maxHistoryBytes; {
 		want := min(limit-n, api.MaxHistory)
 		page, err := g.Actors.History(ctx, x.actor, from, want)
-		if err != nil && (n == 0 || problemOf(err).Code != api.CodeOverloaded) {
+		// Large turns may take longer to gather than any attempt has, and their reader knows to read on.
+		if err != nil && !large && (n == 0 || problemOf(err).Code != api.CodeOverloaded) {
 			return err
 		} else if len(page.Turns) == 0 {
 			break // a short page is better than none, and gives its memory back
@@ -100,7 +101,7 @@ func (g *Gateway) history(x *exchange) error {
 		}
 		body.addJSON(list[len("[") : len(list)-len("]\n")])
 		n, size, from = n+len(page.Turns), size+len(list), page.Turns[len(page.Turns)-1].Position+1
-		if len(page.Turns) < want && !page.Full {
+		if large = page.Full; len(page.Turns) < want && !page.Full {
 			break
 		}
 	}

@@ -100,7 +100,8 @@ export class Actor<T extends ActorType = ActorType> {
         if (id) from = Number(id) + 1; // the first has nothing else, and says where "now" is
         if (event === "turn") yield parse(data) as Turn;
         const problem = event === "problem" && problemOf(data);
-        if (problem && !retryable(problem)) throw problem;
+        // A verdict on the stream's token may not hold for the current one.
+        if (problem && !retryable(problem) && ![401, 403].includes(problem.status)) throw problem;
       }
       await sleep(firstPauseMs * (1 + 3 * Math.random()), options.signal);
     }

@@ -106,7 +106,8 @@ class Actor:
                             break
                     elif event.get("event") == "problem":
                         problem = problem_of(json.loads(event["data"]))
-                        if problem.code not in RETRYABLE:
+                        # A verdict on the stream's token may not hold for the current one.
+                        if problem.code not in RETRYABLE | {"unauthenticated", "forbidden"}:
                             raise problem
             time.sleep(random.uniform(FIRST_PAUSE, 4 * FIRST_PAUSE))
 
