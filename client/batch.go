@@ -23,13 +23,25 @@ var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.A
 // that is in flight. It counts in connecting until it has a connection.
 func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []outcome, waited time.Duration) {
 	var counted atomic.Int32
+	var connected atomic.Pointer[time.Time]
 	count := func(n int32) { connecting.Add(n - counted.Swap(n)) }
 	ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
 		GetConn: func(string) { count(1) },
-		GotConn: func(httptrace.GotConnInfo) { count(0) },
+		GotConn: func(httptrace.GotConnInfo) { count(0); connected.Store(new(time.Now())) },
 	})
-	answer, advice, err := c.exchange(ctx, n, http.MethodPost, "/v1/batch", encodeBatch(calls))
+	body, cutOffs := encodeBatch(calls), 0
+	for _, k := range calls {
+		cutOffs = max(cutOffs, k.cutOffs)
+	}
+	upload := uploadTime(len(body), cutOffs)
+	answer, advice, err := c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload)
 	count(0)
+	// A node that has had all of a batch answers 200, whatever becomes of its sends.
+	if since := connected.Load(); err == nil {
+		cutOffs = 0
+	} else if since != nil && time.Since(*since) >= (c.attemptTimeout+upload)/2 {
+		cutOffs++
+	}
 	outcomes := make([]outcome, len(calls))
 	if err == nil {
 		if err = decodeResults(answer, outcomes); err != nil {
@@ -42,6 +54,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []out
 			*o = outcome{err: err}
 		}
 		if o.err != nil {
+			o.cutOffs = cutOffs
 			o.uncertain = uncertain(o.err)
 			o.retryAfter = pauseAsked(o.err, advice.retryAfter)
 		}

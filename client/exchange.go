@@ -19,10 +19,18 @@ import (
 const (
 	// slowestUpload, in bytes a second, gives a large request more time.
 	slowestUpload = 2 << 20
+	// Each attempt that is cut off halves that speed for its messages, so many times at most. A
+	// link may be narrow, and is shared. How far a request has come is hidden by buffers on the way.
+	maxCutOffs    = 10
 	maxRetryAfter = 60 // seconds
 )
 
 var errSilent = errors.New("it stayed silent for too long")
+
+// uploadTime is what a body gets on top of an attempt's usual time, after so many were cut off.
+func uploadTime(bytes, cutOffs int) time.Duration {
+	return time.Duration(bytes) * time.Second / slowestUpload << min(cutOffs, maxCutOffs)
+}
 
 // advice is what an answer's headers say of the node's load.
 type advice struct {
@@ -44,10 +52,10 @@ func adviceOf(h http.Header) advice {
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte) ([]byte, advice, error) {
+func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration) ([]byte, advice, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	patience, upload := c.patience(n), time.Duration(len(body))*time.Second/slowestUpload
+	patience := c.patience(n)
 	over := ctx.Done()
 	watchdog := time.AfterFunc(patience+upload, func() {
 		// While nodes say that their queues are long, this one is more likely starved than gone.
@@ -135,7 +143,7 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
-	answer, advice, err := c.exchange(ctx, n, http.MethodGet, path, nil)
+	answer, advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, 0)
 	if err != nil {
 		return advice.retryAfter, err
 	}

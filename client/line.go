@@ -33,6 +33,8 @@ type call struct {
 	repeat          bool   // it was taken while an earlier call with its id was unsettled
 	forgotten       bool   // its caller has given up its order; see [Client.Forget]
 	handlerFailures int
+	cutOffs         int // see [uploadTime]
+	attempts        int
 	lastErr         error
 }
 
@@ -251,6 +253,7 @@ type outcome struct {
 	ack        Ack
 	err        error
 	uncertain  bool // it may have been applied despite err
+	cutOffs    int  // of its batch, in a row
 	retryAfter time.Duration
 }
 
@@ -258,6 +261,7 @@ type outcome struct {
 func (c *Client) land(k *call, o outcome, out *results) {
 	l := k.line
 	l.landed(k)
+	k.attempts++
 
 	problem, _ := o.err.(*api.Error)
 	if problem != nil && problem.Code == api.CodeHandlerFailed {
@@ -272,7 +276,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
 		c.reject(k, problem, out)
 	default:
-		k.lastErr, k.uncertain = o.err, k.uncertain || o.uncertain
+		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
 		l.cursor = l.head
 		if k.droppable() {
 			c.settle(k, Ack{}, nil, out)

@@ -123,7 +123,7 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 			return nil // nothing but a new message can free the room that it holds
 		}
 		used, stalled := c.pending-c.stalled, false
-		if (l != nil && l.stalled) || c.routing.find(slice).breaker.open {
+		if (l != nil && l.stalled) || c.routing.find(slice).failing() {
 			used, stalled = c.stalled, true
 		}
 		if used < c.maxPending && c.pending < 3*c.maxPending {

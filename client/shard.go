@@ -29,6 +29,10 @@ type waitingRead struct {
 	closed chan bool // true if the breaker is, and false for a trial
 }
 
+// failing reports whether the shard is known not to work. An open breaker that nothing
+// waits for is old news: only a message can find out, and so one must be let in.
+func (sh *shard) failing() bool { return sh.breaker.open && (sh.polled || sh.actors > 0) }
+
 // resumeReads lets so many reads go, of those that still wait.
 func (sh *shard) resumeReads(n int, closed bool) {
 	for ; n > 0 && len(sh.reads) > 0; sh.reads = sh.reads[1:] {
@@ -86,6 +90,7 @@ func (c *Client) pollBreakers() {
 	now, waiting := time.Now(), len(c.broken)
 	c.broken = slices.DeleteFunc(c.broken, func(sh *shard) bool {
 		if sh.polled = sh.breaker.open && len(sh.lines)+len(sh.reads) > 0; !sh.polled {
+			c.signalRoom() // see failing
 			return true
 		}
 		if sh.stranded {
@@ -106,10 +111,15 @@ func (c *Client) pollBreakers() {
 	c.dispatch()
 }
 
-// try lets a few of a shard's reads go, and the first message of a few of its lines.
+// try lets a few of a shard's reads go, and the first message of a few of its lines. Half of
+// those are the next in turn. But all that wait ahead may be stuck actors of a shard that
+// works, so the other half are those that have failed least.
 func (c *Client) try(sh *shard) {
 	sh.resumeReads(trialActors, false)
 	for tried := 0; tried < trialActors && len(sh.lines) > 0; {
+		if tried%2 == 1 {
+			sh.promoteLeastTried()
+		}
 		l := pop(&sh.lines)
 		if l.queued = l.sendable() != nil; l.queued { // its callers may have left
 			l.failures = sh.breaker.trials // by which they go round the nodes
@@ -118,6 +128,27 @@ func (c *Client) try(sh *shard) {
 		}
 	}
 	c.stir(sh.sender)
+}
+
+// promoteLeastTried brings to the front the newest of the lines whose head has had fewest attempts.
+func (sh *shard) promoteLeastTried() {
+	best := -1
+	for i, l := range slices.Backward(sh.lines) {
+		if l.sendable() == nil {
+			continue
+		}
+		if best < 0 || l.head.attempts < sh.lines[best].head.attempts {
+			best = i
+		}
+		if l.head.attempts == 0 {
+			break
+		}
+	}
+	if best > 0 {
+		l := sh.lines[best]
+		copy(sh.lines[1:], sh.lines[:best])
+		sh.lines[0] = l
+	}
 }
 
 // awaitBreaker holds back a read that left at that time and failed, if its shard is

@@ -320,6 +320,28 @@ class ClientTest(unittest.TestCase):
                 actor.send("m")
         self.assertEqual(named, [None] + ["ours"] * 4)
 
+    def test_a_watch_outlives_its_token(self) -> None:
+        revoked = 'event: problem\ndata: {"status": 401, "code": "unauthenticated", "detail": ""}\n\n'
+        streams = [answer(200, event(position) + revoked) for position in (1, 2)]
+        turns = self.serve(*streams, problem(401, "unauthenticated")).watch(1)
+        self.assertEqual([turn.position for turn in islice(turns, 2)], [1, 2])
+        with self.assertRaisesRegex(keelhaul.Problem, "unauthenticated"):
+            next(turns)
+
+    def test_a_large_send_gets_longer_each_time_that_it_is_cut_off(self) -> None:
+        now, given = [0.0], list[int]()
+
+        def cut_off(h: BaseHTTPRequestHandler) -> None:
+            given.append(int(h.headers["Keelhaul-Timeout-Ms"]))
+            now[0] += given[-1] / 1000
+            problem(503, "unavailable")(h)
+
+        actor = self.serve(*[cut_off] * 8, OK, timeout=3600)
+        with mock.patch("keelhaul._nodes.time") as clock:
+            clock.monotonic = lambda: now[0]
+            actor.send("m", "x" * 10**6)
+        self.assertGreater(given[-1], 2 * given[0])
+
     def test_mistakes(self) -> None:
         with self.assertRaisesRegex(ValueError, "in the clear"):
             keelhaul.Client("http://127.0.0.1:1", token="secret")

@@ -9,6 +9,10 @@ export const firstPauseMs = 25;
 const longestPauseMs = 1000;
 const batchMs = 500; // for which a stuck actor holds up the first attempts in its batch
 const maxHandlerFailures = 3; // or a message that always fails would be sent until its time-out
+// A send gets time to upload at this many bytes a millisecond, halved for each of its attempts that ran out of time.
+const uploadSpeed = 2 << 10;
+const maxCutOffs = 10;
+const longUploadMs = 250; // from which on it goes alone
 
 /** A request about one actor. */
 export interface ActorRequest extends Request {
@@ -35,17 +39,20 @@ export class Nodes {
 
   /** Returns the JSON that answers a request. */
   document<T>(request: ActorRequest, { deadline, signal }: Limit): Promise<T> {
+    let cutOffs = 0;
     return this.#persist(request, { deadline, signal }, async (host, choose, retry) => {
       const underWay = await host.window.enter(deadline, signal);
       if (underWay === undefined) {
         throw new Unavailable("the time ran out behind other requests, as the cluster is busy");
       }
       let waitedMs: number | undefined;
+      const uploadMs = ((request.entry?.length ?? 0) * 2 ** Math.min(cutOffs, maxCutOffs)) / uploadSpeed;
+      const [alone, began] = [uploadMs >= longUploadMs, performance.now()];
+      const patience = { ms: Math.min(this.attemptTimeoutMs + (alone ? uploadMs : 0), deadline - began), signal };
       try {
         signal?.throwIfAborted();
         const node = choose();
-        const patience = { ms: Math.min(this.attemptTimeoutMs, deadline - performance.now()), signal };
-        const answer = await (request.entry
+        const answer = await (request.entry && !alone
           ? this.#batcher(host, node, retry).send(request, request.entry, patience)
           : node.document(request, patience));
         waitedMs = answer.waitedMs;
@@ -56,6 +63,7 @@ export class Nodes {
         throw error;
       } finally {
         host.window.leave(underWay, waitedMs);
+        if (performance.now() - began >= patience.ms / 2) cutOffs++;
       }
     });
   }

@@ -259,6 +259,28 @@ test("integers beyond 2^53 are exact", async (t) => {
   for (const turns of [reader.history(), reader.watch()]) assert.equal((await turns.next()).value?.body, exact[0]);
 });
 
+test("a watch outlives its token", async (t) => {
+  const revoked = `event: problem\ndata: {"status": 401, "code": "unauthenticated"}\n\n`;
+  const streams = [1, 2].map((position) => answer(200, event(position) + revoked));
+  const turns = (await serve(t, [...streams, problem(401, "unauthenticated")])).actor.watch();
+  for (const position of [1, 2]) assert.equal((await turns.next()).value?.position, position);
+  await assert.rejects(turns.next(), { code: "unauthenticated" });
+});
+
+test("a large send gets longer each time that it is cut off", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const given: number[] = [];
+  const fetch: Fetch = async (_, { headers }) => {
+    given.push(Number(headers["Keelhaul-Timeout-Ms"]));
+    now += given.at(-1)!;
+    if (given.length === 5) return Response.json({ position: 1 });
+    return Response.json({ status: 503, code: "unavailable", detail: "" }, { status: 503 });
+  };
+  await new Client({ urls: ["http://node"], fetch }).actor("t", "k").send("m", "x".repeat(1e6));
+  assert.ok(given.at(-1)! > 2 * given[0]!, String(given));
+});
+
 test("mistakes", async () => {
   const urls = ["http://127.0.0.1:1"];
   assert.throws(() => new Client({ urls, token: "secret" }), /in the clear/);

@@ -15,6 +15,9 @@ from ._routes import Host, Routes
 FIRST_PAUSE, LONGEST_PAUSE = 0.025, 1.0  # seconds
 BATCH_TIME = 0.5  # seconds for which a stuck actor holds up the first attempts in its batch
 MAX_HANDLER_FAILURES = 3  # or a message that always fails would be sent until its time-out
+# A send gets time to upload at this many bytes a second, halved for each of its attempts that ran out of time.
+UPLOAD_SPEED, MAX_CUT_OFFS = 2 << 20, 10
+LONG_UPLOAD = 0.25  # seconds, from which on it goes alone
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
 
 _T = TypeVar("_T")
@@ -26,6 +29,7 @@ class _Call:
     def __init__(self, routes: Routes, request: Request) -> None:
         self._routes, self._slice = routes, request.slice
         self.tried: set[Node] = set()
+        self.cut_offs = 0
         self.retry = request.uncertain  # an earlier call may have left it in doubt
 
     def host(self) -> Host:
@@ -54,13 +58,15 @@ class Nodes:
             under_way = host.window.enter(deadline)
             if under_way is None:
                 raise Unavailable("the time ran out behind other requests, as the cluster is busy")
+            upload = (len(request.entry) << min(call.cut_offs, MAX_CUT_OFFS)) / UPLOAD_SPEED
+            alone, began = not request.entry or upload >= LONG_UPLOAD, time.monotonic()
+            patience = min(self._attempt_timeout + (upload if alone else 0), max(deadline - began, 0.001))
             try:
                 node = call.choose(host)  # only now, as it may have been lost during that wait
-                patience = min(self._attempt_timeout, max(deadline - time.monotonic(), 0.001))
-                if request.entry:
-                    answer = self._batcher(host, node, call.retry).send(request, patience, deadline)
-                else:
+                if alone:
                     answer = node.fetch(request, patience)
+                else:
+                    answer = self._batcher(host, node, call.retry).send(request, patience, deadline)
                 waited = answer.waited
                 return answer.document
             except Rejected as rejected:
@@ -69,6 +75,7 @@ class Nodes:
                 raise
             finally:
                 host.window.leave(under_way, waited)
+                call.cut_offs += time.monotonic() - began >= patience / 2
 
         return self._persist(request, attempt, deadline)
 
