@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -117,7 +118,11 @@ func TestDiskThatMayHaveForgottenAVoteIsNotTakenBack(t *testing.T) {
 	damage := func(suffix string) func(*testing.T, vfs.FS) {
 		return func(t *testing.T, files vfs.FS) {
 			if suffix == ".log" { // of which only the last third comes after the checkpoint
-				flip(t, files, newestLog(t, files), 5.0/6)
+				for name := range contents(t, files, testStore, suffix) {
+					if at := bytes.Index(readFile(t, files, testStore+name), []byte("row 50")); at >= 0 {
+						overwrite(t, files, testStore+name, at, []byte{^byte('r')})
+					}
+				}
 			} else {
 				flip(t, files, testStore+slices.Max(slices.Collect(maps.Keys(contents(t, files, testStore, suffix)))), 0.5)
 			}

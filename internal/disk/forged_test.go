@@ -56,7 +56,7 @@ func recycleLogs(t *testing.T, d *Disk, value func(segment uint64) []byte) strin
 	last := d.DB.log.Durable().Segment + 6
 	old := value(last)
 	for i := 0; d.DB.log.Durable().Segment < last; i++ {
-		must(t, put(d, "old", bytes.Repeat(old, 32<<10/len(old))))
+		must(t, put(d, "old", bytes.Repeat(old, max(1, 32<<10/len(old)))))
 		if i%4 == 0 {
 			must(t, d.db.Flush())
 		}

@@ -114,6 +114,28 @@ func damage(t *testing.T, n *cluster.Node, pattern string, at float64) {
 	must.Do(t, os.WriteFile(path, data, 0o600))
 }
 
+// damageLog inverts a byte at a fraction of what is written in a node's log, over all of its segments.
+func damageLog(t *testing.T, n *cluster.Node, at float64) {
+	paths, _ := filepath.Glob(filepath.Join(n.Data(), "store-v*", "*.log"))
+	written := func(data []byte) int { return len(bytes.TrimRight(data, "\x00")) }
+	segments, total := make([][]byte, len(paths)), 0
+	for i, path := range paths {
+		data, err := os.ReadFile(path)
+		must.Do(t, err)
+		segments[i], total = data, total+written(data)
+	}
+	offset := int(at * float64(total))
+	for i, data := range segments {
+		if offset < written(data) {
+			data[offset] ^= 0xff
+			must.Do(t, os.WriteFile(paths[i], data, 0o600))
+			return
+		}
+		offset -= written(data)
+	}
+	t.Fatal("the log is empty")
+}
+
 // awaitAllSetAside starts the nodes, as often as they exit, until each knows that all are in that state.
 func awaitAllSetAside(t *testing.T, c *cluster.Cluster) {
 	for _, n := range c.Nodes {
@@ -277,7 +299,7 @@ func TestDamagedLogsAreSalvagedUpToTheDamage(t *testing.T) {
 	}
 	killAll(c)
 	for i, n := range c.Nodes {
-		damage(t, n, "*.log", 0.3+0.2*float64(i))
+		damageLog(t, n, 0.3+0.2*float64(i))
 	}
 	awaitAllSetAside(t, c)
 	c.Nodes[2].Kill()
