@@ -143,6 +143,7 @@ func TestDamageIsToldFromATornWrite(t *testing.T) {
 			synctest.Wait()
 		}
 		end := l.Durable()
+		sound = sound.CrashClone(vfs.CrashCloneCfg{})
 		must(t, l.Close())
 
 		try := func(what string, damage func(vfs.FS)) {
@@ -159,7 +160,12 @@ func TestDamageIsToldFromATornWrite(t *testing.T) {
 			if segment < end.Segment {
 				try(path+" zeroed", func(files vfs.FS) { rewrite(t, files, path, func(b []byte) []byte { clear(b); return b }) })
 			}
+			var data []byte
+			rewrite(t, sound.CrashClone(vfs.CrashCloneCfg{}), path, func(b []byte) []byte { data = b; return b })
 			for at := 0; at < int(small.SegmentBytes); at += 7 {
+				if at%4096 >= headerSize && data[at] == 0 && at%(7*64) != 0 {
+					continue // padding, which is most of these frames, is only sampled
+				}
 				try(fmt.Sprint(path, " flipped at ", at), func(files vfs.FS) {
 					rewrite(t, files, path, func(b []byte) []byte { b[at] ^= 1; return b })
 				})
@@ -313,7 +319,10 @@ func FuzzReplay(f *testing.F) {
 		l := open(t, files)
 		must(t, l.Sync(add(l, nth(0))))
 		must(t, l.Close())
-		rewrite(t, files, folder(files).path(1), func(b []byte) []byte { return append(b[:l.Durable().Offset], tail...) })
+		rewrite(t, files, folder(files).path(1), func(b []byte) []byte {
+			end := l.Durable().Offset
+			return slices.Concat(b[:end], tail, b[min(len(b), int(end)+len(tail)):])
+		})
 		if n, err := replayed(t, files, Position{Segment: 1}, 0); n != 1 || err != nil {
 			t.Errorf("it reads %d records, and says %v", n, err)
 		}
