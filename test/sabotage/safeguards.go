@@ -1157,7 +1157,7 @@ var safeguards = []safeguard{
 	{
 		name: "log: a segment's name is synced",
 		file: "internal/disk/wal/ring.go",
-		find: "if err := errors.Join(dir.Sync(), dir.Close()); err != nil {", put: "if BROKEN { dir.Close() } else if err := errors.Join(dir.Sync(), dir.Close()); err != nil {",
+		find: "if err := r.syncDir(); err != nil {", put: "if BROKEN {} else if err := r.syncDir(); err != nil {",
 		test: "TestPowerCutAtEveryStepKeepsAPrefixWithAllThatWasSynced", seed: 1,
 	},
 	{
@@ -1186,6 +1186,27 @@ var safeguards = []safeguard{
 		find: "} else if found {", put: "} else if found && !BROKEN {",
 		pkg: "internal/disk", test: "TestDamageToTheNewestLogIsNoTornWrite",
 		unseen: "its disks do not damage what is synced",
+	},
+	{
+		name: "log: a frame has its sectors to itself",
+		file: "internal/disk/wal/frame.go",
+		find: "return -size & (sector - 1)", put: "if BROKEN { return 0 }; return -size & (sector - 1)",
+		test:   "TestNoWriteTouchesASectorThatWasSynced",
+		unseen: "its power cuts spoil no sector",
+	},
+	{
+		name: "log: a segment keeps its size",
+		file: "internal/disk/wal/replay.go",
+		find: "if size < promised {", put: "if size < promised && !BROKEN {",
+		test:   "TestSegmentThatIsCutShortIsDamaged",
+		unseen: "it cuts no file short",
+	},
+	{
+		name: "log: a closed log has torn nothing",
+		file: "internal/disk/wal/replay.go",
+		find: "r.at.Before); i >= 0 {", put: "r.at.Before); i >= 0 && !BROKEN {",
+		test:   "TestClosedLogLosesNothingInSilence",
+		unseen: "it damages no closed log",
 	},
 	{
 		name: "log: a bound on what waits for the disk",
@@ -1321,7 +1342,7 @@ var safeguards = []safeguard{
 	{
 		name: "no file goes before its store is checked",
 		file: "internal/disk/retain.go",
-		find: "holdsData && !r.released", put: "holdsData && !r.released && !BROKEN",
+		find: "&& !r.released", put: "&& !r.released && !BROKEN",
 		test:   "TestStoreWithoutItsManifestIsCondemnedWithAllItsTables",
 		unseen: "its nodes do not all condemn their disks at once",
 	},

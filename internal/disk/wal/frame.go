@@ -9,9 +9,14 @@ import (
 
 // A segment is a row of frames, and then whatever its file held before. A frame is
 //
-//	marker:8 tag:16 length:8 (size:uvarint record)*
+//	marker:8 tag:16 shape:8 (size:uvarint record)*
 //
-// where length counts the bytes after it, and its top bit says that the segment ends here.
+// From its top bit down, the shape has: 1 bit, that the segment ends here; 23, how many sectors the
+// file had before its first frame; and 40, how many bytes follow.
+//
+// Zeros, which are empty records, fill the frame's last sector. A disk that loses power may spoil all
+// of a sector that it is writing, so no write may touch a sector that holds an fsynced frame.
+// Frames of folder format 2 are not filled, and give their file no size.
 //
 // Nothing marks the end of a log that a crash has cut short, so a reader will meet old frames,
 // and halves of the last one. Both are full of bytes that users chose. A user can compute a CRC,
@@ -24,11 +29,25 @@ import (
 // segment, and comes from the secret too.
 const (
 	markerSize, tagSize = 8, 16
-	lengthAt            = markerSize + tagSize
-	headerSize          = lengthAt + 8
+	shapeAt             = markerSize + tagSize
+	headerSize          = shapeAt + 8
 
-	lastFrame = 1 << 63
+	lastFrame               = 1 << 63
+	lengthBits, sectorsBits = 40, 23
+
+	// sector is the most that a disk, or the page cache, rewrites for the sake of one byte.
+	sector = 4096
 )
+
+// shape is what a header says of its frame and its file.
+type shape struct {
+	length   int64 // of the records
+	last     bool
+	fileSize int64 // the file is at least this long
+}
+
+// padding is how many bytes a frame of that size needs to fill its last sector.
+func padding(size int) int { return -size & (sector - 1) }
 
 // signer makes and checks frames' headers.
 type signer struct{ gcm cipher.AEAD }
@@ -53,24 +72,27 @@ func (s signer) marker(segment uint64) []byte {
 	return s.mac(nil, Position{segment, -1}, nil)[:markerSize]
 }
 
-// sign fills in the header of a frame that will lie at that position.
-func (s signer) sign(frame []byte, at Position, last bool) {
-	length := uint64(len(frame) - headerSize)
+// sign fills in the header of a frame that will lie at that position, in a file of at least that size.
+func (s signer) sign(frame []byte, at Position, last bool, fileSize int64) {
+	n := uint64(min(fileSize/sector, 1<<sectorsBits-1))<<lengthBits | uint64(len(frame)-headerSize)
 	if last {
-		length |= lastFrame
+		n |= lastFrame
 	}
-	binary.BigEndian.PutUint64(frame[lengthAt:], length)
+	binary.BigEndian.PutUint64(frame[shapeAt:], n)
 	copy(frame, s.marker(at.Segment))
-	copy(frame[markerSize:], s.mac(nil, at, frame[lengthAt:]))
+	copy(frame[markerSize:], s.mac(nil, at, frame[shapeAt:]))
 }
 
 // genuine reports whether the frame's tag is the one that sign gave it at that position.
 func (s signer) genuine(frame []byte, at Position) bool {
-	return bytes.Equal(frame[markerSize:lengthAt], s.mac(nil, at, frame[lengthAt:]))
+	return bytes.Equal(frame[markerSize:shapeAt], s.mac(nil, at, frame[shapeAt:]))
 }
 
 // parseHeader reads a header, which is not to be believed until its frame is found genuine.
-func parseHeader(header []byte) (marker []byte, length int64, last bool) {
-	n := binary.BigEndian.Uint64(header[lengthAt:])
-	return header[:markerSize], int64(n &^ lastFrame), n&lastFrame != 0
+func parseHeader(header []byte) (marker []byte, _ shape) {
+	n := binary.BigEndian.Uint64(header[shapeAt:])
+	return header[:markerSize], shape{
+		length: int64(n & (1<<lengthBits - 1)), last: n&lastFrame != 0,
+		fileSize: int64(n>>lengthBits&(1<<sectorsBits-1)) * sector,
+	}
 }

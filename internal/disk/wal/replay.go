@@ -30,7 +30,7 @@ type Record struct {
 //
 // The log ends at its first bad frame. If that is the last that was written, a crash may have
 // torn it, and nobody was told that it was durable. Otherwise the error is [ErrDamaged].
-// Damage to the very last frame cannot be told from a crash.
+// Damage to the very last frame cannot be told from a crash, unless the log was closed.
 func Replay(f Folder, from Position, visit func(Record) bool) error {
 	r := replayer{Folder: f, signer: newSigner(f.Secret), at: from}
 	for {
@@ -87,18 +87,18 @@ func (r *replayer) readSegment(visit func(Record) bool) (outcome, error) {
 		if err != nil {
 			return stopped, err
 		}
-		marker, length, last := parseHeader(header)
-		if !bytes.Equal(marker, ours) || length > size-r.at.Offset-headerSize {
+		marker, shape := parseHeader(header)
+		if !bytes.Equal(marker, ours) || shape.length > size-r.at.Offset-headerSize {
 			break
 		}
-		r.frame = slices.Grow(r.frame[:0], headerSize+int(length))[:headerSize+length]
+		r.frame = slices.Grow(r.frame[:0], headerSize+int(shape.length))[:headerSize+shape.length]
 		if _, err := io.ReadFull(in, r.frame); err != nil {
 			return stopped, err
 		}
 		if !r.signer.genuine(r.frame, r.at) {
 			break
 		}
-		for i := headerSize; i < len(r.frame); {
+		for i, end := headerSize, unpadded(r.frame); i < end; {
 			size, n := binary.Uvarint(r.frame[i:]) // sound, since the frame is genuine
 			start := i + n
 			i = start + int(size)
@@ -106,15 +106,52 @@ func (r *replayer) readSegment(visit func(Record) bool) (outcome, error) {
 				return stopped, nil
 			}
 		}
-		if r.at = r.at.Add(len(r.frame)); last {
+		if r.at = r.at.Add(len(r.frame)); shape.last {
 			return segmentEnded, nil
 		}
 	}
-	return badFrame, nil
+	return badFrame, r.checkSize(file, size)
 }
 
-// checkEnd fails if any frame was begun after the bad one, which had then been fsynced.
+// checkSize fails if the segment is shorter than it was made. No crash does that: the file had its
+// size, fsynced, before it had a frame. The first frame says how long, unless that is itself the
+// bad one. It may then be half written, so all that we know is that a file has room for a sector.
+func (r *replayer) checkSize(file files.File, size int64) error {
+	header := make([]byte, headerSize)
+	promised := int64(sector)
+	if size >= headerSize {
+		if n, err := file.ReadAt(header, 0); n < headerSize {
+			return err
+		}
+		if marker, shape := parseHeader(header); bytes.Equal(marker, r.signer.marker(r.at.Segment)) && r.at.Offset > 0 {
+			promised = shape.fileSize
+		}
+	}
+	if size < promised {
+		return r.damaged(r.at.Segment, "has been cut short, to %d bytes", size)
+	}
+	return nil
+}
+
+// unpadded is an offset in a frame from which on it has only zeros, and so no record begins.
+func unpadded(frame []byte) int {
+	var zeros [64]byte
+	for bytes.HasSuffix(frame, zeros[:]) {
+		frame = frame[:len(frame)-len(zeros)]
+	}
+	return len(frame)
+}
+
+// checkEnd fails if any frame was begun after the bad one, which had then been fsynced,
+// or if the log reached further when it was last closed.
 func (r *replayer) checkEnd() error {
+	ends, err := r.closedAt()
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(ends, r.at.Before); i >= 0 {
+		return r.damaged(r.at.Segment, "cannot be read from byte %d, though the log was closed at byte %d of segment %d", r.at.Offset, ends[i].Offset, ends[i].Segment)
+	}
 	numbers, err := r.segments()
 	if err != nil {
 		return err
@@ -142,8 +179,12 @@ func (r *replayer) findMarker(from Position) (bool, error) {
 		return false, err
 	}
 	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return false, err
+	}
 	marker := r.signer.marker(from.Segment)
-	in := bufio.NewReaderSize(io.NewSectionReader(file, from.Offset, math.MaxInt64-from.Offset), readBuffer)
+	in := bufio.NewReaderSize(io.NewSectionReader(file, from.Offset, math.MaxInt64-from.Offset), int(min(info.Size()+1, readBuffer)))
 	for {
 		window, err := in.Peek(in.Size())
 		switch {

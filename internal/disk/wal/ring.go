@@ -145,11 +145,7 @@ func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	dir, err := r.FS.OpenDir(r.Dir)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+	if err := r.syncDir(); err != nil {
 		return nil, err
 	}
 	file, err := r.FS.OpenReadWrite(path, files.Log)

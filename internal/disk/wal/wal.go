@@ -5,8 +5,9 @@
 // frame, and fsyncs it, on the caller's goroutine. Callers that come meanwhile share the next
 // frame, which is group commit.
 //
-// Invariant: a frame is written only after the one before it has been fsynced. So a crash can
-// tear only the last, and a bad frame with any later one behind it is damage. See frame.go.
+// Invariant: a frame is written only after the one before it has been fsynced, and into sectors
+// of its own. So a crash can tear only the last, and a bad frame with any later one behind it is
+// damage. See frame.go.
 //
 // An fsync is cheapest if the file keeps its size and its blocks, for otherwise the file system
 // must commit its own journal too. So a segment is made ready in the background, before it is
@@ -152,6 +153,7 @@ func (l *Log) sync(p Position) error {
 func (l *Log) writeFrame() {
 	frame, at, seg := l.frame, l.start, l.segment
 	l.frame, l.spare = append(l.spare[:0], make([]byte, headerSize)...), nil
+	frame = append(frame, make([]byte, padding(len(frame)))...)
 	l.start = at.Add(len(frame))
 	next, err := l.ring.successor(seg, l.start.Offset)
 	if next != nil {
@@ -161,7 +163,7 @@ func (l *Log) writeFrame() {
 	l.mu.Unlock()
 
 	if err == nil {
-		l.signer.sign(frame, at, next != nil)
+		l.signer.sign(frame, at, next != nil, seg.size)
 		err = seg.write(frame)
 	}
 	if next != nil {
@@ -219,7 +221,10 @@ func (l *Log) Renew() error {
 // Size is about how much room the segments take, released ones included.
 func (l *Log) Size() int64 { return l.ring.size() }
 
-// Close writes out what has been appended, and closes the files.
+// Close writes out what has been appended, records where the log ends, and closes the files.
 func (l *Log) Close() error {
-	return errors.Join(l.SyncAll(), l.ring.close(), l.segment.file.Close())
+	if err := errors.Join(l.SyncAll(), l.ring.close(), l.segment.file.Close()); err != nil {
+		return err
+	}
+	return l.ring.recordClose(l.Durable())
 }

@@ -163,7 +163,7 @@ func TestDamageIsToldFromATornWrite(t *testing.T) {
 			var data []byte
 			rewrite(t, sound.CrashClone(vfs.CrashCloneCfg{}), path, func(b []byte) []byte { data = b; return b })
 			for at := 0; at < int(small.SegmentBytes); at += 7 {
-				if at%4096 >= headerSize && data[at] == 0 && at%(7*64) != 0 {
+				if at%sector >= headerSize && data[at] == 0 && at%(7*64) != 0 {
 					continue // padding, which is most of these frames, is only sampled
 				}
 				try(fmt.Sprint(path, " flipped at ", at), func(files vfs.FS) {
@@ -311,7 +311,7 @@ func TestSegmentGrowsWhileTheNextIsLate(t *testing.T) {
 // Whatever follows the last frame, it is not read as records, nor taken for damage.
 func FuzzReplay(f *testing.F) {
 	stranger := append(make([]byte, headerSize), 1, 'x')
-	newSigner([16]byte{2}).sign(stranger, Position{1, int64(headerSize + 1 + len(nth(0)))}, false)
+	newSigner([16]byte{2}).sign(stranger, Position{1, sector}, false, 0)
 	f.Add(stranger)
 	f.Add(bytes.Repeat([]byte{0xff}, 64))
 	f.Fuzz(func(t *testing.T, tail []byte) {

@@ -1,0 +1,53 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/keelhaul/keelhaul/internal/disk/files"
+)
+
+// A log that is closed has torn nothing, so a replay must reach its end. That end is kept in the
+// name of an empty file, where damage to the segments cannot take it along. It stays true when
+// the log is opened again, since positions only rise.
+const closedFormat = "closed-at-%d-%d"
+
+func closedName(end Position) string { return fmt.Sprintf(closedFormat, end.Segment, end.Offset) }
+
+// closedAt lists where the log ended when it was closed. A crash can leave more than one.
+func (f Folder) closedAt() (ends []Position, err error) {
+	names, err := f.FS.List(f.Dir)
+	for _, name := range names {
+		var end Position
+		if _, err := fmt.Sscanf(name, closedFormat, &end.Segment, &end.Offset); err == nil && name == closedName(end) {
+			ends = append(ends, end)
+		}
+	}
+	return ends, err
+}
+
+// recordClose notes that all before end is fsynced.
+func (f Folder) recordClose(end Position) error {
+	earlier, err := f.closedAt()
+	if err != nil {
+		return err
+	}
+	file, err := f.FS.Create(f.FS.PathJoin(f.Dir, closedName(end)), files.Log)
+	if err != nil {
+		return err
+	}
+	for _, old := range earlier {
+		if old != end {
+			_ = f.FS.Remove(f.FS.PathJoin(f.Dir, closedName(old))) // it is only litter
+		}
+	}
+	return errors.Join(file.Close(), f.syncDir())
+}
+
+func (f Folder) syncDir() error {
+	dir, err := f.FS.OpenDir(f.Dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
