@@ -42,10 +42,12 @@ func ListCondemned(files vfs.FS, dir string) ([]Condemned, error) {
 		}
 	}
 	slices.SortFunc(stores, func(a, b Condemned) int { return cmp.Compare(a.number, b.number) })
-	if store := storePath(files, dir); exists(files, files.PathJoin(store, condemnedName)) {
+	store := storePath(files, dir)
+	condemned, err := look(files, files.PathJoin(store, condemnedName))
+	if condemned {
 		stores = append(stores, describeCondemned(files, store, 0))
 	}
-	return stores, nil
+	return stores, err
 }
 
 func describeCondemned(files vfs.FS, path string, number int) Condemned {
@@ -161,7 +163,9 @@ func (t *TakeBack) Do() error {
 // SetAside does for a cluster of one what any other node does by itself as it starts.
 func (o *Offline) SetAside() error {
 	f := o.folder
-	if !f.condemned() {
+	if condemned, err := f.condemned(); err != nil {
+		return err
+	} else if !condemned {
 		return fmt.Errorf("the disk in use in %s is not condemned", f.dir)
 	}
 	if err := f.setAlone(false); err != nil {
@@ -172,8 +176,8 @@ func (o *Offline) SetAside() error {
 
 // checkVacant fails unless the store in use, if there is one, has never enrolled and so holds nothing.
 func (f *folder) checkVacant() error {
-	if !exists(f.env.FS, f.store) {
-		return nil
+	if found, err := look(f.env.FS, f.store); !found {
+		return err
 	}
 	successor, err := openRemains(f.env.FS, f.store)
 	if err != nil {

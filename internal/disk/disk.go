@@ -143,6 +143,9 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.guard = newGuard(files, d.Fail, d.failed, syncs)
 	d.checkpoints = checkpointer{disk: d, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
 	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
+		d.Fail(files.survey(folder.store))
+	}
+	if d.Err() == nil {
 		d.openStore(s)
 	}
 	if d.Err() == nil {
@@ -152,7 +155,11 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		d.Fail(d.lineage.open(d, s.page))
 	}
 	if err := d.Err(); err != nil {
-		d.Close()
+		_ = d.closeStore() // it has failed already
+		if _, refused := errors.AsType[refusal](err); (refused || outOfRoom(err)) && !d.isWedged() {
+			err = errors.Join(err, files.undo(folder))
+		}
+		_ = folder.close()
 		return nil, err
 	}
 	files.release()
@@ -191,17 +198,29 @@ func loadIdentity(r pebble.Reader) (Identity, error) {
 
 var errNoIdentity = fmt.Errorf("%w: it held a cluster, and now has no identity", ErrCorrupt)
 
+// checkName fails if the store is another node's.
+func (d *Disk) checkName() error {
+	id, err := loadIdentity(d.db)
+	if err == nil && id.Node != 0 && id.Name != d.name {
+		return refusal{fmt.Errorf("it belongs to node %q, not %q; use --name %s, or another --data", id.Name, d.name, id.Name)}
+	}
+	return err
+}
+
+// refusal is an error that says nothing against the store or its device.
+type refusal struct{ error }
+
 // load reads the disk's own rows.
 func (d *Disk) load() error {
 	id, err := loadIdentity(d.db)
 	switch {
 	case err != nil:
 		return err
-	case id.Node == 0 && d.folder.storeEnrolled():
-		return errNoIdentity
-	case id.Node != 0 && id.Name != d.name:
-		return fmt.Errorf("it belongs to node %q, not %q; use --name %s, or another --data", id.Name, d.name, id.Name)
-	case id.Node != 0: // a crash may have come between its enrolment and the record of that
+	case id.Node == 0:
+		if err := d.folder.checkNeverEnrolled(); err != nil {
+			return err
+		}
+	default: // a crash may have come between its enrolment and the record of that
 		if err := d.folder.recordCluster(id.Cluster); err != nil {
 			return err
 		}
@@ -291,7 +310,18 @@ func (d *Disk) NewTable() (path string, t *Table, err error) {
 
 // Close saves the marks and releases the folder. Everything else must have
 // stopped using the disk.
-func (d *Disk) Close() error {
+func (d *Disk) Close() error { return errors.Join(d.closeStore(), d.folder.close()) }
+
+func (d *Disk) isWedged() bool {
+	select {
+	case <-d.wedged:
+		return true
+	default:
+		return false
+	}
+}
+
+func (d *Disk) closeStore() error {
 	close(d.stop)
 	d.stopped.Wait()
 	d.lineage.close(d)
@@ -299,9 +329,7 @@ func (d *Disk) Close() error {
 		d.metrics.close()
 	}
 	var err error
-	select {
-	case <-d.wedged: // Pebble is parked, perhaps with its locks held
-	default:
+	if !d.isWedged() { // or Pebble is parked, perhaps with its locks held
 		d.watching.Wait()
 		if d.db != nil {
 			err = d.db.Close()
@@ -310,5 +338,5 @@ func (d *Disk) Close() error {
 	if log := d.guard.log.Load(); log != nil {
 		err = errors.Join(err, log.Close())
 	}
-	return errors.Join(err, d.folder.close())
+	return err
 }

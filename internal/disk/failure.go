@@ -54,7 +54,7 @@ func (d *Disk) explain(err error) error {
 	case errors.Is(err, ErrCorrupt):
 		advice = "; start the node again, and it will set this data aside and be rebuilt from its peers; " +
 			"if most nodes say this, see `keelhaul disk --help`"
-	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EFBIG):
+	case outOfRoom(err):
 		advice = "; the disk is full: make room and start the node again, nothing acknowledged is lost"
 	case outOfDescriptors(err):
 		advice = "; the disk is sound: " + descriptorAdvice + ", and start the node again"
@@ -62,4 +62,8 @@ func (d *Disk) explain(err error) error {
 		advice = "; check the device, and start the node again on this folder or on an empty one"
 	}
 	return fmt.Errorf("data folder %s: %w%s", d.folder.dir, err, advice)
+}
+
+func outOfRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG)
 }

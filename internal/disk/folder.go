@@ -139,7 +139,9 @@ func (f *folder) upgrade(keepFormat bool) error {
 }
 
 func (f *folder) prepare() error {
-	if f.condemned() {
+	if condemned, err := f.condemned(); err != nil {
+		return err
+	} else if condemned {
 		if f.alone.Load() {
 			return fmt.Errorf("%w, as an earlier run found; %s", ErrCorrupt, restoreAdvice)
 		}
@@ -182,8 +184,8 @@ func (f *folder) setAside() error {
 // would clear it away, so that a crash leaves no part of it in its place.
 func (f *folder) discard(store string) error {
 	files := f.env.FS
-	if !exists(files, store) {
-		return nil
+	if found, err := look(files, store); !found {
+		return err
 	}
 	to := files.PathJoin(f.scratch, "discarded")
 	if err := errors.Join(f.makeDir(f.scratch), files.RemoveAll(to)); err != nil {
@@ -216,13 +218,19 @@ func (f *folder) recordCluster(c ident.Cluster) error {
 	return nil
 }
 
-// storeEnrolled reports whether the store must hold an identity, whatever its rows say.
-func (f *folder) storeEnrolled() bool {
+// checkNeverEnrolled fails if the store must hold an identity, whatever its rows say.
+func (f *folder) checkNeverEnrolled() error {
 	name := clusterPrefix + ident.Cluster(f.cluster.Load()).String()
-	return f.alone.Load() || exists(f.env.FS, f.env.FS.PathJoin(f.store, name))
+	enrolled, err := look(f.env.FS, f.env.FS.PathJoin(f.store, name))
+	if enrolled || f.alone.Load() {
+		return errNoIdentity
+	}
+	return err
 }
 
-func (f *folder) condemned() bool { return exists(f.env.FS, f.env.FS.PathJoin(f.store, condemnedName)) }
+func (f *folder) condemned() (bool, error) {
+	return look(f.env.FS, f.env.FS.PathJoin(f.store, condemnedName))
+}
 
 // condemn marks the store so that no node opens it again, unless an operator takes it back.
 func (f *folder) condemn(why error) {
@@ -249,9 +257,19 @@ func (f *folder) close() error {
 	return errors.Join(f.condemnFail, f.lock.Close())
 }
 
-func exists(files vfs.FS, path string) bool {
+// look reports whether a file is there. It fails if there is no telling.
+func look(files vfs.FS, path string) (bool, error) {
 	_, err := files.Stat(path)
-	return !errors.Is(err, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// exists reports whether a file is known to be there. It is for where a wrong no does no harm.
+func exists(files vfs.FS, path string) bool {
+	found, _ := look(files, path)
+	return found
 }
 
 func (f *folder) createFile(dir, name, text string) error {

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
@@ -11,19 +12,66 @@ import (
 //
 // As it opens, Pebble deletes every table that its manifest does not name. If the manifest
 // is damaged or missing, that is most of the data, and we find out only afterwards.
+//
+// So until then a start only adds files, and one that fails can be taken back: see [retainer.undo].
 type retainer struct {
 	vfs.FS
+	found []string // the store's files before the start
 
 	mu       sync.Mutex
 	released bool
 	doomed   []string
 }
 
+// manifestMarker starts the name of a file that names a manifest. The latest of them counts.
+const manifestMarker = "marker.manifest."
+
+func holdsData(name string) bool {
+	return strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") ||
+		strings.HasPrefix(name, "MANIFEST-") || strings.HasPrefix(name, manifestMarker)
+}
+
+// survey notes what the store holds before the start.
+func (r *retainer) survey(store string) (err error) {
+	r.found, err = r.List(store)
+	return err
+}
+
+// undo removes what a failed start has added to the store, which must be closed. The old manifest and
+// log then say all that they did, and the start has promised nothing to anybody. Otherwise each
+// attempt would keep its flushes, and on a full disk would use up the room that the next one needs.
+func (r *retainer) undo(f *folder) error {
+	names, err := r.List(f.store)
+	if err != nil {
+		return err
+	}
+	var markers, others []string
+	for _, name := range names {
+		switch {
+		case !holdsData(name) || slices.Contains(r.found, name):
+		case strings.HasPrefix(name, manifestMarker):
+			markers = append(markers, name)
+		default:
+			others = append(others, name)
+		}
+	}
+	// No crash may leave a marker without its manifest and tables.
+	for _, batch := range [][]string{markers, others} {
+		for _, name := range batch {
+			if err := r.FS.Remove(r.PathJoin(f.store, name)); err != nil {
+				return err
+			}
+		}
+		if err := f.syncDir(f.store); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *retainer) Remove(path string) error {
-	name := r.PathBase(path)
-	holdsData := strings.HasSuffix(name, ".sst") || strings.HasSuffix(name, ".log") || strings.HasPrefix(name, "MANIFEST-")
 	r.mu.Lock()
-	retain := holdsData && !r.released
+	retain := holdsData(r.PathBase(path)) && !r.released
 	if retain {
 		r.doomed = append(r.doomed, path)
 	}

@@ -29,6 +29,9 @@ const (
 	// One holds about six copies of the largest row that it meets, outside the cache.
 	compactionMemory = 48 << 20
 
+	// stallDepth is how many flushes may lie on top of each other before writes wait for a compaction.
+	stallDepth = 1000
+
 	// longLog is the size from which a replay leaves much memory behind.
 	longLog = 8 << 20
 )
@@ -68,8 +71,16 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 		return err
 	}
 	d.db, d.DB = db, newStore(db, wal.Folder{FS: d.guard, Dir: d.folder.store})
+	if levels, err := db.SSTables(); err != nil {
+		return err
+	} else if len(levels[0]) >= stallDepth/2 {
+		compactions.start() // or a flush could wait for them for ever
+	}
 	replayed, err := d.replayLog()
 	if err != nil {
+		return err
+	}
+	if err := d.checkName(); err != nil {
 		return err
 	}
 	log, err := wal.Open(d.DB.segments, wal.Options{
@@ -83,6 +94,7 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	if _, err := d.checkpoints.checkpoint(); err != nil {
 		return err
 	}
+	d.awaitShallow(compactions)
 
 	// Pebble's write buffers grow during a replay, and never shrink. This way the tree
 	// that stays open starts with unused ones, however busy its last life was.
@@ -101,6 +113,18 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	return nil
 }
 
+// awaitShallow waits for compactions while level 0 is deep. Each start adds to that, and a node that
+// stops again at once would never take from it. Pebble knows the depth only after its first flush.
+func (d *Disk) awaitShallow(compactions *scheduler) {
+	for d.Err() == nil && d.db.Metrics().Levels[0].Sublevels >= stallDepth/2 {
+		compactions.start()
+		select {
+		case <-d.reshaped:
+		case <-d.failed:
+		}
+	}
+}
+
 // replayLog returns how many bytes it replayed. A new store has no log, and draws the secret for one.
 func (d *Disk) replayLog() (int, error) {
 	s := d.DB
@@ -108,9 +132,10 @@ func (d *Disk) replayLog() (int, error) {
 	switch {
 	case err != nil:
 		return 0, err
-	case r.start.from.Segment == 0 && d.folder.storeEnrolled():
-		return 0, errNoIdentity // before a flush could overwrite a table that the manifest has forgotten
 	case r.start.from.Segment == 0:
+		if err := d.folder.checkNeverEnrolled(); err != nil {
+			return 0, err // before a flush could overwrite a table that the manifest has forgotten
+		}
 		binary.BigEndian.PutUint64(s.segments.Secret[:], d.env.Rand.Uint64())
 		binary.BigEndian.PutUint64(s.segments.Secret[8:], d.env.Rand.Uint64())
 		d.checkpoints.start.secret = s.segments.Secret
@@ -133,6 +158,9 @@ func (d *Disk) failStore(err error) { d.Fail(classify(err)) }
 // damage as such, so everything counts but the system's own errors, which say
 // nothing against the files unless one is missing.
 func classify(err error) error {
+	if _, refused := errors.AsType[refusal](err); refused {
+		return err
+	}
 	if errno, ok := errors.AsType[syscall.Errno](err); err != nil && (!ok || errno == syscall.ENOENT) && !errors.Is(err, ErrCorrupt) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
@@ -159,7 +187,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		L0CompactionThreshold: 2 * flushesGathered(memory), // Pebble halves it
 		LBaseMaxBytes:         4 * memTable,
 		// Slower reads are better than a stop of the writes, which would stop Raft.
-		L0StopWritesThreshold:      1000,
+		L0StopWritesThreshold:      stallDepth,
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.failStore,
