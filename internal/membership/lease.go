@@ -2,6 +2,7 @@ package membership
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/hashicorp/memberlist"
@@ -46,6 +47,14 @@ func (m *Membership) SetRoster(seats []Seat) {
 	if newlySeated {
 		m.beat()
 	}
+}
+
+// SetRetired gives the nodes that have lost their seats. They get no help towards a lease: one that
+// a forced recovery gave up while it hung would otherwise work on until it had fetched the new roster.
+func (m *Membership) SetRetired(nodes []ident.Node) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.retired = slices.Sorted(slices.Values(nodes))
 }
 
 // renew extends the lease as far as the contacts allow, and signals any change.
@@ -173,7 +182,9 @@ func (m *Membership) receive(packet []byte) {
 		m.compareLists(from, addr, b.Census, now)
 	}
 	var answer *membershippb.Beat
-	if b.Clock != 0 {
+	if _, retired := slices.BinarySearch(m.retired, from); retired && b.Clock != 0 {
+		answer = m.newBeat() // only its stamp, which leads to the new roster
+	} else if b.Clock != 0 {
 		answer = m.newBeat()
 		answer.Echo, answer.Ages, answer.Rows = b.Clock, m.contacts.ages(now), m.contacts.rows
 		answer.Wall = m.cfg.Env.Now().UnixNano()

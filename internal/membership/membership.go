@@ -100,6 +100,7 @@ type Membership struct {
 	census    census
 	returns   returns
 	contacts  contacts
+	retired   []ident.Node  // sorted
 	roundTrip time.Duration // of our questions, smoothed
 	held      bool          // the lease, as last signalled
 	atOdds    instant       // since when every peer's census has differed from ours, or never
