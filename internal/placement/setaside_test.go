@@ -1,12 +1,13 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-func TestSalvagePrefersWholeActorsToLastEntriesAndSaysSo(t *testing.T) {
+func TestSalvageTakesEachSliceFromTheFurthestReplicaThatCanReadIt(t *testing.T) {
 	old := []Member{{ID: 1, Name: "a", Machine: "a"}, {ID: 2, Name: "b", Machine: "b"}, {ID: 3, Name: "c", Machine: "c"}}
 	table, err := Found(7, 1, old, Charter{Shards: 1})
 	if err != nil {
@@ -18,19 +19,38 @@ func TestSalvagePrefersWholeActorsToLastEntriesAndSaysSo(t *testing.T) {
 		return []Holding{{Report: report, LastTerm: term, LastIndex: index, SetAside: true, Unreadable: unreadable}}
 	}
 	hole := ident.Range{Start: 5, End: 9}
-	for name, c := range map[string]struct {
-		whole   []Holding
+	type part struct {
+		slices  ident.Range
 		keeper  ident.Node
 		forgone uint64
+	}
+	below, above := ident.Range{End: hole.Start}, ident.Range{Start: hole.End, End: ident.Slices}
+	var riddled []ident.Range
+	for i := range ident.Slice(100) {
+		riddled = append(riddled, ident.Range{Start: 2*i + 1, End: 2*i + 2})
+	}
+	for name, c := range map[string]struct {
+		whole []Holding
+		holes []ident.Range
+		parts []part
 	}{
-		"the whole one is ahead":             {holding(4, 101), 11, 0},
-		"it is a little behind":              {holding(4, 97), 11, 3},
-		"it has missed an election, or more": {holding(3, 20), 12, 0},
+		"the whole one is ahead":             {holding(4, 101), []ident.Range{hole}, []part{{s.Range, 11, 0}}},
+		"it is level":                        {holding(4, 100), []ident.Range{hole}, []part{{s.Range, 11, 0}}},
+		"it is a little behind":              {holding(4, 97), []ident.Range{hole}, []part{{below, 12, 0}, {hole, 11, 3}, {above, 12, 0}}},
+		"it has missed an election, or more": {holding(3, 20), []ident.Range{hole}, []part{{below, 12, 0}, {hole, 11, 100}, {above, 12, 0}}},
+		"it has the same hole":               {holding(4, 97, hole), []ident.Range{hole}, []part{{s.Range, 12, 0}}},
+		"the holes are too many":             {holding(4, 97), riddled, []part{{s.Range, 11, 3}}},
+		"and it has missed an election":      {holding(3, 20), riddled, []part{{s.Range, 12, 0}}},
 	} {
-		survivors := map[ident.Node][]Holding{11: c.whole, 12: holding(4, 100, hole)}
+		survivors := map[ident.Node][]Holding{11: c.whole, 12: holding(4, 100, c.holes...)}
 		plan := table.Salvage(survivors, 11, Member{ID: 11, Name: "a"}, Member{ID: 12, Name: "b"})
-		if r := plan.Rescues[1]; r.Keeper != c.keeper || r.Forgone != c.forgone {
-			t.Errorf("%s: the keeper is %v, and %d entries are forgone", name, r.Keeper, r.Forgone)
+		next := table.With(table.Version, plan.Rows)
+		var got []part
+		for _, r := range plan.Rescues[1:] {
+			got = append(got, part{next.Shard(r.Shard).Range, r.Keeper, r.Forgone})
+		}
+		if err := next.Check(); err != nil || !slices.Equal(got, c.parts) {
+			t.Errorf("%s: it restarts as %v: %v", name, got, err)
 		}
 	}
 }
