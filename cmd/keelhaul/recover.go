@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -97,7 +98,7 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 		return
 	}
 	if len(plan.Shards) > 0 {
-		row(w, "SHARD", "LOST ON", "RESTARTS ON", "KEEPS")
+		row(w, "SHARD", "SLICES", "LOST ON", "RESTARTS ON", "KEEPS")
 		for _, s := range plan.Shards {
 			keeps := fmt.Sprintf("its log up to entry %d", s.LastEntry)
 			if s.Empty {
@@ -111,13 +112,28 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 			if s.Forgone > 0 {
 				keeps += fmt.Sprintf("; NOT the last %d, which only a damaged replica has", s.Forgone)
 			}
-			row(w, s.Shard, strings.Join(s.Lost, ", "), s.Keeper, keeps)
+			if s.Unconfirmed > 0 {
+				keeps += fmt.Sprintf("; its last %d may never have been committed", s.Unconfirmed)
+			}
+			if s.PartOf != 0 {
+				keeps += fmt.Sprintf("; it is a part of what was shard %d", s.PartOf)
+			}
+			if len(s.Unusable) > 0 {
+				keeps += fmt.Sprintf("; NOT what is on %s, which has more but was removed", strings.Join(s.Unusable, ", "))
+			}
+			row(w, s.Shard, fmt.Sprintf("%d-%d", s.Start, s.End-1), strings.Join(s.Lost, ", "), s.Keeper, keeps)
 		}
 		fmt.Fprintf(w, `
 In %s, turns that only the lost disks had are gone, even if they were
 acknowledged. Their ids are forgotten, so a retry applies them again. What they sent
 to other actors stays applied there, and what other actors sent them is not sent again.
+A lost turn that is taken again, for a retry or because its timer fires again, sends
+its messages a SECOND time. Mail between actors of other shards is not touched.
 `, count(len(plan.Shards), "shard"))
+		if slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Unconfirmed > 0 }) {
+			fmt.Fprintln(w, "Entries that may never have been committed are kept, since they may have been acknowledged.\n"+
+				"If they were not, their turns take positions at which clients may have seen other turns.")
+		}
 	}
 	if plan.Directory {
 		fmt.Fprintln(w, "The directory restarts from the newest copy of its table. That loses no actor's data.")

@@ -38,15 +38,26 @@ type Recovery struct {
 
 // ShardRecovery is one shard's part in a [Recovery].
 type ShardRecovery struct {
-	Shard     ident.Shard `json:"shard"`
-	Lost      []string    `json:"lost"`       // the nodes whose replicas are gone
-	Keeper    string      `json:"keeper"`     // the node with the most advanced replica left
-	LastEntry uint64      `json:"last_entry"` // in that replica's log
-	Empty     bool        `json:"empty"`      // no replica is left: all its actors start afresh
+	Shard ident.Shard `json:"shard"`
+	// Its actors are those of the slices from Start up to, but not including, End.
+	Start ident.Slice `json:"start"`
+	End   ident.Slice `json:"end"`
+	// PartOf, unless zero, is a shard that restarts in several parts, each from the best replica that can read it.
+	PartOf ident.Shard `json:"part_of,omitempty"`
+
+	Lost      []string `json:"lost"`       // the nodes whose replicas are gone
+	Keeper    string   `json:"keeper"`     // the node with the most advanced replica left
+	LastEntry uint64   `json:"last_entry"` // in that replica's log
+	Empty     bool     `json:"empty"`      // no replica is left: all its actors start afresh
 	// SplitFrom, unless zero, is the shard of that replica, which missed a split and has this one's rows too.
 	SplitFrom ident.Shard `json:"split_from,omitempty"`
 	// Forgone is how many entries further a damaged replica goes, which would cost whole actors.
 	Forgone uint64 `json:"forgone,omitempty"`
+	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed. They are kept,
+	// since they may have been acknowledged. But the lost replicas may have committed others in their place.
+	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
+	// Unusable lists the nodes that have a better replica, but have been removed from the cluster.
+	Unusable []string `json:"unusable,omitempty"`
 	// SetAside is there if that replica is on a disk that the keeper has set aside.
 	SetAside *Salvaged `json:"set_aside,omitempty"`
 }

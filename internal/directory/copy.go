@@ -138,6 +138,7 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 			return err
 		}
 		d.table.Store(t)
+		d.store.StopObsolete(d.obsolete)
 		if old == nil || lineage(old.Version) != lineage(t.Version) || len(t.Since(old.Version).Members) > 0 {
 			d.seat(t)
 		}
@@ -155,6 +156,7 @@ func (d *Directory) seat(t *placement.Table) {
 		seats = append(seats, membership.Seat{ID: m.ID, Name: m.Name, Addr: m.Addr, URL: m.URL, Machine: m.Machine, Zone: m.Zone})
 	}
 	d.members.SetCluster(t.Cluster)
+	d.members.SetRetired(memberIDs(t.Retired))
 	d.members.SetRoster(seats)
 
 	switch self := t.Member(d.Self.ID); {

@@ -12,7 +12,7 @@
 //	directory's leader                    shard's leader (steer.go)
 //	sets the row's Target   ── table ──▶  adds a learner, promotes it, removes a voter
 //	records the new voters  ◀─ report ──  whenever the row is behind
-//	clears the Target       ── table ──▶  (the node that left deletes its replica)
+//	clears the Target       ── table ──▶  (the node that left asks the voters, and deletes its replica: tidy.go)
 //
 // Either may die at any point, and its successor reads off what is left to do.
 //
@@ -112,6 +112,7 @@ func New(c Config) (*Directory, error) {
 // Start begins to follow the cluster. The store need not have started.
 func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.members, d.store = m, s
+	s.StopObsolete(d.obsolete)
 	if t := d.Table(); t != nil {
 		d.seat(t)
 	}

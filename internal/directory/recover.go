@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
 // Recover is the operator's last resort for groups that have lost most of their
@@ -125,17 +127,18 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer) error {
 	if err != nil {
 		return err
 	}
-	remnants, err := d.store.Remnants()
-	if err != nil {
-		return err
+	var replicas, remnants []replication.Status
+	if d.Table() != nil { // or else its disk is empty, and its store does not run
+		if replicas, remnants, err = d.store.Holdings(); err != nil {
+			return err
+		}
 	}
-	replicas := d.store.Replicas()
-	for _, r := range append(replicas, remnants...) {
-		a.Holdings = append(a.Holdings, encodeHolding(placement.Holding{Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex}))
+	for i, r := range slices.Concat(replicas, remnants) {
+		a.Holdings = append(a.Holdings, encodeHolding(placement.Holding{
+			Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Remnant: i >= len(replicas),
+		}))
 	}
-	for _, r := range setAside.offered(replicas) {
-		a.Holdings = append(a.Holdings, encodeHolding(r.holding()))
-	}
+	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)
 	if versionOf(setAside.table) > versionOf(d.Table()) {
 		a.Update = diff(0, setAside.table)
 	}
@@ -147,19 +150,22 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 	digest := xxhash.New()
 	fmt.Fprint(digest, t.Cluster, lineage(t.Version), salvage.Retire, salvage.Replace)
 	for _, r := range salvage.Rescues {
-		fmt.Fprint(digest, r.Shard, r.Lost, r.Keeper, r.From == nil)
+		fmt.Fprint(digest, r.Shard, r.Lost, r.Keeper, r.From == nil, t.Shard(r.Shard).Range)
 		if r.Shard == ident.Directory {
 			continue
 		}
-		shard := api.ShardRecovery{Shard: r.Shard, Lost: names(t, r.Lost), Keeper: t.Member(r.Keeper).Name, Empty: r.From == nil}
+		all := t.Shard(r.Shard).Range
+		shard := api.ShardRecovery{
+			Shard: r.Shard, Start: all.Start, End: all.End, PartOf: r.PartOf,
+			Lost: names(t, r.Lost), Keeper: t.Member(r.Keeper).Name, Empty: r.From == nil, Unusable: names(t, slices.DeleteFunc(r.Unusable, func(n ident.Node) bool { return t.Member(n) == nil })),
+		}
 		if r.From != nil {
-			shard.LastEntry, shard.Forgone = r.From.LastIndex, r.Forgone
+			shard.LastEntry, shard.Forgone, shard.Unconfirmed = r.From.LastIndex, r.Forgone, r.Unconfirmed
 			if r.From.SetAside {
-				all := t.Shard(r.Shard).Range
 				shard.SetAside = &api.Salvaged{Cut: r.From.Cut, Slices: int(all.End - all.Start), Unreadable: r.From.Lost(all)}
 				fmt.Fprint(digest, *shard.SetAside)
 			}
-			if r.From.Shard != r.Shard {
+			if r.From.Shard != cmp.Or(r.PartOf, r.Shard) {
 				shard.SplitFrom = r.From.Shard
 				fmt.Fprint(digest, shard.SplitFrom)
 			}
@@ -185,9 +191,9 @@ func amend(t *placement.Table, u *pb.Update) (placement.Rows, error) {
 }
 
 // takeOver restarts, with this node as the only voter, each group of which a
-// recovery made it the keeper. They come in order of range, so a replica that missed
-// a split is narrowed before its upper half looks for the remnant.
-func (d *Directory) takeOver(t *placement.Table, held map[ident.Shard]placement.Report) {
+// recovery made it the keeper.
+func (d *Directory) takeOver(t *placement.Table) {
+	held := d.held()
 	setAside := importer{directory: d, open: map[string]*disk.Remains{}}
 	defer setAside.close()
 	for row := range t.Groups {

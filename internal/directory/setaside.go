@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -43,8 +45,8 @@ type keptReplica struct {
 
 func (r keptReplica) holding() placement.Holding {
 	return placement.Holding{
-		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex,
-		SetAside: true, Cut: r.cut, Unreadable: r.Unreadable,
+		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Applied,
+		Remnant: r.Remnant, SetAside: true, Cut: r.cut, Unreadable: r.Unreadable,
 	}
 }
 
@@ -121,10 +123,26 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 
 // offered lists the replicas that a recovery may start from. What this node has been sent
 // since it set them aside is newer, however long their logs are.
-func (inv *inventory) offered(live []replication.Status) []keptReplica {
-	return slices.DeleteFunc(slices.Clone(inv.replicas), func(r keptReplica) bool {
-		return slices.ContainsFunc(live, func(l replication.Status) bool { return l.Range.Overlaps(r.Range) })
-	})
+func (inv *inventory) offered(live []replication.Status) (holdings []placement.Holding) {
+	live = slices.SortedFunc(slices.Values(live), func(a, b replication.Status) int { return cmp.Compare(a.Range.Start, b.Range.Start) })
+	for _, r := range inv.replicas {
+		start := r.Range.Start
+		offerUpTo := func(end ident.Slice) {
+			if h := r.holding(); start < end {
+				h.Range = ident.Range{Start: start, End: end}
+				h.Remnant = h.Remnant || h.Range != r.Range
+				holdings = append(holdings, h)
+			}
+		}
+		for _, l := range live {
+			if l.Range.Overlaps(r.Range) { // perhaps only one half of a later split
+				offerUpTo(l.Range.Start)
+				start = l.Range.End
+			}
+		}
+		offerUpTo(r.Range.End)
+	}
+	return holdings
 }
 
 // importer brings in the rows of shards that a recovery restarts from a store that was set
@@ -142,7 +160,7 @@ func (im *importer) bringIn(row *placement.Shard) error {
 	}
 	var best *keptReplica
 	for _, r := range inv.replicas {
-		if h := r.holding(); r.Range.Start <= row.Range.Start && row.Range.End <= r.Range.End && (best == nil || h.Ahead(new(best.holding()))) {
+		if h := r.holding(); h.Covers(row) && (best == nil || h.Better(new(best.holding()), row.Range)) {
 			best = &r
 		}
 	}
@@ -203,6 +221,9 @@ func (d *Directory) supersedeSetAside() {
 // descendsFrom reports whether the shards are known to have all that the store had committed.
 // Raft sees to that, unless a forced recovery has come between: the store may not have been
 // there for it, or may hold more than was salvaged. Then only an operator can let it go.
+//
+// The store's table does not show that by itself: a disk that was given up saves the new one
+// before it finds out. Its replicas do.
 func descendsFrom(t *placement.Table, store disk.Condemned) bool {
 	remains, err := store.Open()
 	if err != nil {
@@ -210,6 +231,10 @@ func descendsFrom(t *placement.Table, store disk.Condemned) bool {
 	}
 	defer remains.Close()
 	then, _ := copied.read(remains.Rows())
-	return then != nil && then.Cluster == t.Cluster &&
+	replicas, err := replication.Descriptors(remains.Rows())
+	missedOne := func(r replication.Descriptor) bool {
+		return slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch != r.Epoch })
+	}
+	return then != nil && then.Cluster == t.Cluster && err == nil && !slices.ContainsFunc(replicas, missedOne) &&
 		!slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Epoch != then.Locate(s.Range.Start).Epoch })
 }

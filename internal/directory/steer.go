@@ -15,7 +15,6 @@ const (
 	busySteer   = 50 * time.Millisecond
 	idleSteer   = 10 * time.Second
 	reportRetry = 500 * time.Millisecond
-	tidyEvery   = 5 * time.Second
 )
 
 // steer brings a group that this node leads and its row of the table to agree:
@@ -37,6 +36,10 @@ func (d *Directory) steer(ctx context.Context, l *replication.Lead) {
 		onlyLearner := wishes && row.Target != nil && facts.Learners && sameSet(facts.Voters, row.Replicas)
 		if news && !onlyLearner && (facts.Generation != told || time.Since(toldAt) >= reportRetry) {
 			told, toldAt = facts.Generation, time.Now()
+			// What a replica has applied is not fsynced, and the table must not run ahead of a power cut.
+			if d.sync() != nil {
+				return // the disk has failed
+			}
 			if _, err := d.callLeader(ctx, t, &pb.Request{Kind: &pb.Request_Report{Report: encodeReport(facts)}}); err != nil {
 				d.Env.Log.Debug("could not report to the directory", "shard", facts.Shard, "error", err)
 			}
@@ -72,58 +75,4 @@ func (d *Directory) step(ctx context.Context, l *replication.Lead, t *placement.
 
 func sameSet(a, b []ident.Node) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(n ident.Node) bool { return !slices.Contains(b, n) })
-}
-
-// tidy does what the table asks of this node's disk.
-func (d *Directory) tidy() {
-	for {
-		changed := d.Changed()
-		if t := d.Table(); t != nil && d.Disk.Trusted() {
-			held := make(map[ident.Shard]placement.Report)
-			for _, r := range d.store.Replicas() {
-				held[r.Descriptor.Shard] = reportOf(r.Descriptor)
-			}
-			d.dropLeftovers(t, held)
-			d.dropRemnants(t)
-			d.takeOver(t, held)
-		}
-		if !pause(d.ctx, tidyEvery, changed, nil) {
-			return
-		}
-	}
-}
-
-// dropLeftovers deletes replicas that their groups have dismissed, perhaps while
-// this node was away.
-func (d *Directory) dropLeftovers(t *placement.Table, held map[ident.Shard]placement.Report) {
-	for id, replica := range held {
-		if row := t.Shard(id); row != nil && d.dismissed(row, replica) {
-			if err := d.store.Drop(id, row.Range, row.Generation); err != nil {
-				d.Env.Log.Warn("could not delete a replica that has moved away", "shard", id, "error", err)
-			}
-		}
-	}
-}
-
-// dropRemnants does the same for rows whose split this node missed.
-func (d *Directory) dropRemnants(t *placement.Table) {
-	remnants, _ := d.store.Remnants() // an error has failed the disk
-	for _, r := range remnants {
-		for _, row := range t.Within(r.Range) {
-			if !d.dismissed(row, reportOf(r.Descriptor)) {
-				continue
-			}
-			if err := d.store.DropRemnants(row.Range); err != nil {
-				d.Env.Log.Warn("could not delete the rows of a shard that has moved away", "shard", row.ID, "error", err)
-			}
-		}
-	}
-}
-
-// dismissed reports whether a group has gone on without what this node holds of it. Only
-// a row at rest proves that: while it has a Target the group may have learners that the
-// row does not list, and a learner that lost its log behind its leader's back could be
-// promoted on the strength of it.
-func (d *Directory) dismissed(row *placement.Shard, held placement.Report) bool {
-	return row.Target == nil && !row.Recovering && !row.Involves(d.Self.ID) && held.Compare(row) < 0
 }

@@ -12,25 +12,6 @@ import (
 // can have reached unseen, so that whatever is left of them counts as old.
 const generationLeap = 1 << 20
 
-// A Holding is one replica that a survivor has, or the remnant of one, and how far its log reaches.
-type Holding struct {
-	Report
-	LastTerm, LastIndex uint64
-
-	// SetAside says that it is on a condemned store, and so counts for no majority. Such a
-	// store may be Cut short of its last writes, and may have lost some slices altogether.
-	SetAside, Cut bool
-	Unreadable    []ident.Range
-}
-
-// Lost counts the slices of a range that cannot be read.
-func (h *Holding) Lost(within ident.Range) (slices int) {
-	for _, r := range h.Unreadable {
-		slices += max(0, int(min(r.End, within.End))-int(max(r.Start, within.Start)))
-	}
-	return slices
-}
-
 // A Salvage is a way to go on after groups have lost their majorities for good.
 // It breaks the promises: what only the lost disks had is gone.
 type Salvage struct {
@@ -51,8 +32,14 @@ type Rescue struct {
 	// From is the keeper's replica; nil if none survives, and the group starts empty.
 	// It is of another shard if it missed the split that made this one.
 	From *Holding
+	// PartOf, unless zero, is a shard that is restarted in several parts. See [sources].
+	PartOf ident.Shard
 	// Forgone is how many entries further the log of a replica goes that has unreadable slices.
 	Forgone uint64
+	// Unconfirmed is how many entries at the end of From's log no survivor knows to be committed.
+	Unconfirmed uint64
+	// Unusable are running nodes that have more than the keeper, but no seat.
+	Unusable []ident.Node
 }
 
 // Salvage plans a recovery on the assumption that every member which is not among
@@ -72,97 +59,177 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 		}
 	}
 
-	nodes := slices.Sorted(maps.Keys(survivors))
-	for _, n := range nodes {
-		for _, h := range survivors[n] {
-			// The directory may have been unable to record the groups' last changes.
-			if rows := t.Absorb(h.Report); len(rows) > 0 {
-				t = t.With(t.Version, Rows{Shards: rows}.Stamped(t.Version+1))
-			}
+	var all []survivor
+	for _, n := range slices.Sorted(maps.Keys(survivors)) {
+		for i := range survivors[n] {
+			all = append(all, survivor{&survivors[n][i], n})
 		}
 	}
-	type logEnd struct {
-		shard ident.Shard
-		epoch uint32
-		term  uint64
-	}
-	best, furthest := make(map[ident.Shard]Rescue), make(map[logEnd]uint64)
-	for _, n := range nodes {
-		for _, h := range survivors[n] {
-			if end := (logEnd{h.Shard, h.Epoch, h.LastTerm}); len(h.Unreadable) > 0 {
-				furthest[end] = max(furthest[end], h.LastIndex)
-			}
-			for _, s := range t.heirs(h.Report) {
-				if b := best[s.ID].From; survives(n) && (b == nil || h.Ahead(b)) {
-					best[s.ID] = Rescue{Keeper: n, From: &h}
-				}
-			}
-		}
-	}
+	numbers := t.lastNumber(all)
+	t, guessed := t.caughtUp(all, &numbers)
+	holders := t.holders(all)
 
-	plan := Salvage{Replace: replaced, Rows: t.Since(t.Version), Forced: !t.Directory.Quorate(survives) || 2*left <= len(t.Members)}
-	for _, m := range t.toGiveUp(survives) {
-		plan.Retire = append(plan.Retire, m.ID)
-		plan.Rows.Members = append(plan.Rows.Members, m.in(Retired))
-	}
+	plan := Salvage{Replace: replaced, Rows: t.Since(t.Version), Forced: 2*left <= len(t.Members)}
+	implicated, anyone := make(map[ident.Node]bool), false
 	for s := range t.Groups {
-		r := best[s.ID]
-		if s.ID == ident.Directory && plan.Forced {
-			r.Keeper = coordinator // it refills the group from its copy of the table
-		} else if s.Quorate(survives) {
+		usable := slices.DeleteFunc(slices.Clone(holders[s.ID]), func(f survivor) bool { return !survives(f.node) })
+		voters, works := s.canElect(usable, survives)
+		if works = works && !guessed[s.ID]; works && (s.ID != ident.Directory || !plan.Forced) {
 			continue
 		}
-		r.Shard = s.ID
-		if h := r.From; h != nil {
-			r.Forgone = max(furthest[logEnd{h.Shard, h.Epoch, h.LastTerm}], h.LastIndex) - h.LastIndex
+		lost := slices.DeleteFunc(voters, func(n ident.Node) bool { return survives(n) || t.Member(n) == nil })
+		if !works {
+			for _, n := range slices.Concat(lost, s.Target) { // which may have been promoted unseen
+				implicated[n] = true
+			}
 		}
-		r.Keeper = cmp.Or(r.Keeper, Host(s, survives), coordinator)
-		r.Lost = slices.DeleteFunc(slices.Clone(s.Replicas), survives)
-		plan.Rescues = append(plan.Rescues, r)
-		plan.Rows.Shards = append(plan.Rows.Shards, Shard{
-			ID: s.ID, Range: s.Range, Generation: s.Generation + generationLeap, Epoch: s.Epoch + 1,
-			Replicas: []ident.Node{r.Keeper}, Recovering: true, FromSetAside: r.From != nil && r.From.SetAside,
-		})
+
+		parts := sources(s.Range, usable)
+		for i, p := range parts {
+			r := p.rescue(holders[s.ID], survives)
+			r.Shard, r.Lost, r.Keeper = s.ID, lost, cmp.Or(r.Keeper, Host(s, survives), coordinator)
+			if s.ID == ident.Directory {
+				plan.Forced, r.Keeper = true, coordinator // it refills the group from its copy of the table
+			} else if r.From == nil || r.From.Compare(s) < 0 || r.From.Lost(p.slices) > 0 {
+				anyone = true // may have more, left over from before a move
+			}
+			if len(parts) > 1 {
+				r.PartOf = s.ID
+			}
+			if i > 0 {
+				r.Shard = numbers.next()
+			}
+			plan.Rescues = append(plan.Rescues, r)
+			plan.Rows.Shards = append(plan.Rows.Shards, Shard{
+				ID: r.Shard, Range: p.slices, Generation: s.Generation + generationLeap, Epoch: s.Epoch + 1,
+				Replicas: []ident.Node{r.Keeper}, Recovering: true, FromSetAside: r.From != nil && r.From.SetAside,
+			})
+		}
+	}
+	for _, m := range t.toGiveUp(survives, func(n ident.Node) bool { return anyone || implicated[n] }) {
+		plan.Retire = append(plan.Retire, m.ID)
+		plan.Rows.Members = append(plan.Rows.Members, m.in(Retired))
 	}
 	return plan
 }
 
-// heirs lists the groups that could restart from what a survivor holds. There are several
-// if it missed a split, and its own is not among them if it has only the upper half left.
-func (t *Table) heirs(r Report) (heirs []*Shard) {
-	if own := t.Shard(r.Shard); own != nil && own.Range.Start == r.Range.Start {
-		heirs, r.Range.Start = append(heirs, own), own.Range.End
-	}
-	return append(heirs, t.Within(r.Range)...)
-}
-
-// toGiveUp lists the silent members that voted in a group which is now lost. The
-// other silent ones keep their seats, unless they would deny the survivors a majority.
-func (t *Table) toGiveUp(survives func(ident.Node) bool) []Member {
-	implicated := make(map[ident.Node]bool)
-	for s := range t.Groups {
-		if !s.Quorate(survives) {
-			for _, n := range s.Replicas {
-				implicated[n] = true
-			}
-		}
-	}
+// toGiveUp lists the silent members that may have voted in a group which is now lost, or have more
+// of it than its keeper. Their disks then stay as they are. The other silent ones keep their
+// seats, unless they would deny the survivors a majority.
+func (t *Table) toGiveUp(survives, implicated func(ident.Node) bool) []Member {
 	silent := slices.DeleteFunc(slices.Clone(t.Members), func(m Member) bool { return survives(m.ID) })
-	blameless := func(m Member) bool { return !implicated[m.ID] }
+	blameless := func(m Member) bool { return !implicated(m.ID) }
 	if count(silent, blameless) >= len(t.Members)-len(silent) {
 		return silent
 	}
 	return slices.DeleteFunc(silent, blameless)
 }
 
-// Ahead orders two holdings of the same slices. The logs of one shard compare as in a Raft
-// election. Those of two do not, but the shard that was split off has the later generations.
-func (h *Holding) Ahead(o *Holding) bool {
-	if h.Shard != o.Shard {
-		return cmp.Or(cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Generation, o.Generation)) > 0
+// canElect reports whether the survivors can give a group a leader, and lists all that they or the
+// row take for its voters. The row alone does not tell: the leader that reported it may have been
+// the only one to know of the change. The survivors go by the newest descriptor that one of them has.
+func (s *Shard) canElect(usable []survivor, survives func(ident.Node) bool) (voters []ident.Node, ok bool) {
+	voters = slices.Clone(s.Replicas)
+	if s.Recovering {
+		return voters, s.Quorate(survives)
 	}
-	// Within a term, a few turns more are not worth the loss of whole actors.
-	return cmp.Or(
-		cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.LastTerm, o.LastTerm),
-		cmp.Compare(o.Lost(o.Range), h.Lost(h.Range)), cmp.Compare(h.LastIndex, o.LastIndex)) > 0
+	var newest *Holding
+	var running []ident.Node
+	for _, f := range usable {
+		if f.SetAside || f.Remnant || f.Epoch != s.Epoch {
+			continue
+		}
+		running = append(running, f.node)
+		if slices.Contains(f.Voters, f.node) && (newest == nil || f.Generation > newest.Generation) {
+			newest = f.Holding
+		}
+	}
+	if newest == nil {
+		return voters, false
+	}
+	for _, n := range newest.Voters {
+		if !slices.Contains(voters, n) {
+			voters = append(voters, n)
+		}
+	}
+	// One of the row's that has no replica yet is sent one by the candidate.
+	votes := func(n ident.Node) bool {
+		return slices.Contains(running, n) || survives(n) && slices.Contains(s.Replicas, n)
+	}
+	return voters, s.Quorate(survives) && 2*count(newest.Voters, votes) > len(newest.Voters)
+}
+
+// shardNumbers gives out the numbers of new shards. It is the last that is taken.
+type shardNumbers ident.Shard
+
+func (n *shardNumbers) next() ident.Shard {
+	*n++
+	return ident.Shard(*n)
+}
+
+func (t *Table) lastNumber(all []survivor) shardNumbers {
+	var last ident.Shard
+	for _, s := range t.Shards {
+		last = max(last, s.ID, s.SplitTo)
+	}
+	for _, f := range all {
+		last = max(last, f.Shard)
+	}
+	return shardNumbers(last)
+}
+
+// caughtUp adds to the table what the survivors' replicas know and it does not. The directory may
+// have been unable to record the groups' last changes, and the tables that ordered a split may all
+// be lost. Such a row is cut to fit the replicas. A part that none of them names is guessed.
+func (t *Table) caughtUp(all []survivor, numbers *shardNumbers) (_ *Table, guessed map[ident.Shard]bool) {
+	write := func(rows []Shard) {
+		if len(rows) > 0 {
+			t = t.With(t.Version, Rows{Shards: rows}.Stamped(t.Version+1))
+		}
+	}
+	replicas := slices.DeleteFunc(slices.Clone(all), func(f survivor) bool { return f.Remnant })
+	slices.SortStableFunc(replicas, func(a, b survivor) int {
+		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Generation, b.Generation))
+	})
+	guessed = make(map[ident.Shard]bool)
+	for _, f := range replicas {
+		write(t.Absorb(f.Report))
+		if f.Shard == ident.Directory || f.Range.Start >= f.Range.End || f.Range.End > ident.Slices {
+			continue
+		}
+		for _, at := range []ident.Slice{f.Range.Start, f.Range.End} {
+			row := t.Locate(f.Range.Start)
+			if at <= row.Range.Start || at >= row.Range.End || f.Compare(row) < 0 {
+				continue
+			}
+			lower := *row
+			lower.SplitTo, lower.Recovering, lower.FromSetAside = 0, false, false
+			upper := lower
+			lower.Range.End, upper.Range.Start = at, at
+			if i := slices.IndexFunc(replicas, func(o survivor) bool { return o.Range.Start == at && t.Shard(o.Shard) == nil && o.Compare(row) >= 0 }); i >= 0 {
+				upper.ID = replicas[i].Shard
+			} else {
+				upper.ID = numbers.next()
+				guessed[upper.ID] = true
+			}
+			write([]Shard{lower, upper})
+			write(t.Absorb(f.Report))
+		}
+	}
+	return t, guessed
+}
+
+// holders lists for each group what it could restart from. A holding is in several lists if it missed a split.
+func (t *Table) holders(all []survivor) map[ident.Shard][]survivor {
+	holders := make(map[ident.Shard][]survivor)
+	for _, f := range all {
+		if f.Shard == ident.Directory {
+			holders[f.Shard] = append(holders[f.Shard], f)
+			continue
+		}
+		for _, s := range t.Within(f.Range) {
+			holders[s.ID] = append(holders[s.ID], f)
+		}
+	}
+	return holders
 }

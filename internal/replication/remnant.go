@@ -151,9 +151,13 @@ func (r remnant) revive(b *disk.Batch, d Descriptor) saved {
 }
 
 // remnants lists those that overlap a range.
-func (s *Store) remnants(within ident.Range) (found []remnant, err error) {
+func (s *Store) remnants(within ident.Range) ([]remnant, error) {
+	return readRemnants(s.Disk.DB, within)
+}
+
+func readRemnants(from disk.Reader, within ident.Range) (found []remnant, err error) {
 	var bad error
-	err = scan(s.Disk.DB, []Span{{Start: remnantKey(0), End: remnantKey(within.End)}}, nil, func(key, value []byte) bool {
+	err = scan(from, []Span{{Start: remnantKey(0), End: remnantKey(within.End)}}, nil, func(key, value []byte) bool {
 		r := remnant{new(pb.Remnant)}
 		if r.UnmarshalVT(value) != nil || r.Applied == nil {
 			bad = fmt.Errorf("%w: row %x", disk.ErrCorrupt, key)
@@ -172,7 +176,7 @@ func (s *Store) Remnants() ([]Status, error) {
 	var list []Status
 	for _, r := range remnants {
 		last := r.lastEntry()
-		list = append(list, Status{Descriptor: r.descriptor(), LastIndex: last.index, LastTerm: last.term})
+		list = append(list, Status{Descriptor: r.descriptor(), Commit: r.Applied.Index, LastIndex: last.index, LastTerm: last.term})
 	}
 	return list, s.fatal(err)
 }

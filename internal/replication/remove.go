@@ -25,22 +25,40 @@ func (s *Store) Drop(shard ident.Shard, r ident.Range, generation uint64) error 
 		if g == nil || g.status().Generation >= generation {
 			return nil
 		}
-		s.shut(g)
-		b := s.Disk.DB.NewBatch()
-		defer b.Close()
-		clearSpans(b, Span{Start: rowKey(shard, 0), End: rowKey(shard, rowTombstone)})
-		clearLog(b, shard)
-		own := g.desc
-		own.Range.End = min(own.Range.End, r.End)
-		clearSpans(b, g.machine.Spans(own)...)
-		purgeSpans(b, append(g.machine.Spans(own), disk.EntrySpan(shard))...)
-		if err := g.leaveRemnant(b, r.End); err != nil {
-			return s.fatal(err)
-		}
-		// A snapshot still on its way must not bring the replica back without its vote.
-		put(b, rowKey(shard, rowTombstone), &pb.Tombstone{Epoch: g.epoch, Replica: g.id})
-		return s.fatal(s.Disk.Sync(b))
+		return s.drop(g, r.End)
 	})
+}
+
+// Disband makes a remnant of all of an obsolete replica, so that several shards can take its slices.
+func (s *Store) Disband(shard ident.Shard) error {
+	return s.rebuild(func() error {
+		g := s.group(shard)
+		if g == nil || shard == ident.Directory || !s.isObsolete(g.status().Descriptor) {
+			return nil
+		}
+		return s.drop(g, g.status().Range.Start)
+	})
+}
+
+// drop deletes a replica, and leaves its slices from end onwards as a remnant.
+func (s *Store) drop(g *group, end ident.Slice) error {
+	s.shut(g)
+	b := s.Disk.DB.NewBatch()
+	defer b.Close()
+	clearSpans(b, Span{Start: rowKey(g.shard, 0), End: rowKey(g.shard, rowTombstone)})
+	clearLog(b, g.shard)
+	purgeSpans(b, disk.EntrySpan(g.shard))
+	own := g.desc
+	if own.Range.End = min(own.Range.End, end); g.shard == ident.Directory || own.Range.Start < own.Range.End {
+		clearSpans(b, g.machine.Spans(own)...)
+		purgeSpans(b, g.machine.Spans(own)...)
+	}
+	if err := g.leaveRemnant(b, end); err != nil {
+		return s.fatal(err)
+	}
+	// A snapshot still on its way must not bring the replica back without its vote.
+	put(b, rowKey(g.shard, rowTombstone), &pb.Tombstone{Epoch: g.epoch, Replica: g.id})
+	return s.fatal(s.Disk.Sync(b))
 }
 
 // Recover makes this node the only voter of a shard that has lost its majority

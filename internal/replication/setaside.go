@@ -26,6 +26,8 @@ type Salvageable struct {
 	Descriptor
 	// The last entry of its log that can be read, with all before it.
 	LastTerm, LastIndex uint64
+	Applied             uint64
+	Remnant             bool // it is only the remnant of one
 	// Unreadable are the slices that may have lost a row. An actor's rows all lie in
 	// one slice, so leaving these out whole keeps every other actor as it was.
 	Unreadable []ident.Range
@@ -38,6 +40,13 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 	if err != nil {
 		return nil, err
 	}
+	add := func(remains remnant, isRemnant bool) (err error) {
+		last := remains.lastEntry()
+		s := Salvageable{Descriptor: remains.descriptor(), LastTerm: last.term, LastIndex: last.index, Applied: remains.Applied.Index, Remnant: isRemnant}
+		s.Unreadable, err = unreadable(r, actors, s.Descriptor)
+		found = append(found, s)
+		return err
+	}
 	for _, shard := range shards {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -48,14 +57,54 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		} else if err != nil {
 			return nil, err
 		}
-		last := remains.lastEntry()
-		s := Salvageable{Descriptor: remains.descriptor(), LastTerm: last.term, LastIndex: last.index}
-		if s.Unreadable, err = unreadable(r, actors, s.Descriptor); err != nil {
+		if err := add(remains, false); err != nil {
 			return nil, err
 		}
-		found = append(found, s)
+	}
+	remnants, err := readRemnants(r, ident.Range{End: ident.Slices})
+	if err != nil && !disk.IsDamage(err) {
+		return nil, err
+	}
+	for _, remains := range remnants {
+		if err := add(remains, true); err != nil {
+			return nil, err
+		}
 	}
 	return found, nil
+}
+
+// Descriptors lists the replicas and remnants of actors on a store that was set aside. It fails
+// if it might miss one.
+func Descriptors(r *disk.Store) (found []Descriptor, err error) {
+	shards, err := savedShards(r)
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range shards {
+		var desc pb.Descriptor
+		if err := get(r, rowKey(shard, rowDescriptor), &desc); err != nil {
+			return nil, err
+		} else if shard != ident.Directory {
+			found = append(found, descriptorOf(&desc))
+		}
+	}
+	remnants, err := readRemnants(r, ident.Range{End: ident.Slices})
+	for _, remains := range remnants {
+		found = append(found, remains.descriptor())
+	}
+	return found, err
+}
+
+// read finds the replica or remnant again.
+func (s Salvageable) read(from *disk.Store) (remnant, error) {
+	if !s.Remnant {
+		return readRemnant(from, s.Shard)
+	}
+	found, err := readRemnants(from, s.Range)
+	if len(found) == 0 {
+		return remnant{}, cmp.Or(err, errors.New("the remnant is no longer on the disk that was set aside"))
+	}
+	return found[0], nil
 }
 
 // legibleShards lists the shards of actors that have a descriptor, from both ends up to any damage.
@@ -160,7 +209,7 @@ func (s *Store) Import(from *disk.Store, source Salvageable, part ident.Range) e
 		if other := s.overlapping(Descriptor{Range: part}); other != nil {
 			return fmt.Errorf("shard %d on this node still covers those slices", other.shard)
 		}
-		remains, err := readRemnant(from, source.Shard)
+		remains, err := source.read(from)
 		if err != nil {
 			return err
 		}

@@ -85,6 +85,9 @@ func (s *Store) wants(rows saved, g *group) error {
 	if !member || self.ID == 0 || !newer(d.Epoch, self.ID, grave.Epoch, grave.Replica) {
 		return errors.New("the snapshot has no living replica on this node")
 	}
+	if s.isObsolete(d) {
+		return errors.New("the shard has since been recovered by force")
+	}
 	if other := s.overlapping(d); other != nil {
 		return fmt.Errorf("shard %d here has not split yet", other.shard)
 	}

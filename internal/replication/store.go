@@ -76,6 +76,7 @@ type Store struct {
 	ticks     atomic.Int64
 	leading   atomic.Int64
 	barriers  atomic.Uint64
+	obsolete  atomic.Pointer[func(Descriptor) bool] // see obsolete.go
 
 	memory                                   *memory
 	sending, receiving, checking, catchingUp slots
@@ -169,8 +170,9 @@ func (s *Store) open(shard ident.Shard) error {
 		return err
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.groups[shard] = g
+	s.mu.Unlock()
+	g.stopIfObsolete()
 	return nil
 }
 
@@ -270,6 +272,23 @@ func (s *Store) Replicas() []Status {
 		list = append(list, g.status())
 	}
 	return list
+}
+
+// Holdings lists all the replicas and remnants on the disk. Unlike [Store.Replicas] it
+// never misses one that is not open yet, or is being replaced.
+func (s *Store) Holdings() (replicas, remnants []Status, err error) {
+	err = s.rebuild(func() (err error) {
+		if !s.started.Load() {
+			return errNotStarted
+		}
+		// A split adds its upper half before it narrows the lower, so a second look finds that.
+		for count := -1; count != s.count(); count = len(replicas) {
+			replicas = s.Replicas()
+		}
+		remnants, err = s.Remnants()
+		return err
+	})
+	return replicas, remnants, err
 }
 
 func (g *group) status() Status {

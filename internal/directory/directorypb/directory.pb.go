@@ -564,6 +564,50 @@ func (x *Report) GetLearners() bool {
 	return false
 }
 
+type Reports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reports) Reset() {
+	*x = Reports{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reports) ProtoMessage() {}
+
+func (x *Reports) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reports.ProtoReflect.Descriptor instead.
+func (*Reports) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Reports) GetReports() []*Report {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 // Request is a call from one node's directory to another's.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -575,6 +619,7 @@ type Request struct {
 	//	*Request_Release
 	//	*Request_Survey
 	//	*Request_Count
+	//	*Request_Keeps
 	//	*Request_Admit
 	//	*Request_Report
 	//	*Request_SetState
@@ -587,7 +632,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +644,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +657,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -674,6 +719,15 @@ func (x *Request) GetCount() bool {
 		}
 	}
 	return false
+}
+
+func (x *Request) GetKeeps() *Reports {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Keeps); ok {
+			return x.Keeps
+		}
+	}
+	return nil
 }
 
 func (x *Request) GetAdmit() *Member {
@@ -750,6 +804,10 @@ type Request_Count struct {
 	Count bool `protobuf:"varint,11,opt,name=count,proto3,oneof"` // read your counters
 }
 
+type Request_Keeps struct {
+	Keeps *Reports `protobuf:"bytes,20,opt,name=keeps,proto3,oneof"` // say which of these you vote in, by a descriptor that is no older and is fsynced
+}
+
 type Request_Admit struct {
 	// To the directory's leader.
 	Admit *Member `protobuf:"bytes,6,opt,name=admit,proto3,oneof"`
@@ -783,6 +841,8 @@ func (*Request_Survey) isRequest_Kind() {}
 
 func (*Request_Count) isRequest_Kind() {}
 
+func (*Request_Keeps) isRequest_Kind() {}
+
 func (*Request_Admit) isRequest_Kind() {}
 
 func (*Request_Report) isRequest_Kind() {}
@@ -803,7 +863,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +875,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +888,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StateChange) GetName() string {
@@ -849,17 +909,18 @@ type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // of package api; empty for success
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`  // of the answering node's table; 0 if it has none
-	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`     // for pull; for survey, the newest table on a store that was set aside
-	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"` // for survey
-	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"` // for count
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`   // of the answering node's table; 0 if it has none
+	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`      // for pull; for survey, the newest table on a store that was set aside
+	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"`  // for survey
+	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`  // for count
+	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"` // for keeps: the shards
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +932,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +945,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Answer) GetCode() string {
@@ -929,6 +990,13 @@ func (x *Answer) GetCounters() *Counters {
 	return nil
 }
 
+func (x *Answer) GetKept() []uint32 {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
 // Counters are a node's totals so far. Two readings give its health, and its shards' rates.
 type Counters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -945,7 +1013,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1025,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1038,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -1034,7 +1102,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1114,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1127,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -1092,13 +1160,15 @@ type Holding struct {
 	SetAside      bool                   `protobuf:"varint,4,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	Cut           bool                   `protobuf:"varint,5,opt,name=cut,proto3" json:"cut,omitempty"`
 	Unreadable    []*Range               `protobuf:"bytes,6,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
+	Remnant       bool                   `protobuf:"varint,7,opt,name=remnant,proto3" json:"remnant,omitempty"`
+	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1180,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1193,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1168,6 +1238,20 @@ func (x *Holding) GetUnreadable() []*Range {
 	return nil
 }
 
+func (x *Holding) GetRemnant() bool {
+	if x != nil {
+		return x.Remnant
+	}
+	return false
+}
+
+func (x *Holding) GetCommit() uint64 {
+	if x != nil {
+		return x.Commit
+	}
+	return 0
+}
+
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint32                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1178,7 +1262,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1274,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1287,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1282,14 +1366,17 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x06 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\a \x01(\bR\blearners\"\xb0\x03\n" +
+	"\blearners\x18\a \x01(\bR\blearners\"?\n" +
+	"\aReports\x124\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xe5\x03\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
 	"\areserve\x18\x03 \x01(\x06H\x00R\areserve\x12\x1a\n" +
 	"\arelease\x18\x04 \x01(\x06H\x00R\arelease\x12\x18\n" +
 	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x16\n" +
-	"\x05count\x18\v \x01(\bH\x00R\x05count\x122\n" +
+	"\x05count\x18\v \x01(\bH\x00R\x05count\x123\n" +
+	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x122\n" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
@@ -1299,14 +1386,15 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04kind\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xf5\x01\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\x89\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x122\n" +
 	"\x06update\x18\x04 \x01(\v2\x1a.keelhaul.directory.UpdateR\x06update\x127\n" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
-	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\"\xe9\x01\n" +
+	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
+	"\x04kept\x18\x14 \x03(\rR\x04kept\"\xe9\x01\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
@@ -1321,7 +1409,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xe3\x01\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\x95\x02\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1331,7 +1419,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x03cut\x18\x05 \x01(\bR\x03cut\x129\n" +
 	"\n" +
 	"unreadable\x18\x06 \x03(\v2\x19.keelhaul.directory.RangeR\n" +
-	"unreadable\"/\n" +
+	"unreadable\x12\x18\n" +
+	"\aremnant\x18\a \x01(\bR\aremnant\x12\x16\n" +
+	"\x06commit\x18\b \x01(\x04R\x06commit\"/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03endB=Z;github.com/keelhaul/keelhaul/internal/directory/directorypbb\x06proto3"
@@ -1348,40 +1438,43 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
 	(*Member)(nil),      // 2: keelhaul.directory.Member
 	(*Shard)(nil),       // 3: keelhaul.directory.Shard
 	(*Report)(nil),      // 4: keelhaul.directory.Report
-	(*Request)(nil),     // 5: keelhaul.directory.Request
-	(*StateChange)(nil), // 6: keelhaul.directory.StateChange
-	(*Answer)(nil),      // 7: keelhaul.directory.Answer
-	(*Counters)(nil),    // 8: keelhaul.directory.Counters
-	(*Tally)(nil),       // 9: keelhaul.directory.Tally
-	(*Holding)(nil),     // 10: keelhaul.directory.Holding
-	(*Range)(nil),       // 11: keelhaul.directory.Range
+	(*Reports)(nil),     // 5: keelhaul.directory.Reports
+	(*Request)(nil),     // 6: keelhaul.directory.Request
+	(*StateChange)(nil), // 7: keelhaul.directory.StateChange
+	(*Answer)(nil),      // 8: keelhaul.directory.Answer
+	(*Counters)(nil),    // 9: keelhaul.directory.Counters
+	(*Tally)(nil),       // 10: keelhaul.directory.Tally
+	(*Holding)(nil),     // 11: keelhaul.directory.Holding
+	(*Range)(nil),       // 12: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
 	2,  // 1: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
 	3,  // 2: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
-	2,  // 3: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	4,  // 4: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	6,  // 5: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 6: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	0,  // 7: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	10, // 8: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	8,  // 9: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	9,  // 10: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	4,  // 11: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	11, // 12: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 3: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
+	5,  // 4: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
+	2,  // 5: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	4,  // 6: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	7,  // 7: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 8: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	0,  // 9: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	11, // 10: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	9,  // 11: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	10, // 12: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	4,  // 13: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	12, // 14: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1389,13 +1482,14 @@ func file_internal_directory_directorypb_directory_proto_init() {
 	if File_internal_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_directory_directorypb_directory_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_directory_directorypb_directory_proto_msgTypes[6].OneofWrappers = []any{
 		(*Request_Pull)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Reserve)(nil),
 		(*Request_Release)(nil),
 		(*Request_Survey)(nil),
 		(*Request_Count)(nil),
+		(*Request_Keeps)(nil),
 		(*Request_Admit)(nil),
 		(*Request_Report)(nil),
 		(*Request_SetState)(nil),
@@ -1408,7 +1502,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,138 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// maxParts bounds the shards that one may become in a recovery. Shards never merge again.
+const maxParts = 65
+
+// A Holding is one replica that a survivor has, and how far its log reaches.
+type Holding struct {
+	Report
+	LastTerm, LastIndex uint64
+	Commit              uint64 // as far as it knows
+	// Remnant says that it is only some slices of a replica, and takes part in no group.
+	Remnant bool
+
+	// SetAside says that it is on a condemned store, and so counts for no majority. Such a
+	// store may be Cut short of its last writes, and may have lost some slices altogether.
+	SetAside, Cut bool
+	Unreadable    []ident.Range
+}
+
+// survivor is a holding, and whose it is.
+type survivor struct {
+	*Holding
+	node ident.Node
+}
+
+// Covers reports whether it has all of a shard's slices.
+func (h *Holding) Covers(s *Shard) bool {
+	return h.Range.Start <= s.Range.Start && s.Range.End <= h.Range.End
+}
+
+// Lost counts the slices of a range that cannot be read.
+func (h *Holding) Lost(within ident.Range) (slices int) {
+	for _, r := range h.Unreadable {
+		slices += max(0, int(min(r.End, within.End))-int(max(r.Start, within.Start)))
+	}
+	return slices
+}
+
+// compareLogs is positive if h's goes further. The logs of one shard compare as in a Raft
+// election. Those of two do not, but the shard that was split off has the later generations.
+func (h *Holding) compareLogs(o *Holding) int {
+	if h.Shard != o.Shard {
+		return cmp.Or(cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.Generation, o.Generation))
+	}
+	return cmp.Or(cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.LastTerm, o.LastTerm), cmp.Compare(h.LastIndex, o.LastIndex))
+}
+
+// Better reports whether h is the one to restart some slices from, if all must come from one.
+func (h *Holding) Better(o *Holding, within ident.Range) bool {
+	lost, otherLost, all := h.Lost(within), o.Lost(within), int(within.End-within.Start)
+	// Within a term, a few turns more are not worth the loss of whole actors.
+	sameTerm := h.Shard == o.Shard && h.Epoch == o.Epoch && h.LastTerm == o.LastTerm
+	if lost != otherLost && (sameTerm || max(lost, otherLost) == all) {
+		return lost < otherLost
+	}
+	return cmp.Or(h.compareLogs(o), cmp.Compare(otherLost, lost)) > 0
+}
+
+// A source is some slices, and what they restart from. That is zero if nothing survives.
+type source struct {
+	slices ident.Range
+	from   survivor
+}
+
+// sources gives each slice to the furthest holding that can read it. Where the furthest of all is
+// damaged, no single one has everything that survives, and no node can send another a part of a shard.
+// So the shard is cut at the edges of the damage, and each part restarts as a shard of its own.
+func sources(whole ident.Range, usable []survivor) (parts []source) {
+	if len(usable) == 0 {
+		return []source{{slices: whole}}
+	}
+	usable = slices.Clone(usable)
+	slices.SortStableFunc(usable, func(a, b survivor) int {
+		return cmp.Or(b.compareLogs(a.Holding), cmp.Compare(a.Lost(whole), b.Lost(whole)))
+	})
+	edges := []ident.Slice{whole.Start, whole.End}
+	for _, f := range usable {
+		for _, r := range f.Unreadable {
+			edges = append(edges, min(max(r.Start, whole.Start), whole.End), min(max(r.End, whole.Start), whole.End))
+		}
+	}
+	slices.Sort(edges)
+	edges = slices.Compact(edges)
+	for i := range len(edges) - 1 {
+		part := ident.Range{Start: edges[i], End: edges[i+1]}
+		from := usable[max(0, slices.IndexFunc(usable, func(f survivor) bool { return f.Lost(part) == 0 }))]
+		if n := len(parts); n > 0 && parts[n-1].from == from {
+			parts[n-1].slices.End = part.End
+		} else {
+			parts = append(parts, source{part, from})
+		}
+	}
+	if 0 < len(parts) && len(parts) <= maxParts {
+		return parts
+	}
+	best := usable[0]
+	for _, f := range usable {
+		if f.Better(best.Holding, whole) {
+			best = f
+		}
+	}
+	return []source{{whole, best}}
+}
+
+// rescue says what restarting from the source keeps, beside all the holdings of its slices.
+func (p source) rescue(all []survivor, survives func(ident.Node) bool) Rescue {
+	from := p.from.Holding
+	r := Rescue{Keeper: p.from.node, From: from}
+	var committed uint64
+	for _, f := range all {
+		further := from == nil || f.compareLogs(from) > 0
+		if further && !survives(f.node) {
+			r.Unusable = append(r.Unusable, f.node)
+		}
+		if from == nil || f.Shard != from.Shard || f.Epoch != from.Epoch {
+			continue
+		}
+		shared := from.LastIndex
+		if further && f.LastTerm != from.LastTerm {
+			shared = from.Commit // the two logs may differ after that
+		}
+		committed = max(committed, min(f.Commit, shared))
+		if further && survives(f.node) {
+			r.Forgone = max(r.Forgone, f.LastIndex-min(f.LastIndex, shared))
+		}
+	}
+	if from != nil {
+		r.Unconfirmed = from.LastIndex - committed
+	}
+	return r
+}

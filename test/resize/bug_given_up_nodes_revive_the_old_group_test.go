@@ -1,0 +1,92 @@
+package resize_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+// A forced recovery restarts a shard on one survivor, and another keeps its replica of the old group until a snapshot
+// has replaced it. If the nodes that were given up were only hung, they must not wake and elect that
+// survivor: all that it acknowledged beside the recovered group would be thrown away.
+func TestBugGivenUpNodesReviveTheOldGroup(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(7, `"replicas": 5`, `"shards": 1`)
+		const shipment = "/v1/actors/shipment/1"
+		post := func(n *memcluster.Node, path, id, body string) (int, string) {
+			request, err := http.NewRequest(http.MethodPost, n.URL+path, strings.NewReader(body))
+			c.Must(err)
+			request.Header.Set("Idempotency-Key", id)
+			response, err := c.HTTP.Do(request)
+			c.Must(err)
+			defer response.Body.Close()
+			answer, _ := io.ReadAll(response.Body)
+			return response.StatusCode, strings.TrimSpace(string(answer))
+		}
+		var place api.Placement
+		_, body := c.Nodes[0].Get(shipment + "/placement")
+		c.Must(json.Unmarshal([]byte(body), &place))
+		var replicas, others []*memcluster.Node
+		for _, n := range c.Nodes {
+			if slices.Contains(place.Replicas, n.Config.Name) {
+				replicas = append(replicas, n)
+			} else {
+				others = append(others, n)
+			}
+		}
+		hung, keeper, second := replicas[:3], replicas[3], replicas[4]
+
+		for _, n := range hung {
+			c.Net.Freeze(n.IP)
+		}
+		time.Sleep(time.Minute)
+		var plan api.Recovery
+		_, body = post(others[0], "/v1/cluster/recover", "plan", "{}")
+		if c.Must(json.Unmarshal([]byte(body), &plan)); len(plan.Shards) != 1 || len(plan.Retire) != 3 {
+			t.Fatalf("the plan is %s", body)
+		}
+		if plan.Shards[0].Keeper != keeper.Config.Name {
+			keeper, second = second, keeper
+		}
+		// This stands in for a large shard, whose copy to the second survivor takes minutes.
+		c.Net.Cut([]string{keeper.IP}, []string{second.IP})
+		if status, body := post(others[0], "/v1/cluster/recover", "confirm", fmt.Sprintf(`{"confirm": %q}`, plan.Confirm)); status != http.StatusOK {
+			t.Fatalf("recover: %s", body)
+		}
+		time.Sleep(15 * time.Second)
+
+		for _, n := range hung {
+			c.Net.Thaw(n.IP)
+		}
+		time.Sleep(15 * time.Second) // by now all seven know of the recovery
+		acknowledged := 0
+		for i, n := range []*memcluster.Node{keeper, second, keeper, second, keeper, second} {
+			status, body := post(n, shipment+"/payment", fmt.Sprint("payment-", i), `{"cents": 100}`)
+			if t.Logf("through %s: %d %s", n.Config.Name, status, body); status == http.StatusOK {
+				acknowledged += 100
+			}
+		}
+
+		c.Net.Heal()
+		time.Sleep(time.Minute)
+		var read struct {
+			State struct {
+				Paid int `json:"paid_cents"`
+			}
+		}
+		_, body = keeper.Get(shipment)
+		if c.Must(json.Unmarshal([]byte(body), &read)); read.State.Paid < acknowledged {
+			t.Errorf("payments of %d cents were acknowledged half a minute after the recovery, and the shipment has %d", acknowledged, read.State.Paid)
+		}
+	})
+}
