@@ -9,12 +9,13 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
 // Limits on collections.
 const (
-	MaxValueBytes = 64 << 10 // as JSON
+	MaxValueBytes = limits.Item // as JSON
 	MaxScan       = 1000
 )
 

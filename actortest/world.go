@@ -1,6 +1,8 @@
 package actortest
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -104,7 +106,7 @@ func (w *World) send(to ident.Actor, m any) (reply []byte, refusal error) {
 	w.t.Helper()
 	name, err := w.names.Message(w.types[to.Type].State, m)
 	w.must(err)
-	body, err := schema.Encode(m)
+	body, err := schema.EncodeRequest(m)
 	w.must(err)
 	if len(body) > limits.Body {
 		w.t.Fatalf("actortest: %q is %d bytes, and a node takes at most %d from a client", name, len(body), limits.Body)
@@ -207,7 +209,9 @@ func (w *World) commit(d alarm, out app.Output, refusal error) {
 	if refusal == nil {
 		w.keep(d.to, &a, out)
 	}
-	turn := Turn{Time: w.now, Message: d.message, Body: string(d.body), From: d.from, Refusal: refusal}
+	var body bytes.Buffer
+	_ = json.Compact(&body, d.body) // as a node's history shows it
+	turn := Turn{Time: w.now, Message: d.message, Body: body.String(), From: d.from, Refusal: refusal}
 	if d.exchange == "" {
 		turn.Timer = d.timer
 	} else if d.from == "" {

@@ -64,7 +64,7 @@ func encode[S any](c *Client, id string, to actor.Key[S], m any) (Message, error
 	if err != nil {
 		return Message{}, err
 	}
-	body, err := schema.Encode(m)
+	body, err := schema.EncodeRequest(m)
 	if err != nil {
 		return Message{}, fmt.Errorf("encoding the message %q: %w", name, err)
 	}

@@ -24,6 +24,7 @@ const (
 	Key  = 256 // of an actor or an item, and a timer's name
 	ID   = 128 // of a client's message
 	Body = 1 * mib
+	Item = 64 * kib // a value in a collection
 
 	// Output is all that a handler may have one turn write: state, reply, mail,
 	// timers and items, each with its names.

@@ -87,6 +87,7 @@ func (a *analysis) node(t placed, path string) *node {
 		a.arrays = true
 		n.elem = a.node(placed{t.Elem(), t.inMap}, path)
 	case reflect.Slice:
+		a.bytes = a.bytes || t.Elem().Kind() == reflect.Uint8
 		n.elem = a.node(placed{Type: t.Elem()}, path)
 	case reflect.Pointer:
 		a.ambiguous = a.ambiguous || nullable(t.Elem())

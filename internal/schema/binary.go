@@ -46,7 +46,7 @@ func EncodeState(state any) ([]byte, error) {
 	}
 	v := reflect.ValueOf(state).Elem()
 	back := reflect.New(v.Type())
-	if err := DecodeState(data, back.Interface()); err != nil {
+	if err := decodeForm(data, back.Interface().(Binary)); err != nil {
 		return nil, fmt.Errorf("it cannot be read back from its own binary form: %v", err)
 	}
 	if shown, err := Show(back.Interface()); err != nil {
@@ -54,6 +54,7 @@ func EncodeState(state any) ([]byte, error) {
 	} else if len(shown) > limits.Answer {
 		return nil, fmt.Errorf("readers could not be given its %d bytes of JSON: move what grows into an actor.Collection", len(shown))
 	}
+	data = withDigests(data, v, back.Elem())
 	return data, (&comparison{binary: true}).check(v, back.Elem())
 }
 
@@ -68,16 +69,23 @@ func unmarshalBinary(data []byte, state any) error { return state.(Binary).Unmar
 
 // DecodeState is the inverse of [EncodeState].
 func DecodeState(data []byte, state any) error {
+	form, digests := cutDigests(data)
 	b, binary := state.(Binary)
 	if !binary {
-		return Decode(data, state)
+		return Decode(form, state)
+	} else if err := decodeForm(form, b); err != nil {
+		return err
 	}
+	return checkDigests(state, form, digests)
+}
+
+func decodeForm(data []byte, b Binary) error {
 	// If it kept the host's bytes, the handler would change the state that its turn began from.
 	if err := b.UnmarshalBinary(bytes.Clone(data)); err != nil {
 		return err
 	}
 	if !bytes.HasPrefix(data, []byte("{")) || !json.Valid(data) {
-		return nil // only the type can know whether it has read all of that
+		return nil // only the digests can show whether it has read all of that
 	}
 	// Either its binary form is JSON, or this was stored before it had one, and a
 	// decoder that checks nothing has made something of it.
@@ -85,7 +93,7 @@ func DecodeState(data []byte, state any) error {
 		return errors.New("it was stored as JSON, and the type now has a binary form")
 	}
 	f := fitting{from: stored}
-	if err := f.rewrite(data, coding{reflect.TypeOf(state).Elem(), unmarshalBinary, marshalBinary}); err != nil || f.unknown.count == 0 {
+	if err := f.rewrite(data, coding{reflect.TypeOf(b).Elem(), unmarshalBinary, marshalBinary}); err != nil || f.unknown.count == 0 {
 		return err
 	}
 	return f.unknown.first

@@ -86,11 +86,13 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 // without an error. What that would refuse, such as a string for a number, it passes over.
 type fitting struct {
 	from    source
+	data    []byte
 	input   bytes.Buffer
 	dec     jsontext.Decoder
 	unknown unknownFields
-	gaps    Gaps // nil unless they are wanted
-	quoted  bool // the field that is being read has the option "string"
+	gaps    Gaps         // nil unless they are wanted
+	kinds   map[int]byte // if not nil, the walk is only to fill it: see [schema.kindsOfStrings]
+	quoted  bool         // the field that is being read has the option "string"
 }
 
 type unknownFields struct {
@@ -111,7 +113,7 @@ var (
 func (s *schema) fit(data []byte, from source, gaps Gaps) (unknownFields, error) {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
-	f.from, f.input, f.unknown, f.gaps, f.quoted = from, *bytes.NewBuffer(data), unknownFields{}, gaps, false
+	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {
@@ -124,7 +126,7 @@ func (s *schema) fit(data []byte, from source, gaps Gaps) (unknownFields, error)
 func (f *fitting) value(n *node, label string) error {
 	next, kind := f.dec.PeekKind(), n.typ.Kind()
 	switch {
-	case n.form == dropped:
+	case n.form == dropped, f.kinds != nil && (n.form == opaque || n.unmarshals):
 	case (n.form == opaque || n.unmarshals) && (next != 'n' || f.from != request || n.readsNull()):
 		return f.opaque(n)
 	case next == 'n':
@@ -136,6 +138,8 @@ func (f *fitting) value(n *node, label string) error {
 	case n.form == timestamp:
 	case kind == reflect.Pointer:
 		return f.value(n.elem, label)
+	case next == '"' && f.from == stored && (kind == reflect.String || kind == reflect.Slice || kind == reflect.Interface):
+		return f.text(n, label)
 	case next == '{' && kind == reflect.Struct:
 		return f.object(n)
 	case next == '{' && (kind == reflect.Map || kind == reflect.Interface):

@@ -20,6 +20,20 @@ func Encode(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	s := schemaOf(v.Type())
+	data, err := s.encode(v)
+	if err != nil {
+		return nil, err
+	}
+	return s.mark(data), nil
+}
+
+// EncodeRequest is [Encode] for a client's body, which needs no marks.
+func EncodeRequest(value any) ([]byte, error) {
+	v, err := addressable(value)
+	if err != nil {
+		return nil, err
+	}
 	return schemaOf(v.Type()).encode(v)
 }
 

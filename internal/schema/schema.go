@@ -38,6 +38,7 @@ type traits struct {
 	times     bool // a time.Time
 	dynamic   bool // an interface
 	arrays    bool // an array of fixed length
+	bytes     bool // a slice of bytes
 	custom    bool // code of its own has a say in its JSON
 	ambiguous bool // two of its values have the same JSON, as do nil and a pointer to nil
 	// irregular says that it has something else that [schema.decodePlain] is not trusted with: a float, a

@@ -1,0 +1,27 @@
+# A change from string to []byte, or within a binary form, misread stored values
+
+`retype_is_misread`. A status `"HELD"` is also the base64 of three bytes, and a release that made the field `[]byte` read it as those. A release that
+swapped two numbers in a binary form read what was owed as what was paid. Neither gave an error, and the next turn saved the result.
+
+**Cause.** The stored bytes did not say enough. No reader could have told, so both fixes change what is stored, as part of folder format 3.
+
+**Strings.** In stored JSON, a string that could be base64 has a space before it if it is text, and a tab if it is bytes (`internal/schema/marks.go`). A field of the other kind refuses it.
+White space needs no new field in five kinds of row, leaves the JSON valid, and is gone from histories and reads.
+
+**Binary forms.** The form is followed by a digest of each of the state's fields (`digest.go`). A reader must come to the same digests, or the turn fails and asks for a `Migrate`.
+Fields may still be added and integers widened. A field is given no digest if the same code might read it differently later: if it has a method `Equal`, or
+points to something global. A number or a flag that `UnmarshalBinary` works out, from the clock say, is recognised by its having no effect on the form. Any other such field must be tagged `json:"-"`.
+
+**Tests.** `TestBugRetypeIsMisread`, `TestBugBinaryFormIsMisread`, and `TestDigestsNeverChange` for the format.
+
+**Cost.** One byte for each such string, and a scan of all JSON that is saved; a second pass too, if the type has bytes or a marshaler.
+By `BenchmarkTurn`, best of five alternating runs, a shipment's decode and encode take 1.46 µs against 1.30, and larger states 2 to 7% more. The machine was so busy that runs of one build differed by up to 2.5 times.
+A binary state grows by 10 bytes and 8 for each field, and is walked three more times in a turn; that is not measured. Renaming one of its fields, even an unexported one, now needs a `Migrate`.
+
+**What cannot be fixed.** Values saved before this have no marks or digests, until they are next saved: the same bytes were written for both meanings. A new meaning for the same
+value of the same type, such as cents to dollars, shows nowhere.
+
+**What is left.** Strings that a marshaler writes have no marks. Nor has a value that its marks would take over the limit for an item or a message.
+
+**Rejected.** A hash of the Go type: it flags harmless changes, and misses a change to the code of a form. Requiring that a binary form be written again byte for byte: `gob` does not
+do that even for one type, and two swapped fields do.
