@@ -7,8 +7,10 @@ acknowledged turn was not saved. A refused turn's change stayed in memory, and t
 
 **Fix.** `internal/schema` copies the input of any type that has code of its own in it. State, items, mail, timers, results, clients' bodies and the round trip of `Encode` all pass there.
 
-**Tests.** `TestBugUnmarshalerSharesHostBytes`, and `TestGeneratedValuesComeBack`, which wipes the input after each decode.
+The copy is of the whole value, so a kept slice had its neighbours for spare capacity, and an append overwrote them. That capacity is now taken away after the decode (`clip.go`).
 
-**Cost.** One copy for each decode of such a type. Not measured. Plain types pay nothing.
+**Tests.** `TestBugUnmarshalerSharesHostBytes`, `TestAppendToAKeptSliceLeavesItsNeighboursAlone`, and `TestGeneratedValuesComeBack`, which wipes the input after each decode.
 
-**What is left.** The copy is of the whole value. A type that keeps its slice, against the rule of `encoding/json`, and then appends to it can still overwrite a neighbouring field that does the same. The handler sees that in its own state.
+**Cost.** One copy and one walk for each decode of such a type. Not measured. Plain types pay nothing.
+
+**What is left.** A slice that a type keeps behind a pointer or in a map of its own is not clipped. Keeping it is against the rule of `encoding/json`, and can harm only the handler's own copy.

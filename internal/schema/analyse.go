@@ -45,6 +45,7 @@ type placed struct {
 func analyse(t reflect.Type) *schema {
 	a := analysis{nodes: map[placed]*node{}, open: map[*node]bool{}}
 	a.root = a.node(placed{Type: t}, t.String())
+	noteLenders(a.nodes)
 	// Short of recursion, each level of nesting takes a type of its own.
 	a.unbounded = a.unbounded || a.dynamic || len(a.nodes) > api.MaxBodyDepth
 	return &a.schema

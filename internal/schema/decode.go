@@ -71,6 +71,7 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 	if refused != nil && (from != request || gaps == nil) {
 		return refused
 	}
+	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
 	unknown, err := s.fit(data, from, gaps)
 	err = cmp.Or(refused, err)
 	if err == nil && from == stored && unknown.count > 0 {

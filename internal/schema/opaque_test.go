@@ -135,3 +135,19 @@ func TestAllOfAClientsBodyMustHaveAPlace(t *testing.T) {
 	}
 	wantError(t, "plain", DecodeRequest([]byte(`{"Cents":1,"Cents":2}`), new(fee)), "duplicate")
 }
+
+func TestAppendToAKeptSliceLeavesItsNeighboursAlone(t *testing.T) {
+	var state struct {
+		First  borrowed
+		ByName map[string]borrowed
+		List   []*own[of[borrowed]]
+		Last   borrowed
+	}
+	wantError(t, "decoding", Decode([]byte(`{"First":"a","ByName":{"k":"b"},"List":[{"V":"c"}],"Last":"d"}`), &state), "")
+	for _, kept := range []borrowed{state.First, state.ByName["k"], state.List[0].hidden.V} {
+		clear(kept[len(kept):cap(kept)])
+	}
+	if got := string(state.ByName["k"]) + string(state.List[0].hidden.V) + string(state.Last); got != "bcd" {
+		t.Errorf("the later fields are now %q", got)
+	}
+}

@@ -61,6 +61,8 @@ type node struct {
 	required int
 	// unmarshals says that it has an unmarshaler of its own, with or without a marshaler.
 	unmarshals bool
+	// lends says that some part of it has one, which may keep a slice of its input.
+	lends bool
 }
 
 // form says where a type's JSON comes from.
