@@ -8,4 +8,7 @@
 
 **Tests.** `TestBugUnmarshalerOnly`, and `TestGeneratedReleasesLoseNothing`, which generates pairs of types that differ in one place, and checks that a turn under the second fails or keeps every value.
 
-**Cost.** A decode and an encode for each such value. Not measured. An unmarshaler that was used to migrate stored values now fails the turn, and needs a `Migrate` or a `Convert`.
+At first the check decoded each such value a second time. That doubled the time of a slow unmarshaler, which `TestReadingAStateIsGuardedToo` noticed. Now the
+whole value is written once, and its parts are decoded again only if that differs from what was stored.
+
+**Cost.** An encode for each decode of such a type. Not measured. An unmarshaler that was used to migrate stored values now fails the turn, and needs a `Migrate` or a `Convert`.

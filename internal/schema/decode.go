@@ -72,7 +72,7 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 		return refused
 	}
 	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
-	unknown, err := s.fit(data, from, gaps)
+	unknown, err := s.fit(data, from, gaps, refused == nil && s.root.lends && rewrites(into, data))
 	err = cmp.Or(refused, err)
 	if err == nil && from == stored && unknown.count > 0 {
 		return unknown.first
@@ -81,6 +81,14 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 		return unknown.first
 	}
 	return err
+}
+
+// rewrites reports whether a value is written just as it was read. No unmarshaler in it
+// has then lost anything, and none need be run again to find out.
+func rewrites(value any, data []byte) bool {
+	var compact bytes.Buffer
+	again, err := json.Marshal(value)
+	return err == nil && (bytes.Equal(again, data) || json.Compact(&compact, data) == nil && bytes.Equal(again, compact.Bytes()))
 }
 
 // fitting reads JSON beside the nodes of a type, for what encoding/json would lose
@@ -93,7 +101,9 @@ type fitting struct {
 	unknown unknownFields
 	gaps    Gaps         // nil unless they are wanted
 	kinds   map[int]byte // if not nil, the walk is only to fill it: see [schema.kindsOfStrings]
-	quoted  bool         // the field that is being read has the option "string"
+	// rewritten says that the value is known to be written as this very JSON.
+	rewritten bool
+	quoted    bool // the field that is being read has the option "string"
 }
 
 type unknownFields struct {
@@ -111,10 +121,11 @@ var (
 	namesOnce  = []jsontext.Options{jsontext.AllowInvalidUTF8(true)}
 )
 
-func (s *schema) fit(data []byte, from source, gaps Gaps) (unknownFields, error) {
+func (s *schema) fit(data []byte, from source, gaps Gaps, rewritten bool) (unknownFields, error) {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
+	f.rewritten = rewritten
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {
@@ -127,7 +138,7 @@ func (s *schema) fit(data []byte, from source, gaps Gaps) (unknownFields, error)
 func (f *fitting) value(n *node, label string) error {
 	next, kind := f.dec.PeekKind(), n.typ.Kind()
 	switch {
-	case n.form == dropped, f.kinds != nil && (n.form == opaque || n.unmarshals):
+	case n.form == dropped, f.rewritten && (n.form == opaque || n.unmarshals):
 	case (n.form == opaque || n.unmarshals) && (next != 'n' || f.from != request || n.readsNull()):
 		return f.opaque(n)
 	case next == 'n':

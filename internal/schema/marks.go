@@ -83,7 +83,7 @@ func mayBeBase64(text []byte) bool {
 }
 
 func (s *schema) kindsOfStrings(data []byte) map[int]byte {
-	f := &fitting{from: stored, data: data, input: *bytes.NewBuffer(data), kinds: map[int]byte{}}
+	f := &fitting{from: stored, data: data, input: *bytes.NewBuffer(data), kinds: map[int]byte{}, rewritten: true}
 	f.dec.Reset(&f.input, syntaxOnly...)
 	_ = f.value(s.root, "") // it was written from this type
 	return f.kinds
