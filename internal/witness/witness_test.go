@@ -383,13 +383,21 @@ func FuzzNote(f *testing.F) {
 	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7, Testimony: &witnesspb.Testimony{Mark: 9, Table: 1, Standing: witnesspb.Standing_STANDING_STALE}}))
 	f.Add(codec.Encode(&witnesspb.Note{Nonce: 8, Testimony: &witnesspb.Testimony{Mark: 9, Table: 1}}))
 	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7})) // a question
+	f.Add([]byte("00!\b\x06\x90\x13A\x12\xd6\xeb")) // a question with a claim, which the disk must record
 	f.Add([]byte{0xff})
+	e := env.System(slog.New(slog.DiscardHandler))
+	e.FS = vfs.NewMem()
+	d, err := disk.Open(e, "/data", "a", disk.WithMemory(4<<20))
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Cleanup(func() { _ = d.Close() })
 	table := (*placement.Table)(nil).With(1, placement.Rows{Members: []placement.Member{{ID: 1, Name: "a"}, {ID: 2, Name: "b", Seat: 1}}})
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		var note witnesspb.Note
 		answer := note.UnmarshalVT(packet) == nil && note.Testimony != nil && note.Nonce == 7
 		w := Witness{nonce: 7, evidence: evidence{self: 1, peers: map[ident.Node]*peer{2: {name: "b"}}}}
-		w.cfg = Config{Disk: new(disk.Disk), Table: func() *placement.Table { return table }}
+		w.cfg = Config{Disk: d, Send: func(ident.Node, []byte) {}, Table: func() *placement.Table { return table }}
 		w.Noted(2, packet)
 		if !answer && (w.evidence.against() != nil || w.evidence.lacking(table, nil) == "") {
 			t.Fatal("a packet that is no answer to this life settled the matter")
