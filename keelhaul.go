@@ -162,7 +162,7 @@ func (n Node) Run(ctx context.Context) error {
 	case n.RunDir != "":
 		return fmt.Errorf("--run-dir: %w", err)
 	default:
-		e.Log.Warn("this node has no page in --run-dir, so on three nodes it needs both others after a crash", "err", err)
+		e.Log.Warn("this node has no page in --run-dir, so each restart counts as a reboot", "err", err)
 	}
 	return node.Run(ctx, node.Config{
 		Env: e, Types: types, Services: services, Sandbox: launch, Cores: runtime.GOMAXPROCS(0),

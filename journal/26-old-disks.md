@@ -36,6 +36,8 @@ Each was found by thinking the sketch through, and has a test in
 
 ## The window that is left
 
+[Later work](bug-snapshot-during-a-cut.md) closed most of this.
+
 An old copy passes if every peer that heard its lost syncs is out of reach or has
 forgotten them, while half of the roster still answers. That takes a second fault:
 

@@ -15,12 +15,13 @@ func (c *cli) vouchCommand() *cobra.Command {
 		Use:   "vouch",
 		Short: "Tell a waiting node that its disk is no old copy",
 		Long: `A restarted node asks its peers whether its disk is current, and waits until
-enough of them have answered. If they never will, because their disks are gone
-for good, vouch ends the wait of the node at --url.
+enough of them have answered. After a reboot that takes the other replicas of each
+of its shards. If they never will, because their disks are gone for good, vouch
+ends the wait of the node at --url.
 
 Vouch only for a data folder that was never restored from a copy or a snapshot.
-If it was, the cluster may lose acknowledged messages. A node that has proof that
-its disk is old refuses.`,
+If it was, the cluster may lose acknowledged messages: do that only if all folders
+were restored on purpose. A node whose peers remember a newer disk refuses.`,
 		Example: "  keelhaul --url http://10.0.0.2:7700 vouch",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

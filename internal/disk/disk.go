@@ -36,6 +36,8 @@ var (
 	identityKey = []byte{KindDisk, 'i'}
 	syncsKey    = []byte{KindDisk, 's'}
 	lineageKey  = []byte{KindDisk, 'l'}
+	settledKey  = []byte{KindDisk, 'b'} // see [Disk.Settle]
+	rulingsKey  = []byte{KindDisk, 'n'} // see [page]
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
 
@@ -75,6 +77,7 @@ type Disk struct {
 	marks    marks
 	claims   claims
 	lineage  lineage
+	boots    boots
 
 	debt     atomic.Int32
 	reshaped chan struct{} // a flush or a compaction has ended
@@ -232,7 +235,7 @@ func (d *Disk) load() error {
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
 	}
-	return errors.Join(d.marks.load(d.db), d.claims.load(d.db))
+	return errors.Join(d.marks.load(d.db), d.claims.load(d.db), d.boots.load(d))
 }
 
 // get decodes the row at key, if there is one.

@@ -21,6 +21,9 @@ type page struct {
 	// id is drawn with the page, and so stands for one boot of one machine.
 	id    atomic.Uint64
 	syncs atomic.Uint64 // zero until the first numbered sync
+	// rulings counts the syncs that saved claims. Those of a disk that is not trusted take no
+	// number, yet a copy from before one would grant a peer's number a second time.
+	rulings atomic.Uint64
 }
 
 // WithPage keeps the disk's page in that file, which nothing else may use, and which
@@ -54,6 +57,7 @@ type lineage struct {
 	unmap func() // nil if the page is ordinary memory
 
 	origin    Origin
+	rulings   uint64        // on the disk; belongs to [Disk.saveClaims]
 	designate atomic.Uint64 // for Close
 	unsaved   []byte        // the row; guarded by Disk.order
 }
@@ -67,7 +71,7 @@ func (l *lineage) open(d *Disk, path string) error {
 		l.origin.Designated = ident.Node(designated)
 		return err
 	})
-	if err != nil {
+	if err = errors.Join(err, d.getNumber(rulingsKey, &l.rulings)); err != nil {
 		return err
 	}
 	l.mapPage(d.env, path)
@@ -78,8 +82,13 @@ func (l *lineage) open(d *Disk, path string) error {
 		// of coming back on the word of one peer.
 		p.node.Store(0)
 		p.syncs.Store(0)
+		p.rulings.Store(0)
 		p.id.Store(d.env.Rand.Uint64() | 1)
 		p.node.Store(uint64(d.node))
+	}
+	if p.rulings.Load() > l.rulings {
+		raise(&p.syncs, d.Syncs()+1) // where more rulings cannot make up for it
+		p.rulings.Store(l.rulings)
 	}
 	switch seen := p.syncs.Load(); {
 	case seen > d.Syncs():
@@ -99,7 +108,7 @@ func (l *lineage) mapPage(e env.Env, path string) {
 	}
 	memory, unmap, err := e.Map(path, int(unsafe.Sizeof(page{})))
 	if err != nil {
-		e.Log.Warn("this node has no page in --run-dir, so on three nodes it needs both others after a crash", "err", err)
+		e.Log.Warn("this node has no page in --run-dir, so each restart counts as a reboot", "err", err)
 		return
 	}
 	l.page, l.unmap = (*page)(unsafe.Pointer(unsafe.SliceData(memory))), unmap
@@ -138,6 +147,17 @@ func (d *Disk) HasPage() bool { return d.lineage.unmap != nil }
 
 // Designate has [Disk.Close] name a peer in the last sync of this life.
 func (d *Disk) Designate(peer ident.Node) { d.lineage.designate.Store(uint64(peer)) }
+
+// getNumber reads a row of one number into n, if there is one.
+func (d *Disk) getNumber(key []byte, n *uint64) error {
+	return d.get(key, func(row []byte) error {
+		if len(row) != 8 {
+			return errors.New("it is no number")
+		}
+		*n = binary.BigEndian.Uint64(row)
+		return nil
+	})
+}
 
 func encodePair(a, b uint64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, a), b)

@@ -45,7 +45,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	}
 	d.marks.drain(b)
 	if numbered {
-		d.numbered++
+		d.numbered = max(d.numbered, d.Boot()<<bootShift) + 1
 		d.lineage.drain(b)
 		b.Set(syncsKey, binary.BigEndian.AppendUint64(nil, d.numbered))
 	}

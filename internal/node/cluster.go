@@ -39,13 +39,15 @@ type cluster struct {
 // Ready is stricter than answering, so that load balancers prefer other nodes.
 func (c cluster) Ready() *api.Error {
 	l := c.life
-	switch err := l.answering(); {
+	switch err, unsure := l.answering(), l.unsure.Load(); {
 	case l.leaving.Load():
 		return l.unavailable("it is stopping")
 	case err != nil:
 		return err
 	case l.stalled.Load():
 		return l.unavailable("its disk has stalled")
+	case unsure != nil:
+		return l.unavailable(*unsure)
 	case !l.warm.Load():
 		return l.unavailable("the shards are finding their hosts")
 	}
@@ -71,5 +73,6 @@ func (c cluster) Vouch() error {
 	if err := c.life.witness.Vouch(); err != nil {
 		return api.Errorf(api.CodeConflict, "nobody can vouch for node %s: %v", c.life.cfg.Name, err)
 	}
+	c.life.store.Vouch()
 	return nil
 }

@@ -38,6 +38,8 @@ type condition struct {
 	stalled atomic.Bool
 	leaving atomic.Bool
 	warm    atomic.Bool // since this node became fit, the shards have found hosts, or warmUpLimit has passed
+
+	unsure atomic.Pointer[string] // why some replicas do not vote yet, if any
 }
 
 // Fit reports whether this node may lead shards. With Willing and Preference it
@@ -72,7 +74,7 @@ func (l *life) supervise(ctx context.Context, checked <-chan struct{}) {
 	for {
 		tableChanged, viewChanged := l.directory.Changed(), l.members.Changed()
 		s.review()
-		if s.fit && !l.warm.Load() {
+		if s.fit && !l.warm.Load() && (l.unsure.Load() == nil || time.Since(s.fitSince) < warmUpLimit) {
 			timer.Reset(reviewBriskly)
 		} else {
 			timer.Reset(l.cfg.Env.Pulse.Until(reviewEvery))
@@ -100,6 +102,8 @@ type supervisor struct {
 	looked     time.Time // at whether it is behind
 	stallSince time.Time
 	story      story
+
+	unsureWatch unsureWatch
 }
 
 func (s *supervisor) review() {
@@ -118,7 +122,8 @@ func (s *supervisor) review() {
 	s.watchDisk()
 
 	fit := s.Fit()
-	s.watchCatchUp(fit)
+	unsure := s.watchUnsure(table)
+	s.watchCatchUp(fit, unsure)
 	if fit != s.fit {
 		s.members.SetWilling(fit)
 		s.fitSince = time.Now()
@@ -126,7 +131,7 @@ func (s *supervisor) review() {
 	}
 	s.fit = fit
 
-	if fit && !s.warm.Load() && !table.Restoring && (s.hosted(table) || time.Since(s.fitSince) >= warmUpLimit) {
+	if fit && !unsure && !s.warm.Load() && !table.Restoring && (s.hosted(table) || time.Since(s.fitSince) >= warmUpLimit) {
 		s.warm.Store(true)
 		s.cfg.Env.Log.Info("ready", "cluster", table.Cluster, "nodes", len(table.Members))
 	}
@@ -134,7 +139,7 @@ func (s *supervisor) review() {
 
 // watchCatchUp has the node say that it is behind from when it drops out, and not only once
 // it is back and knows. So nobody counts its shards as whole for a moment in between.
-func (s *supervisor) watchCatchUp(fit bool) {
+func (s *supervisor) watchCatchUp(fit, unsure bool) {
 	wasHere := s.fit && time.Since(s.looked) < longPause
 	s.looked = time.Now()
 	if s.fit && !(fit && wasHere) {
@@ -144,7 +149,7 @@ func (s *supervisor) watchCatchUp(fit bool) {
 	switch {
 	case s.behind && fit && !wasHere:
 		s.store.Doubt()
-	case s.behind && fit && s.store.CaughtUp():
+	case s.behind && fit && !unsure && s.store.CaughtUp():
 		s.behind = false
 		s.members.SetBehind(false)
 	}

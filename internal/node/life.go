@@ -107,6 +107,7 @@ func begin(cfg Config) (*life, error) {
 	d.PaceBy(l.queue)
 	l.witness = witness.New(witness.Config{
 		Env: e, Disk: d, Send: l.members.Note, Table: l.directory.Table, Alive: l.alive,
+		Seeks: slices.ContainsFunc(cfg.Join, func(addr string) bool { return addr != cfg.Listen && addr != cfg.Advertise }),
 	})
 	l.backups = newBackups(l)
 	l.store = replication.New(replication.Config{

@@ -106,6 +106,7 @@ func (g *group) awaitBallot(now tick) {
 }
 
 func (g *group) tick(now tick) {
+	g.tickRecall(now)
 	switch {
 	case g.role == raft.StateLeader:
 		g.tickLeader(now)
@@ -159,7 +160,7 @@ func (g *group) canvassed(by uint64, now tick) {
 // replica goes first, but may lack the last entry, so all get their turn.
 func (g *group) campaign(now tick) {
 	s := g.store
-	if !g.fit() || !g.desc.votes(s.self) || g.standsBack(now) {
+	if !g.fit() || !g.desc.votes(s.self) || g.standsBack(now) || !g.mayStand() {
 		g.campaignAt = now + 1
 	}
 	if now < g.campaignAt {

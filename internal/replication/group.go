@@ -58,6 +58,7 @@ type group struct {
 	gait      gait
 	fetcher
 	election
+	recall
 	audit
 	lull
 }
@@ -120,6 +121,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 	if g.entries, err = openLog(s.Disk.DB, shard, rows.truncated, &s.memory.tails); err != nil {
 		return nil, err
 	}
+	g.recall = recall{recalled: rows.hard.Recalled, openAt: s.now()}
 	if g.hard.commit > g.entries.last {
 		return nil, fmt.Errorf("%w: shard %d's log ends before its commit index", disk.ErrCorrupt, shard)
 	}
@@ -274,7 +276,7 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	// The commit index is saved with a change of membership, so that a restarted
 	// replica never has two in its log that both look undecided.
 	if voted || slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }) {
-		w.hard = &pb.HardState{Term: g.hard.term, Vote: g.hard.vote, Commit: g.hard.commit}
+		w.hard = g.hardState()
 	}
 	if !w.mustSync() && (g.writing == 0 || len(m.Responses) == 0) {
 		g.release(m.Responses...)
@@ -293,6 +295,10 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	} else {
 		g.store.writer.add(w)
 	}
+}
+
+func (g *group) hardState() *pb.HardState {
+	return &pb.HardState{Term: g.hard.term, Vote: g.hard.vote, Commit: g.hard.commit, Recalled: g.recalled}
 }
 
 // stored runs once a write is in the store, perhaps not yet synced.
@@ -350,8 +356,17 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	if p.node != from {
 		return
 	}
-	if w.Missing {
+	switch {
+	case w.Missing:
 		g.copyTo(w.From)
+		return
+	case w.Recollection != nil:
+		g.hearAnswer(w)
+		return
+	case w.Recall != 0:
+		g.answerRecall(from, w)
+		return
+	case !g.heeds(w):
 		return
 	}
 	now := g.store.now()

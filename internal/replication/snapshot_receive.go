@@ -122,6 +122,7 @@ func (s *Store) install(rows saved, stage *staging) error {
 		return refusal
 	}
 
+	rows.hard.Recalled = s.recalledAtInstall(d, old)
 	after := s.Disk.DB.NewBatch()
 	defer after.Close()
 	if old != nil {

@@ -33,7 +33,9 @@ func (g *group) applySplit(tx *Tx, split *pb.Split) (effect, error) {
 	// while this replica covers its slices. So it is added before they are let go.
 	put(tx.Write, rowKey(g.shard, rowDescriptor), left.proto())
 	tx.purgesLog = true // of the right half's entries, which its own purges will not reach
-	err := newborn(right, tx.Meta).put(tx.Write)
+	rows := newborn(right, tx.Meta)
+	rows.hard.Recalled = g.recalledAtSplit()
+	err := rows.put(tx.Write)
 	return effect{born: right.Shard, adopt: func() {
 		g.describe(left)
 		g.announce()

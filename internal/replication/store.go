@@ -61,6 +61,7 @@ type Store struct {
 	cork    *transport.Cork // on proposals' appends
 	pacer   pacer
 	lazy    lazyAppliers
+	bars    bars
 	metrics metrics
 
 	ctx    context.Context
@@ -68,6 +69,7 @@ type Store struct {
 	tasks  sync.WaitGroup
 
 	started   atomic.Bool
+	vouched   atomic.Bool
 	fit       atomic.Bool  // the Advisor's word at the last tick
 	starved   atomic.Bool  // see starved.go
 	slowUntil atomic.Int64 // likewise
@@ -104,6 +106,7 @@ func New(c Config) *Store {
 		checking:   make(slots, 2),
 		rebuilding: make(slots, 1),
 		groups:     map[ident.Shard]*group{},
+		bars:       bars{marks: map[ident.Node]uint64{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ticks.Store(1)
@@ -113,6 +116,7 @@ func New(c Config) *Store {
 		s.writer.start()
 		s.cork.Flush() // last, since Go runs first what it woke last, and the followers have farther to go
 	}
+	c.Transport.HandlePoster(s.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleCall(transport.KindFetch, s.serveFetch)
@@ -121,7 +125,7 @@ func New(c Config) *Store {
 }
 
 // Start opens the replicas on the disk, and lets them vote. The caller must
-// know that the disk is not an old copy.
+// have trusted the disk. If that took [disk.Disk.TrustUnproven], they first ask their peers: see recall.go.
 func (s *Store) Start() error {
 	return s.rebuild(func() error {
 		shards, err := savedShards(s.Disk.DB)

@@ -54,7 +54,7 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 	if err := w.UnmarshalVTUnsafe(payload); err != nil {
 		return nil, err
 	}
-	if w.Missing {
+	if w.Missing || w.Refused || w.Recall != 0 && w.From != 0 && w.From != w.To {
 		return w, nil
 	}
 	switch raftpb.MessageType(w.Type) {
@@ -91,7 +91,7 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 	if s.MayPost != nil && !s.MayPost(to) {
 		return false
 	}
-	w.Syncs = s.Disk.Syncs()
+	w.Syncs, w.Seen = s.Disk.Syncs(), s.Disk.Mark(to)
 	return by.Post(to, transport.KindRaft, codec.Encode(w))
 }
 
@@ -105,12 +105,17 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 		s.Env.Log.Warn("dropped a malformed Raft message", "from", from, "err", err)
 		return
 	}
+	if !s.bothCurrent(from, w) {
+		return
+	}
 	s.Disk.Witness(from, w.Syncs)
 
 	g := s.group(ident.Shard(w.Shard))
 	switch {
 	case g != nil && g.id == w.To && g.epoch == w.Epoch:
 		g.do(func() { g.receive(from, w) })
+	case w.Recall != 0 && w.Recollection == nil:
+		s.answerForNobody(from, w)
 	case raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat, raftpb.MessageType(w.Type) == raftpb.MsgPreVote:
 		s.post(from, &pb.Message{Shard: w.Shard, Epoch: w.Epoch, From: w.To, To: w.From, Missing: true})
 	}

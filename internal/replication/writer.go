@@ -21,6 +21,7 @@ type write struct {
 	purge    bool              // what is truncated must leave the disk
 	readable *raftpb.Message   // released once this write and all before it are in the store
 	then     []*raftpb.Message // released once they are synced
+	synced   func()            // likewise run, under the group's lock
 
 	flushed chan struct{} // instead of all the above
 }
@@ -162,6 +163,9 @@ func (w *writer) acknowledgeLoop() {
 					wr.g.writing--
 					wr.g.written++
 					wr.g.release(wr.then...)
+					if wr.synced != nil {
+						wr.synced()
+					}
 					wake.Up(wr.g.progressed)
 				})
 			}

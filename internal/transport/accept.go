@@ -63,6 +63,9 @@ func (t *Transport) serve(c *conn) {
 	}
 	in := newInbound(t, c, h.from)
 	if h.purpose == forPosts {
+		if t.onPoster != nil {
+			t.onPoster(h.from)
+		}
 		defer t.share(in)()
 	}
 	if err := in.run(); errors.Is(err, errProtocol) || err == otherCluster {

@@ -115,6 +115,7 @@ type Transport struct {
 	onPost   [256]func(ident.Node, []byte)
 	onCall   [256]func(ident.Node, []byte, func([]byte))
 	onStream [256]func(ident.Node, net.Conn)
+	onPoster func(ident.Node)
 	started  chan struct{}
 
 	ctx     context.Context // ends on Close, and every connection with it
@@ -147,6 +148,9 @@ func New(cfg Config) (*Transport, error) {
 // HandlePost registers the handler for posts of one kind. It runs on the
 // connection's reader, in order, and owns the payload.
 func (t *Transport) HandlePost(k Kind, h func(from ident.Node, payload []byte)) { t.onPost[k] = h }
+
+// HandlePoster registers what runs when a peer opens a connection for posts, before the first of them.
+func (t *Transport) HandlePoster(h func(from ident.Node)) { t.onPoster = h }
 
 // HandleCall registers the handler for calls of one kind. It runs on the
 // connection's reader, in order, owns the payload, and must not block. It

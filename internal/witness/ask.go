@@ -25,6 +25,13 @@ const (
 	// patience is for how many rounds a replica peer is awaited although gossip does
 	// not know it. A starved process skips rounds, and so does not blame the peer.
 	patience = 12
+
+	// After a reboot, a cluster of one listens for this many rounds. That is time for
+	// several beats from any node that has it in its roster, or to reach those of --join.
+	listenRounds, seekRounds = 7, 2 * patience
+
+	// witnessRounds is for how long a stale disk stays on as a witness for peers that are down.
+	witnessRounds = 300
 )
 
 // ask sends a round of questions.
@@ -43,6 +50,7 @@ func (w *Witness) ask(t *placement.Table, alive map[ident.Node]string) {
 func (w *Witness) nextRound(t *placement.Table, alive map[ident.Node]string) []ident.Node {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.evidence.rounds++
 	var near, up, absent []ident.Node
 	replicas := t.ReplicaPeers(w.evidence.self)
 	outOfDate := w.stale.Load() || w.evidence.origin.Verdict == disk.PageAhead
@@ -69,7 +77,7 @@ func (w *Witness) nextRound(t *placement.Table, alive map[ident.Node]string) []i
 		}
 	}
 	for id, name := range alive {
-		if id != w.evidence.self && t.Member(id) == nil && t.Named(name) != nil {
+		if id != w.evidence.self && t.Member(id) == nil && (t.Named(name) != nil || len(t.Members) == 1) {
 			consider(id, name)
 		}
 	}

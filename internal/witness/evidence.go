@@ -17,6 +17,9 @@ type evidence struct {
 	syncs  uint64 // the disk's number, which stands still during the check
 	origin disk.Origin
 	peers  map[ident.Node]*peer
+
+	rounds int // of questions so far
+	listen int // for how many a cluster of one listens for peers that its roster lacks
 }
 
 // peer is one disk that was asked.
@@ -40,26 +43,40 @@ func (e *evidence) against() (proof error) {
 
 // rolledBack judges a disk that is behind its page. It is an old copy, but so is every
 // disk of a cluster that was restored as a whole, and those must not all be set aside.
-// So it is stale only if the cluster has a majority without it. If instead a majority
-// was rolled back, that is taken for a restore, and left to the marks.
-func (e *evidence) rolledBack(t *placement.Table) (proof error, undecided bool) {
+// So it is stale only if the cluster has a majority without it. Until then it waits: only
+// an operator can say that what the disks have lost is to be given up.
+func (e *evidence) rolledBack(t *placement.Table) (proof error) {
 	if e.origin.Verdict != disk.PageAhead {
-		return nil, false
+		return nil
 	}
-	trusted, restored := 0, 1
+	trusted := 0
 	for id, p := range e.peers {
-		switch {
-		case !t.Seated(id):
-		case p.said.GetRolledBack():
-			restored++
-		case p.said.GetStanding() == witnesspb.Standing_STANDING_TRUSTED:
+		if t.Seated(id) && p.sound() {
 			trusted++
 		}
 	}
 	if 2*trusted > len(t.Members) {
-		return fmt.Errorf("%w: it ends at sync %d, but this machine saw it go further", disk.ErrStale, e.syncs), false
+		return fmt.Errorf("%w: it ends at sync %d, but this machine saw it go further", disk.ErrStale, e.syncs)
 	}
-	return nil, 2*restored <= len(t.Members)
+	return nil
+}
+
+// sound reports whether a peer has said that it is trusted, and was not rolled back.
+func (p *peer) sound() bool {
+	return p != nil && p.said.GetStanding() == witnesspb.Standing_STANDING_TRUSTED && !p.said.RolledBack
+}
+
+// proven reports whether the evidence shows that the disk has all its writes. Marks alone never
+// do, since they are saved late and sent late. Without proof, each replica must ask its own peers.
+func (e *evidence) proven(t *placement.Table) bool {
+	contested := false
+	for id, p := range e.peers {
+		if p.said != nil && e.clearedByOne(t, id) {
+			return true
+		}
+		contested = contested || p.said.GetRuling() == witnesspb.Ruling_RULING_REFUSED
+	}
+	return e.origin.Verdict == disk.PageAgrees && !contested
 }
 
 // lacking says what must still be heard before the disk can be trusted. It is
@@ -72,6 +89,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 	// A seat has a record if any disk under its name has one. So a replacement
 	// that has heard from this node counts, although it is not admitted yet.
 	recorded, clearedByOne := map[string]bool{}, false
+	juniors := map[string]bool{} // admitted while this node was away, so they can never have one
 	for id, p := range e.peers {
 		if p.said == nil || p.said.Ruling == witnesspb.Ruling_RULING_PENDING {
 			continue
@@ -83,24 +101,39 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		if m := t.Member(id); p.said.Mark > 0 || m != nil && m.Admitted <= me.Admitted {
 			recorded[p.name] = true
 			clearedByOne = clearedByOne || e.clearedByOne(t, id)
+		} else if t.Seated(id) {
+			juniors[p.name] = true
 		}
 	}
 	var without []string
+	have := 0
 	for _, m := range t.Members {
-		if m.ID != e.self && !recorded[m.Name] {
+		switch {
+		case m.ID == e.self:
+		case recorded[m.Name]:
+			have++
+		case !juniors[m.Name]:
 			without = append(without, m.Name)
 		}
 	}
-	others := len(t.Members) - 1
-	if have, need := others-len(without), min(others, (len(t.Members)+1)/2); have < need && !clearedByOne {
+	others := have + len(without)
+	need := min(others, (others+2)/2)
+	if e.origin.Verdict == disk.PageAgrees && !isThree(t) {
+		// Beside its page it needs only a majority, itself included, as it does to work at all.
+		need = min(need, others-(len(t.Members)-1)/2)
+	}
+	if have < need && !clearedByOne {
 		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; %s"+
 			"start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node",
-			need, have, list(without), e.oneMayDo(t))
+			need, have, List(without), e.oneMayDo(t))
 	}
 
-	if _, undecided := e.rolledBack(t); undecided {
-		return "this machine saw its disk go further, so it will be rebuilt once a majority of the cluster is up without it; " +
-			"if the whole cluster was restored on purpose, run `keelhaul vouch` against this node"
+	if e.origin.Verdict == disk.PageAhead {
+		return "this machine saw its disk go further, so it will be rebuilt once a majority of the cluster is up without it" + e.unsound(t) +
+			"; put the newer folder back, or if the whole cluster was restored on purpose, run `keelhaul vouch` against each node"
+	}
+	if why := e.outgrown(t, alive); why != "" {
+		return why
 	}
 
 	// Replica peers saw its votes, so theirs are the marks that matter most.
@@ -113,14 +146,46 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		}
 	}
 	if len(awaited) > 0 {
-		return "it shares shards with " + list(awaited) + ", which seem to be up but have not answered"
+		return "it shares shards with " + List(awaited) + ", which seem to be up but have not answered"
+	}
+	return ""
+}
+
+// unsound names the members that a disk which was rolled back is waiting for.
+func (e *evidence) unsound(t *placement.Table) string {
+	var names []string
+	for _, m := range t.Members {
+		if m.ID != e.self && !e.peers[m.ID].sound() {
+			names = append(names, m.Name)
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return ", and it waits for " + List(names)
+}
+
+// outgrown says why a roster of one may not be believed yet. The disk could be a copy from
+// before the cluster grew, and then only nodes that it has never heard of can say so.
+func (e *evidence) outgrown(t *placement.Table, alive func(ident.Node) bool) string {
+	if len(t.Members) > 1 || e.origin.Verdict == disk.PageAgrees {
+		return ""
+	}
+	if e.rounds <= e.listen {
+		return "it listens for a moment for nodes that may have joined since; this wait ends by itself"
+	}
+	for id, p := range e.peers {
+		if p.said == nil && alive(id) {
+			return "its cluster may have grown, and " + p.name + " seems to be up but has not answered; stop that node if it cannot"
+		}
 	}
 	return ""
 }
 
 // needed reports whether a peer may yet need this disk as a witness. It does not
-// once a majority is trusted, or once no peer is left undecided.
-func (e *evidence) needed(t *placement.Table) bool {
+// once a majority is trusted, or once no peer is left undecided. One that stays away is
+// not awaited for ever: until the disk is set aside, no recovery can use it.
+func (e *evidence) needed(t *placement.Table, alive func(ident.Node) bool) bool {
 	trusted, decided := 0, map[string]bool{}
 	for id, p := range e.peers {
 		standing := p.said.GetStanding()
@@ -132,11 +197,13 @@ func (e *evidence) needed(t *placement.Table) bool {
 		}
 	}
 	return 2*trusted <= len(t.Members) &&
-		slices.ContainsFunc(t.Members, func(m placement.Member) bool { return m.ID != e.self && !decided[m.Name] })
+		slices.ContainsFunc(t.Members, func(m placement.Member) bool {
+			return m.ID != e.self && !decided[m.Name] && (e.rounds <= witnessRounds || alive(m.ID))
+		})
 }
 
-// list names a few nodes for a message.
-func list(names []string) string {
+// List names a few nodes for a message.
+func List(names []string) string {
 	const shown = 5
 	slices.Sort(names)
 	names = slices.Compact(names)

@@ -8,7 +8,8 @@
 //
 //   - Some peer's mark is above its number. The disk is stale, and is set aside.
 //   - Half of the roster, and every replica peer that can be reached, has a
-//     record of it and none is higher. The disk is trusted.
+//     record of it and none is higher. The disk is trusted. If its page agrees
+//     with it, a majority that includes the node itself is enough.
 //
 // On three nodes that would be both peers, so there the node's own machine is a
 // witness too, and one peer is enough (three.go).
@@ -20,8 +21,10 @@
 // When a whole cluster starts, that is a word between most pairs of nodes, so it
 // is one packet each way and no connection (ask.go).
 //
-// The check can miss only if every peer that heard the lost votes is out of
-// reach or has lost them too. The journal's entry on old disks has the details.
+// Marks are saved late and sent late, so they can convict a disk but not prove it
+// current. Only its page can, or a designated peer. A disk that is trusted without such
+// proof begins a new boot, in which each replica asks its own peers before it votes:
+// see recall.go in package replication.
 package witness
 
 import (
@@ -52,6 +55,8 @@ type Config struct {
 	Table func() *placement.Table
 	// Alive names the nodes that gossip believes to be alive.
 	Alive func() map[ident.Node]string
+	// Seeks says that the node was given the address of another.
+	Seeks bool
 }
 
 // Witness answers for peers' disks, and checks this node's own.
@@ -71,11 +76,15 @@ type Witness struct {
 
 // New makes a witness, which asks nothing until [Witness.Check].
 func New(cfg Config) *Witness {
+	listen := listenRounds
+	if cfg.Seeks {
+		listen = seekRounds
+	}
 	return &Witness{
 		cfg:      cfg,
 		nonce:    cfg.Env.Rand.Uint64(),
 		news:     make(chan struct{}, 1),
-		evidence: evidence{self: cfg.Disk.Node(), syncs: cfg.Disk.Syncs(), origin: cfg.Disk.Origin(), peers: map[ident.Node]*peer{}},
+		evidence: evidence{self: cfg.Disk.Node(), syncs: cfg.Disk.Syncs(), origin: cfg.Disk.Origin(), peers: map[ident.Node]*peer{}, listen: listen},
 		waiting:  checking + "it has not asked yet",
 	}
 }
@@ -134,30 +143,35 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 	if w.cfg.Disk.Trusted() { // vouched for meanwhile
 		return nil
 	}
+	isAlive := func(id ident.Node) bool { return alive[id] != "" }
 	if proof := w.evidence.against(); proof != nil {
 		// Setting the disk aside takes its marks along. If the whole cluster is
 		// starting, a slower peer could then never collect enough records.
-		if !w.evidence.needed(t) {
+		if !w.evidence.needed(t, isAlive) {
 			return proof
 		}
 		w.stale.Store(true)
-		w.waiting = proof.Error() + "; this node will be rebuilt once a majority of the cluster is up"
+		w.waiting = proof.Error() + "; this node will be rebuilt once a majority of the cluster is up, or no running node waits for its word"
 		return nil
 	}
-	if proof, _ := w.evidence.rolledBack(t); proof != nil {
+	if proof := w.evidence.rolledBack(t); proof != nil {
 		return proof
 	}
-	lacking := w.evidence.lacking(t, func(id ident.Node) bool { return alive[id] != "" })
+	lacking := w.evidence.lacking(t, isAlive)
 	if lacking == "" {
-		w.trust()
+		w.trust(w.evidence.proven(t))
 	}
 	w.waiting = checking + lacking
 	return nil
 }
 
 // trust makes a sync, which fills in the page and ends any designation, even on an idle node.
-func (w *Witness) trust() {
-	w.cfg.Disk.Trust()
+func (w *Witness) trust(proven bool) {
+	if proven {
+		w.cfg.Disk.Trust()
+	} else {
+		w.cfg.Disk.TrustUnproven()
+	}
 	w.cfg.Disk.SyncSoon()
 }
 
@@ -183,7 +197,7 @@ func (w *Witness) Vouch() error {
 		return proof
 	}
 	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_waiting", w.waiting)
-	w.trust()
+	w.trust(false)
 	wake.Up(w.news)
 	return nil
 }

@@ -174,6 +174,16 @@ func (n *Node) Restart() {
 	n.run()
 }
 
+// Reboot is Restart for a disk that cannot prove that it has all its writes.
+func (n *Node) Reboot() {
+	n.open()
+	n.Disk.TrustUnproven()
+	b := n.Disk.DB.NewBatch()
+	defer b.Close()
+	n.rig.Must(n.Disk.Sync(b))
+	n.run()
+}
+
 // DelaySyncs makes each sync of the node's write-ahead log take that long.
 func (n *Node) DelaySyncs(d time.Duration) { n.syncDelay.Store(int64(d)) }
 

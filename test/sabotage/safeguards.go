@@ -27,6 +27,10 @@ const clientManners = "without it answers are late, and not wrong"
 
 const noExpiry = "no run outlasts the retention"
 
+const noAnswerInTime = "it takes the same rounds as \"a reboot is no proof\", and more luck"
+
+const noRollbackAcross = "no simulated round aims at a disk that goes back across a split or a move"
+
 const noRoute = "the API has no route to it yet"
 
 var safeguards = []safeguard{
@@ -670,6 +674,75 @@ var safeguards = []safeguard{
 		find: "p.said.GetMark() > e.syncs", put: "!BROKEN && p.said.GetMark() > e.syncs",
 		test:   "TestOneWitnessConvictsAnOldCopy",
 		unseen: "the leader's word nearly always comes in time",
+	},
+	{
+		name: "old disk: a reboot is no proof",
+		file: "internal/witness/witness.go",
+		find: "if proven {", put: "if proven || BROKEN {",
+		test: "TestOnlyAPageOrADesignatedPeerIsProof", seed: 1,
+	},
+	{
+		name: "old disk: every other voter",
+		file: "internal/replication/recall.go",
+		find: "len(g.silent(d)) == 0", put: "len(g.silent(d)) == 0 || BROKEN && len(g.answers) > 0",
+		test:   "TestUnsureReplicaWaitsForEveryOtherVoter",
+		unseen: noAnswerInTime,
+	},
+	{
+		name: "old disk: the recalled log",
+		file: "internal/replication/recall.go",
+		find: "if a.GetElectable() &&", put: "if !BROKEN && a.GetElectable() &&",
+		test:   "TestRecalledLogOutlivesItsWitnessAndARestart",
+		unseen: noAnswerInTime,
+	},
+	{
+		name: "old disk: the spent vote",
+		file: "internal/replication/recall.go",
+		find: "w.Term > g.recalled.GetSpent()", put: "(BROKEN || w.Term > g.recalled.GetSpent())",
+		test:   "TestRecalledTermGetsNoSecondVote",
+		unseen: "no simulated disk goes back in the middle of a split vote",
+	},
+	{
+		name: "old disk: unsure peers are no majority",
+		file: "internal/replication/recall.go",
+		find: "led := leadersTerm", put: "led := BROKEN && len(g.answers) > 2 || leadersTerm",
+		test:   "TestReplicasThatAreUnsureDoNotClearEachOther",
+		unseen: noAnswerInTime,
+	},
+	{
+		name: "old disk: the newest voters",
+		file: "internal/replication/recall.go",
+		find: "a.Desc.GetGeneration() > d.Generation", put: "!BROKEN && a.Desc.GetGeneration() > d.Generation",
+		test:   "TestUnsureReplicaAsksTheVotersThatItHasForgotten",
+		unseen: noRollbackAcross,
+	},
+	{
+		name: "old disk: a split is replayed",
+		file: "internal/replication/split.go",
+		find: "g.recalledAtSplit()", put: "g.recalledAtSplit()\n\tif BROKEN {\n\t\trows.hard.Recalled = g.store.sure()\n\t}",
+		test:   "TestReplicaThatWasLostFromADiskComesBackUnsure",
+		unseen: noRollbackAcross,
+	},
+	{
+		name: "old disk: a replica is copied again",
+		file: "internal/replication/recall.go",
+		find: "case s.Disk.Settled():", put: "case BROKEN || s.Disk.Settled():",
+		test:   "TestReplicaThatWasLostFromADiskComesBackUnsure",
+		unseen: noRollbackAcross,
+	},
+	{
+		name: "old disk: a running node is told",
+		file: "internal/replication/revert.go",
+		find: "case w.Seen > syncs:", put: "case !BROKEN && w.Seen > syncs:",
+		test:   "TestRevertedNodeIsToldBeforeItCountsAVote",
+		unseen: "no simulated process goes back with its disk",
+	},
+	{
+		name: "old disk: the page counts rulings",
+		file: "internal/disk/page.go",
+		find: "p.rulings.Load() > l.rulings", put: "!BROKEN && p.rulings.Load() > l.rulings",
+		pkg: "internal/witness", test: "TestPeerThatLostAGrantDoesNotGrantAgain",
+		unseen: "no simulated round takes a designated peer back",
 	},
 	{
 		name: "old disk: the leader's word",

@@ -178,6 +178,7 @@ type HardState struct {
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Vote          uint64                 `protobuf:"varint,2,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit        uint64                 `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
+	Recalled      *Recalled              `protobuf:"bytes,4,opt,name=recalled,proto3" json:"recalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +234,91 @@ func (x *HardState) GetCommit() uint64 {
 	return 0
 }
 
+func (x *HardState) GetRecalled() *Recalled {
+	if x != nil {
+		return x.Recalled
+	}
+	return nil
+}
+
+// Recalled is the most that a replica can have promised before a boot of its disk. See recall.go.
+type Recalled struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Boot  uint64                 `protobuf:"varint,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Spent uint64                 `protobuf:"varint,2,opt,name=spent,proto3" json:"spent,omitempty"` // it may have voted in any term up to this
+	// It may have acknowledged a log that ends so, which that node had.
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Holder        uint64 `protobuf:"fixed64,5,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recalled) Reset() {
+	*x = Recalled{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recalled) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recalled) ProtoMessage() {}
+
+func (x *Recalled) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recalled.ProtoReflect.Descriptor instead.
+func (*Recalled) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Recalled) GetBoot() uint64 {
+	if x != nil {
+		return x.Boot
+	}
+	return 0
+}
+
+func (x *Recalled) GetSpent() uint64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
+}
+
+func (x *Recalled) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Recalled) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Recalled) GetHolder() uint64 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
 // Mark is a place in a log: how far it is applied, or how far truncated.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +332,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[3]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +344,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[3]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +357,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{3}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -313,7 +399,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +411,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[4]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +424,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{4}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstone) GetEpoch() uint32 {
@@ -367,7 +453,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +465,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[5]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +478,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{5}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -435,7 +521,7 @@ type Remnant struct {
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +533,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[6]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +546,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Remnant) GetDesc() *Descriptor {
@@ -499,7 +585,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +597,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[7]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +610,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -594,7 +680,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +692,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[8]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +705,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Split) GetGeneration() uint64 {
@@ -653,7 +739,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +751,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[9]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +764,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Check) GetFrom() []byte {
@@ -726,14 +812,21 @@ type Message struct {
 	// On an answer also: the shards that it leads are late.
 	Starved bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
 	// On a pre-vote or its answer: the sender's latest committed change of membership.
-	Decided       *Decided `protobuf:"bytes,32,opt,name=decided,proto3" json:"decided,omitempty"`
+	Decided *Decided `protobuf:"bytes,32,opt,name=decided,proto3" json:"decided,omitempty"`
+	// The highest sync number that the sender has seen from the receiver.
+	Seen uint64 `protobuf:"varint,40,opt,name=seen,proto3" json:"seen,omitempty"`
+	// Instead of an answer: the receiver's message had too low a sync number.
+	Refused bool `protobuf:"varint,41,opt,name=refused,proto3" json:"refused,omitempty"`
+	// Instead of a message of Raft: an unsure replica's nonce, on its question and on the answer.
+	Recall        uint64        `protobuf:"fixed64,42,opt,name=recall,proto3" json:"recall,omitempty"`
+	Recollection  *Recollection `protobuf:"bytes,43,opt,name=recollection,proto3" json:"recollection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +838,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[10]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +851,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Message) GetShard() uint32 {
@@ -943,6 +1036,127 @@ func (x *Message) GetDecided() *Decided {
 	return nil
 }
 
+func (x *Message) GetSeen() uint64 {
+	if x != nil {
+		return x.Seen
+	}
+	return 0
+}
+
+func (x *Message) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
+func (x *Message) GetRecall() uint64 {
+	if x != nil {
+		return x.Recall
+	}
+	return 0
+}
+
+func (x *Message) GetRecollection() *Recollection {
+	if x != nil {
+		return x.Recollection
+	}
+	return nil
+}
+
+// Recollection is how a replica stands, all of it synced. It is empty if the replica has yet to be made.
+type Recollection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Sure          bool                   `protobuf:"varint,5,opt,name=sure,proto3" json:"sure,omitempty"` // it has all that it ever acknowledged
+	Leads         bool                   `protobuf:"varint,6,opt,name=leads,proto3" json:"leads,omitempty"`
+	Electable     bool                   `protobuf:"varint,7,opt,name=electable,proto3" json:"electable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recollection) Reset() {
+	*x = Recollection{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recollection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recollection) ProtoMessage() {}
+
+func (x *Recollection) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
+func (*Recollection) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Recollection) GetDesc() *Descriptor {
+	if x != nil {
+		return x.Desc
+	}
+	return nil
+}
+
+func (x *Recollection) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Recollection) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Recollection) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Recollection) GetSure() bool {
+	if x != nil {
+		return x.Sure
+	}
+	return false
+}
+
+func (x *Recollection) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
+func (x *Recollection) GetElectable() bool {
+	if x != nil {
+		return x.Electable
+	}
+	return false
+}
+
 // Decided names a committed entry.
 type Decided struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -955,7 +1169,7 @@ type Decided struct {
 
 func (x *Decided) Reset() {
 	*x = Decided{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1181,7 @@ func (x *Decided) String() string {
 func (*Decided) ProtoMessage() {}
 
 func (x *Decided) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[11]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1194,7 @@ func (x *Decided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decided.ProtoReflect.Descriptor instead.
 func (*Decided) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Decided) GetIndex() uint64 {
@@ -1014,7 +1228,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1240,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1253,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Withheld) GetBytes() uint32 {
@@ -1071,7 +1285,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1297,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1310,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fetch) GetShard() uint32 {
@@ -1152,7 +1366,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1378,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1391,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Offer) GetDesc() *Descriptor {
@@ -1204,7 +1418,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1430,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1443,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Verdict) GetRefusal() string {
@@ -1257,7 +1471,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1483,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1496,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Chunk) GetKeys() [][]byte {
@@ -1318,7 +1532,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1544,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1557,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -1393,11 +1607,19 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x06R\x04node\x12\x18\n" +
-	"\alearner\x18\x03 \x01(\bR\alearner\"K\n" +
+	"\alearner\x18\x03 \x01(\bR\alearner\"\x87\x01\n" +
 	"\tHardState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x03 \x01(\x04R\x06commit\"Z\n" +
+	"\x06commit\x18\x03 \x01(\x04R\x06commit\x12:\n" +
+	"\brecalled\x18\x04 \x01(\v2\x1e.keelhaul.replication.RecalledR\brecalled\"\x88\x01\n" +
+	"\bRecalled\x12\x12\n" +
+	"\x04boot\x18\x01 \x01(\x04R\x04boot\x12\x14\n" +
+	"\x05spent\x18\x02 \x01(\x04R\x05spent\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x16\n" +
+	"\x06holder\x18\x05 \x01(\x06R\x06holder\"Z\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1427,7 +1649,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xeb\x05\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xf9\x06\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1457,7 +1679,20 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x06window\x18\x17 \x01(\rR\x06window\x12:\n" +
 	"\bwithheld\x18\x18 \x01(\v2\x1e.keelhaul.replication.WithheldR\bwithheld\x12\x18\n" +
 	"\astarved\x18\x19 \x01(\bR\astarved\x127\n" +
-	"\adecided\x18  \x01(\v2\x1d.keelhaul.replication.DecidedR\adecided\"N\n" +
+	"\adecided\x18  \x01(\v2\x1d.keelhaul.replication.DecidedR\adecided\x12\x12\n" +
+	"\x04seen\x18( \x01(\x04R\x04seen\x12\x18\n" +
+	"\arefused\x18) \x01(\bR\arefused\x12\x16\n" +
+	"\x06recall\x18* \x01(\x06R\x06recall\x12F\n" +
+	"\frecollection\x18+ \x01(\v2\".keelhaul.replication.RecollectionR\frecollection\"\xdc\x01\n" +
+	"\fRecollection\x124\n" +
+	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x12\n" +
+	"\x04sure\x18\x05 \x01(\bR\x04sure\x12\x14\n" +
+	"\x05leads\x18\x06 \x01(\bR\x05leads\x12\x1c\n" +
+	"\telectable\x18\a \x01(\bR\telectable\"N\n" +
 	"\aDecided\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1500,44 +1735,49 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
-	(*Descriptor)(nil), // 0: keelhaul.replication.Descriptor
-	(*Replica)(nil),    // 1: keelhaul.replication.Replica
-	(*HardState)(nil),  // 2: keelhaul.replication.HardState
-	(*Mark)(nil),       // 3: keelhaul.replication.Mark
-	(*Tombstone)(nil),  // 4: keelhaul.replication.Tombstone
-	(*Entry)(nil),      // 5: keelhaul.replication.Entry
-	(*Remnant)(nil),    // 6: keelhaul.replication.Remnant
-	(*Command)(nil),    // 7: keelhaul.replication.Command
-	(*Split)(nil),      // 8: keelhaul.replication.Split
-	(*Check)(nil),      // 9: keelhaul.replication.Check
-	(*Message)(nil),    // 10: keelhaul.replication.Message
-	(*Decided)(nil),    // 11: keelhaul.replication.Decided
-	(*Withheld)(nil),   // 12: keelhaul.replication.Withheld
-	(*Fetch)(nil),      // 13: keelhaul.replication.Fetch
-	(*Offer)(nil),      // 14: keelhaul.replication.Offer
-	(*Verdict)(nil),    // 15: keelhaul.replication.Verdict
-	(*Chunk)(nil),      // 16: keelhaul.replication.Chunk
-	(*Checksum)(nil),   // 17: keelhaul.replication.Checksum
+	(*Descriptor)(nil),   // 0: keelhaul.replication.Descriptor
+	(*Replica)(nil),      // 1: keelhaul.replication.Replica
+	(*HardState)(nil),    // 2: keelhaul.replication.HardState
+	(*Recalled)(nil),     // 3: keelhaul.replication.Recalled
+	(*Mark)(nil),         // 4: keelhaul.replication.Mark
+	(*Tombstone)(nil),    // 5: keelhaul.replication.Tombstone
+	(*Entry)(nil),        // 6: keelhaul.replication.Entry
+	(*Remnant)(nil),      // 7: keelhaul.replication.Remnant
+	(*Command)(nil),      // 8: keelhaul.replication.Command
+	(*Split)(nil),        // 9: keelhaul.replication.Split
+	(*Check)(nil),        // 10: keelhaul.replication.Check
+	(*Message)(nil),      // 11: keelhaul.replication.Message
+	(*Recollection)(nil), // 12: keelhaul.replication.Recollection
+	(*Decided)(nil),      // 13: keelhaul.replication.Decided
+	(*Withheld)(nil),     // 14: keelhaul.replication.Withheld
+	(*Fetch)(nil),        // 15: keelhaul.replication.Fetch
+	(*Offer)(nil),        // 16: keelhaul.replication.Offer
+	(*Verdict)(nil),      // 17: keelhaul.replication.Verdict
+	(*Chunk)(nil),        // 18: keelhaul.replication.Chunk
+	(*Checksum)(nil),     // 19: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
-	0,  // 1: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
-	3,  // 2: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
-	5,  // 3: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
-	8,  // 4: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
-	9,  // 5: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
-	5,  // 6: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
-	12, // 7: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
-	11, // 8: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
-	0,  // 9: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
-	3,  // 10: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 1: keelhaul.replication.HardState.recalled:type_name -> keelhaul.replication.Recalled
+	0,  // 2: keelhaul.replication.Remnant.desc:type_name -> keelhaul.replication.Descriptor
+	4,  // 3: keelhaul.replication.Remnant.applied:type_name -> keelhaul.replication.Mark
+	6,  // 4: keelhaul.replication.Remnant.unapplied:type_name -> keelhaul.replication.Entry
+	9,  // 5: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
+	10, // 6: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
+	6,  // 7: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
+	14, // 8: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
+	13, // 9: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
+	12, // 10: keelhaul.replication.Message.recollection:type_name -> keelhaul.replication.Recollection
+	0,  // 11: keelhaul.replication.Recollection.desc:type_name -> keelhaul.replication.Descriptor
+	0,  // 12: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
+	4,  // 13: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1545,7 +1785,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 	if File_internal_replication_replicationpb_replication_proto != nil {
 		return
 	}
-	file_internal_replication_replicationpb_replication_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_replication_replicationpb_replication_proto_msgTypes[8].OneofWrappers = []any{
 		(*Command_Machine)(nil),
 		(*Command_Split)(nil),
 		(*Command_Check)(nil),
@@ -1556,7 +1796,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,55 @@
+package disk
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync/atomic"
+)
+
+// A disk that is trusted on its peers' marks alone may still lack writes that no mark covered.
+// It then begins a new boot: the high bits of its sync number go up by one. That has two uses.
+//
+//   - A replica saves the boot in which it last made sure that it had forgotten nothing. So one
+//     write puts all of a disk's replicas in doubt, and no restart takes them out of it.
+//   - Every number of the new boot is above all that the old one could have reached. So if this
+//     disk is a copy, and the original runs on somewhere, any peer that hears of both can tell.
+const bootShift = 40
+
+// BootStart is the first sync number of the boot that a number belongs to.
+func BootStart(syncs uint64) uint64 { return syncs >> bootShift << bootShift }
+
+type boots struct {
+	current atomic.Uint64 // saved with the next numbered sync
+	settled atomic.Uint64 // the last for which [Disk.Settle] was called
+}
+
+func (bs *boots) load(d *Disk) error {
+	var settled uint64
+	err := d.getNumber(settledKey, &settled)
+	bs.current.Store(d.Syncs() >> bootShift)
+	bs.settled.Store(settled)
+	return err
+}
+
+// TrustUnproven is [Disk.Trust] for a disk that nothing shows to be old, and nothing to be current.
+func (d *Disk) TrustUnproven() {
+	d.boots.current.Store(d.Syncs()>>bootShift + 1)
+	d.Trust()
+}
+
+// Boot counts the starts at which the disk could not prove that it had all its writes.
+func (d *Disk) Boot() uint64 { return d.boots.current.Load() }
+
+// BootSaved reports whether [Disk.Syncs] belongs to this boot yet.
+func (d *Disk) BootSaved() bool { return d.Syncs()>>bootShift >= d.Boot() }
+
+// Settled reports whether a replica that the disk lacks is surely one that it never had.
+func (d *Disk) Settled() bool { return d.boots.settled.Load() == d.Boot() }
+
+// Settle declares that, until the next boot. It does not wait for a sync.
+func (d *Disk) Settle() {
+	b, boot := d.DB.NewBatch(), d.Boot()
+	b.Set(settledKey, binary.BigEndian.AppendUint64(nil, boot))
+	d.Fail(errors.Join(b.Commit(), b.Close()))
+	d.boots.settled.Store(boot)
+}

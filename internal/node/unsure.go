@@ -1,0 +1,103 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/membership"
+	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/witness"
+)
+
+const (
+	// A replica that comes later than the start is unsure for a moment, which is not worth a word.
+	unsureGrace = 2 * time.Second
+	// settleAfter is long enough in the majority to have heard of any table that an earlier life acted on.
+	settleAfter = 10 * time.Second
+	// unsureLogEvery is how often a lasting wait is logged.
+	unsureLogEvery = 30 * time.Second
+)
+
+// unsureWatch is what the supervisor remembers of replicas that wait for their peers after a reboot.
+type unsureWatch struct {
+	over   bool      // once in this life, none has waited
+	since  time.Time // zero if none does
+	logged time.Time
+}
+
+// watchUnsure keeps the reason for /readyz, and reports whether any replica waits.
+func (s *supervisor) watchUnsure(t *placement.Table) bool {
+	if !s.active.Load() {
+		return false
+	}
+	w := &s.unsureWatch
+	shards, names := 0, []string{}
+	for _, wait := range s.store.Unsure() {
+		if row := t.Shard(wait.Shard); row != nil && !row.Involves(s.self.ID) {
+			continue // the shard has gone on without it
+		}
+		shards++
+		for _, id := range wait.For {
+			names = append(names, s.awaited(t, id))
+		}
+	}
+	if shards == 0 {
+		w.over, w.since = true, time.Time{}
+		s.unsure.Store(nil)
+		s.settle(t)
+		return false
+	}
+
+	if w.since.IsZero() {
+		w.since = time.Now()
+	}
+	lasting := time.Since(w.since) >= unsureGrace
+	if w.over && !lasting {
+		return false
+	}
+	why := fmt.Sprintf("after a reboot its disk could be an old copy, so in %d of its shards it does not vote until it has heard from the other replicas", shards)
+	if len(names) > 0 {
+		why += ", and it waits for " + witness.List(names) +
+			"; start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node"
+	}
+	s.unsure.Store(&why)
+	if lasting && time.Since(w.logged) >= unsureLogEvery {
+		w.logged = time.Now()
+		s.cfg.Env.Log.Warn("this node is not ready: " + why)
+	}
+	return true
+}
+
+// awaited names a disk. If its node is up on another, to start that is no help.
+func (s *supervisor) awaited(t *placement.Table, id ident.Node) string {
+	m := t.Member(id)
+	if m == nil {
+		return "node " + id.String()
+	}
+	successor := func(other membership.Member) bool { return other.Name == m.Name && other.ID != id }
+	if !t.Seated(id) || slices.ContainsFunc(s.members.View().Members(), successor) {
+		return "the former disk of " + m.Name
+	}
+	return m.Name
+}
+
+// settle tells the disk once it holds every replica that it can have had before its boot.
+func (s *supervisor) settle(t *placement.Table) {
+	if s.disk.Settled() || !s.fit || time.Since(s.fitSince) < settleAfter {
+		return
+	}
+	var held []ident.Shard
+	for _, r := range s.store.Replicas() {
+		if row := t.Shard(r.Shard); row != nil && r.Epoch >= row.Epoch {
+			held = append(held, r.Shard)
+		}
+	}
+	for row := range t.Groups {
+		if row.Involves(s.self.ID) && (row.Target != nil || row.SplitTo != 0 || !slices.Contains(held, row.ID)) {
+			return
+		}
+	}
+	s.chores.Go(s.disk.Settle)
+}

@@ -1,0 +1,269 @@
+package replication
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+)
+
+// A disk that cannot prove that it has all its writes (see [disk.Disk.Boot]) may have lost a vote
+// or an acknowledgement, and the only sure witness of one is another replica. So each replica on
+// such a disk is unsure: it takes no part in Raft until it has recalled, from the others, the most
+// that it can have promised. This is the recovery protocol of Viewstamped Replication.
+//
+// It needs the term and the last entry of
+//
+//   - every other voter, sure or not, so that a group which lost all power starts again; or
+//   - a majority that is sure without it, with the leader among them.
+//
+// Either meets every majority that it can have been part of, in a replica that remembers, if any
+// does. It then takes the highest term with its vote spent, and from then on votes for no log, its
+// own included, that is behind the longest. So whoever it elects has all that it acknowledged.
+//
+// The voters are those of the newest descriptor that any answer has. That is enough, though the
+// group may have changed again. A majority meets the majorities of the next membership too, and a
+// replica that has the change after that in its log has applied the next before it answers.
+
+const (
+	// recallBriskly is for how long the silent are asked at every tick, and not at every beat.
+	recallBriskly tick = 20
+	// recallAgain is how often those are asked that have answered, since their answers may change.
+	recallAgain = 2 * beat
+)
+
+// recall is a replica's part in that.
+type recall struct {
+	recalled *pb.Recalled // saved with the vote, and never changed in place; nil if it never had to
+
+	nonce   uint64                      // of its questions
+	openAt  tick                        // when it was opened
+	answers map[uint64]*pb.Recollection // while it is unsure
+}
+
+func (g *group) unsure() bool { return g.recalled.GetBoot() != g.store.Disk.Boot() }
+
+// behindRecall reports whether a log that ends so may lack an entry that this replica once acknowledged.
+func (g *group) behindRecall(term, index uint64) bool {
+	r := g.recalled
+	return term < r.GetLastTerm() || term == r.GetLastTerm() && index < r.GetLastIndex()
+}
+
+// mayStand reports whether this replica could vote for itself.
+func (g *group) mayStand() bool {
+	return !g.unsure() && !g.behindRecall(g.entries.lastTerm(), g.entries.last)
+}
+
+// heeds reports whether Raft may see a peer's message.
+func (g *group) heeds(w *pb.Message) bool {
+	switch raftpb.MessageType(w.Type) {
+	case raftpb.MsgVote:
+		return !g.unsure() && !g.behindRecall(w.LogTerm, w.Index) && w.Term > g.recalled.GetSpent()
+	case raftpb.MsgPreVote:
+		return !g.unsure() && !g.behindRecall(w.LogTerm, w.Index)
+	case raftpb.MsgTimeoutNow:
+		return g.mayStand()
+	}
+	return !g.unsure()
+}
+
+// tickRecall asks for the answers that an unsure replica lacks.
+func (g *group) tickRecall(now tick) {
+	s := g.store
+	if s.vouched.Load() && !g.mayStand() {
+		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.recalled.GetSpent()})
+	}
+	// A question must carry a number of this boot, which the answer's sync then saves.
+	if !g.unsure() || !s.Disk.BootSaved() || g.weighAnswers() {
+		return
+	}
+	for g.nonce == 0 {
+		g.nonce = s.Env.Rand.Uint64()
+	}
+	for _, r := range g.newestDescriptor().Replicas {
+		g.peer(r.ID, r.Node)
+	}
+	for id, p := range g.peers { // a leader that has spoken is among them, though no descriptor here names it
+		silent := g.answers[id] == nil && (now-g.openAt < recallBriskly || now%beat == 0)
+		if p.node != s.self && (silent || now%recallAgain == 0) {
+			s.post(p.node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: id, Recall: g.nonce})
+		}
+	}
+}
+
+// answerRecall answers once all that it says is synced. An entry that a crash could still take
+// back would leave the asker waiting for a log that nobody has.
+func (g *group) answerRecall(to ident.Node, question *pb.Message) {
+	due := func(change uint64) bool { return g.applied.Index < change && change <= g.hard.commit }
+	if slices.ContainsFunc(g.entries.changes, due) && !g.removed {
+		return // its descriptor is about to change, and it will be asked again
+	}
+	answer := answerTo(question, &pb.Recollection{
+		Desc: g.desc.proto(), Term: g.hard.term, LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last,
+		Sure: g.mayStand(), Leads: g.role == raft.StateLeader, Electable: g.desc.votes(g.store.self) && !g.removed,
+	})
+	g.writing++
+	g.store.writer.add(write{g: g, hard: g.hardState(), synced: func() { g.store.post(to, answer) }})
+}
+
+func answerTo(question *pb.Message, r *pb.Recollection) *pb.Message {
+	q := question
+	return &pb.Message{Shard: q.Shard, Epoch: q.Epoch, From: q.To, To: q.From, Recall: q.Recall, Recollection: r}
+}
+
+// answerForNobody answers for a replica that this node has yet to get, and which has thus promised
+// nothing. For one that it has given up it is silent: what that knew is now only with others.
+func (s *Store) answerForNobody(to ident.Node, question *pb.Message) {
+	var (
+		had   pb.Descriptor
+		grave pb.Tombstone
+		shard = ident.Shard(question.Shard)
+	)
+	// In this order, since the second row replaces the first.
+	for _, err := range []error{get(s.Disk.DB, rowKey(shard, rowDescriptor), &had), get(s.Disk.DB, rowKey(shard, rowTombstone), &grave)} {
+		if err != nil && !errors.Is(err, disk.ErrNotFound) {
+			_ = s.fatal(err)
+			return
+		}
+	}
+	self, _ := descriptorOf(&had).on(s.self)
+	if newer(question.Epoch, question.To, had.Epoch, self.ID) && newer(question.Epoch, question.To, grave.Epoch, grave.Replica) {
+		s.post(to, answerTo(question, new(pb.Recollection)))
+	}
+}
+
+func (g *group) hearAnswer(w *pb.Message) {
+	if !g.unsure() || w.Recall != g.nonce {
+		return
+	}
+	if g.answers == nil {
+		g.answers = map[uint64]*pb.Recollection{}
+	}
+	g.answers[w.From] = w.Recollection
+	g.weighAnswers()
+}
+
+func (g *group) newestDescriptor() Descriptor {
+	d := g.desc
+	for _, a := range g.answers {
+		if a.Desc.GetGeneration() > d.Generation {
+			d = descriptorOf(a.Desc)
+		}
+	}
+	return d
+}
+
+// silent lists the replicas of d whose answers would make the set complete. Of one or two voters
+// the others are no majority, so the learners count too: one may have been promoted.
+func (g *group) silent(d Descriptor) (nodes []ident.Node) {
+	othersSuffice := d.hasQuorum(func(id uint64) bool { return id != g.id })
+	for _, r := range d.Replicas {
+		if r.ID != g.id && g.answers[r.ID] == nil && !(r.Learner && othersSuffice) {
+			nodes = append(nodes, r.Node)
+		}
+	}
+	return nodes
+}
+
+// weighAnswers ends the recall if the answers are enough.
+func (g *group) weighAnswers() (ended bool) {
+	d := g.newestDescriptor()
+	r := &pb.Recalled{Boot: g.store.Disk.Boot(), Spent: g.hard.term}
+	var leadersTerm uint64
+	for _, replica := range d.Replicas {
+		a := g.answers[replica.ID]
+		if r.Spent = max(r.Spent, a.GetTerm()); a.GetLeads() {
+			leadersTerm = max(leadersTerm, a.Term)
+		}
+		// To insist on a log whose holder cannot be elected would end the group.
+		if a.GetElectable() && (a.LastTerm > r.LastTerm || a.LastTerm == r.LastTerm && a.LastIndex > r.LastIndex) {
+			r.LastTerm, r.LastIndex, r.Holder = a.LastTerm, a.LastIndex, uint64(replica.Node)
+		}
+	}
+	// The leader may still count a lost acknowledgement toward an entry that no other has yet.
+	led := leadersTerm == r.Spent && d.hasQuorum(func(id uint64) bool { return g.answers[id].GetSure() })
+	if ended = led || len(g.silent(d)) == 0; ended {
+		g.endRecall(r)
+	}
+	return ended
+}
+
+// endRecall saves what the replica has learnt. Whatever it says from now on waits behind that write.
+func (g *group) endRecall(r *pb.Recalled) {
+	g.recalled, g.answers = r, nil
+	if r.Spent > g.hard.term {
+		// Raft takes a term only from a message. It refuses this request, and the refusal goes nowhere.
+		_ = g.raft.Step(&raftpb.Message{Type: new(raftpb.MsgVote), From: new(uint64(math.MaxInt64)), To: new(g.id), Term: new(r.Spent)})
+	}
+	g.advance()
+	g.writing++
+	g.store.writer.add(write{g: g, hard: g.hardState()})
+	g.campaignAt = g.store.now()
+}
+
+// recalledAtSplit is for the replica that the next entry makes. If that entry may date from
+// before the boot, so may the replica, and then it starts unsure.
+func (g *group) recalledAtSplit() *pb.Recalled {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.unsure() || g.behindRecall(g.applied.Term, g.applied.Index) {
+		return nil
+	}
+	return g.store.sure()
+}
+
+// recalledAtInstall is for a replica that a snapshot makes in place of old, which is stopped or nil.
+// A replica that seems new to this disk may only have been lost from it.
+func (s *Store) recalledAtInstall(d Descriptor, old *group) *pb.Recalled {
+	switch self, _ := d.on(s.self); {
+	case old != nil && old.id == self.ID && old.epoch == d.Epoch:
+		return old.recalled
+	case s.Disk.Settled():
+		return s.sure()
+	}
+	return nil
+}
+
+// sure is for a replica that has no past to recall.
+func (s *Store) sure() *pb.Recalled {
+	if boot := s.Disk.Boot(); boot != 0 {
+		return &pb.Recalled{Boot: boot}
+	}
+	return nil
+}
+
+// Vouch takes an operator's word that the disk has lost nothing, and so ends every wait in [Store.Unsure].
+func (s *Store) Vouch() { s.vouched.Store(true) }
+
+// Wait is a voter that cannot go on without word from other replicas.
+type Wait struct {
+	Shard ident.Shard
+	// For is empty if it has heard from all, and is about to go on.
+	For []ident.Node
+}
+
+// Unsure lists the voters that have yet to recall what they promised, or that have
+// no leader and lack entries which they may have acknowledged.
+func (s *Store) Unsure() (waits []Wait) {
+	if s.Disk.Boot() == 0 {
+		return nil
+	}
+	for _, g := range s.all() {
+		g.mu.Lock()
+		switch {
+		case g.mayStand() || !g.desc.votes(s.self):
+		case g.unsure():
+			waits = append(waits, Wait{g.shard, g.silent(g.newestDescriptor())})
+		case g.leader == raft.None:
+			waits = append(waits, Wait{g.shard, []ident.Node{ident.Node(g.recalled.Holder)}})
+		}
+		g.mu.Unlock()
+	}
+	return waits
+}

@@ -1,0 +1,52 @@
+package replication
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+)
+
+// A process can go back in time together with its disk, as when a virtual machine is reverted with
+// its memory, or thaws after a copy has taken its place. No check at the start sees that. So every
+// message says how far its sender has seen the receiver's disk go, and a node that has not gone
+// so far stops before it acts on the message.
+//
+// Nor may its peers act on what it says meanwhile. But a number below the mark proves nothing by
+// itself, since gossip overtakes messages. So the bar is the mark as it stood when the connection
+// was made, which such a process has to do anew, or the start of the sender's latest boot. A sound
+// peer loses a few queued messages by that, at worst.
+
+// bars holds each peer's mark as of its latest connection.
+type bars struct {
+	mu    sync.RWMutex
+	marks map[ident.Node]uint64
+}
+
+func (s *Store) connected(peer ident.Node) {
+	s.bars.mu.Lock()
+	defer s.bars.mu.Unlock()
+	s.bars.marks[peer] = s.Disk.Mark(peer)
+}
+
+func (s *Store) bar(peer ident.Node) uint64 {
+	s.bars.mu.RLock()
+	defer s.bars.mu.RUnlock()
+	return max(s.bars.marks[peer], disk.BootStart(s.Disk.Mark(peer)))
+}
+
+// bothCurrent reports whether a message shows neither this disk nor its sender's to have gone back.
+func (s *Store) bothCurrent(from ident.Node, w *pb.Message) bool {
+	switch syncs := s.Disk.Syncs(); {
+	case w.Seen > syncs:
+		s.Disk.Fail(fmt.Errorf("%w: it is at sync %d, but node %v saw it reach %d", disk.ErrStale, syncs, from, w.Seen))
+	case w.Refused:
+	case w.Syncs < s.bar(from):
+		s.post(from, &pb.Message{Refused: true})
+	default:
+		return true
+	}
+	return false
+}

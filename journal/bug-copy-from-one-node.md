@@ -1,0 +1,12 @@
+# A copy from when the cluster was one node forked the history
+
+`copy_from_one_node`. The first node of three was started on a folder from before the others joined. Its roster had one member, so it asked nobody.
+As the only voter of its old groups it answered reads, and acknowledged turns that no other node would ever have.
+
+Its page said that it had gone back, and [is now obeyed](bug-most-disks-old.md). Without a page, a roster of one now listens first: for 0.7 s, which is
+time for beats from any node that has it in its roster, or 2.4 s if `--join` names another. It asks whoever turns up, and their marks convict it.
+
+The tests are `TestBugCopyFromOneNode` and `TestCopyFromOneNodeAfterAReboot`. The cost is that wait, at each reboot of a cluster of one.
+
+If the machine has rebooted and no other node is in reach, the copy still passes. It then looks exactly like a cluster of one whose `--join` names nodes that were
+never started, and that must come back from a power cut with no operator.

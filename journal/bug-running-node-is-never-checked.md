@@ -1,0 +1,15 @@
+# A machine that was reverted with its memory voted at once
+
+`running_node_is_never_checked`. A disk was checked only as its node started. A process that had gone back in time with its disk elected
+a replica that lacked ten turns, although that replica held a higher number for it.
+
+Each Raft message now carries the highest number that its sender has seen from the receiver. A node that has not gone so far takes its disk for stale
+before it acts on the message, and is rebuilt. In the other direction, a peer drops a message whose number is below its mark as of
+the connection, or is from an earlier [boot](bug-snapshot-during-a-cut.md), and tells the sender. See `internal/replication/revert.go`.
+To compare with the present mark would be wrong, since gossip overtakes messages.
+
+The tests are `TestBugRunningNodeIsNeverChecked` and `TestRevertedNodeIsToldBeforeItCountsAVote`.
+
+It costs up to 9 bytes and three map reads for each message; the time was not measured. After a reconnection a few queued messages may be dropped, which Raft repeats.
+
+If every replica that it reaches has missed all its later writes, a reverted machine still votes. It is then exactly like one that was paused, and that must go on.
