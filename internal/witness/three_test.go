@@ -138,6 +138,11 @@ func TestClusterThatWasRestoredAsAWholeIsNotSetAside(t *testing.T) {
 			}
 			start(nodes...)
 			for _, n := range nodes {
+				n.is("run `keelhaul vouch` against each node")
+			}
+			for _, n := range nodes { // the last is not set aside for the majority that went before it
+				n.is("run `keelhaul vouch` against each node")
+				w.must(n.witness.Vouch())
 				n.is("trusted")
 			}
 			nodes[0].restart("trusted") // its page has gone back with it

@@ -365,16 +365,22 @@ func TestWhoseSilenceIsARecord(t *testing.T) {
 	table := (*placement.Table)(nil).With(5, placement.Rows{Members: []placement.Member{
 		{ID: 1, Name: "me", Admitted: 3}, {ID: 2, Name: "elder", Seat: 1, Admitted: 1}, {ID: 3, Name: "junior", Seat: 2, Admitted: 4},
 	}})
-	for want, junior := range map[string]*witnesspb.Testimony{
-		"none yet from junior": {},
-		"current roster":       {Mark: 1, Table: 6},
-		"":                     {Mark: 1},
+	silent := &witnesspb.Testimony{}
+	for _, c := range []struct {
+		elder, junior *witnesspb.Testimony
+		want          string
+	}{
+		{silent, nil, "has 1, none yet from junior"},
+		{nil, silent, "has 0, none yet from elder"}, // a junior's silence is no record
+		{silent, silent, ""},                        // but it will never have one, so it is not waited for
+		{silent, &witnesspb.Testimony{Mark: 1, Table: 6}, "current roster"},
+		{silent, &witnesspb.Testimony{Mark: 1}, ""},
 	} {
 		e := evidence{self: 1, syncs: 1, peers: map[ident.Node]*peer{
-			2: {name: "elder", said: &witnesspb.Testimony{}}, 3: {name: "junior", said: junior},
+			2: {name: "elder", said: c.elder}, 3: {name: "junior", said: c.junior},
 		}}
-		if got := e.lacking(table, nil); !strings.Contains(got, want) || (got == "") != (want == "") {
-			t.Errorf("with %v lacking %q, want %q", junior, got, want)
+		if got := e.lacking(table, nil); !strings.Contains(got, c.want) || (got == "") != (c.want == "") {
+			t.Errorf("with %v and %v lacking %q, want %q", c.elder, c.junior, got, c.want)
 		}
 	}
 }
@@ -382,7 +388,7 @@ func TestWhoseSilenceIsARecord(t *testing.T) {
 func FuzzNote(f *testing.F) {
 	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7, Testimony: &witnesspb.Testimony{Mark: 9, Table: 1, Standing: witnesspb.Standing_STANDING_STALE}}))
 	f.Add(codec.Encode(&witnesspb.Note{Nonce: 8, Testimony: &witnesspb.Testimony{Mark: 9, Table: 1}}))
-	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7})) // a question
+	f.Add(codec.Encode(&witnesspb.Note{Nonce: 7}))  // a question
 	f.Add([]byte("00!\b\x06\x90\x13A\x12\xd6\xeb")) // a question with a claim, which the disk must record
 	f.Add([]byte{0xff})
 	e := env.System(slog.New(slog.DiscardHandler))
@@ -402,6 +408,6 @@ func FuzzNote(f *testing.F) {
 		if !answer && (w.evidence.against() != nil || w.evidence.lacking(table, nil) == "") {
 			t.Fatal("a packet that is no answer to this life settled the matter")
 		}
-		w.evidence.needed(table)
+		w.evidence.needed(table, nil)
 	})
 }
