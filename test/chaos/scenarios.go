@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/keelhaul/keelhaul/test/cluster"
 )
 
 type scenario struct {
@@ -150,10 +152,31 @@ func restartWithOneDown(s *stage) {
 			s.terminate(n).end()
 		case 2:
 			s.reboot(n).end()
+			if s.rebootNeedsBothReplicas() {
+				s.waitsFor(n, down)
+				s.recover()
+				down = s.kill(s.host())
+			}
 		}
 		s.outlast()
 	}
 	down.end()
+}
+
+// rebootNeedsBothReplicas reports whether a replica that reboots has neither a designated peer
+// to clear it, as on three nodes, nor a majority without the one that is away, as among five.
+func (s *stage) rebootNeedsBothReplicas() bool { return len(s.Nodes) > 3 && s.replicas < 5 }
+
+// waitsFor checks that a node which has rebooted waits for one that is away, and says so. It then ends that absence.
+func (s *stage) waitsFor(n *cluster.Node, away *fault) {
+	wait := s.begin("no-witness", func() error { return nil }, n)
+	outage(wait)
+	s.sleep(4*time.Second, 5*time.Second)
+	if err := n.Get(s.ctx, "/readyz", nil); err == nil || !strings.Contains(err.Error(), away.Nodes[0]) {
+		s.try(fmt.Errorf("%s should be waiting for %s, and says: %v", n.Name, away.Nodes[0], err))
+	}
+	away.end()
+	wait.end()
 }
 
 func pauseAll(s *stage) {
@@ -206,8 +229,12 @@ func oldDiskBesideLaggard(s *stage) {
 		planned := s.reboot(forgetful)
 		s.try(forgetful.CopyDisk())
 		planned.end()
-		s.outlast()
-		away.end()
+		if s.rebootNeedsBothReplicas() {
+			s.waitsFor(forgetful, away)
+		} else {
+			s.outlast()
+			away.end()
+		}
 		s.recover()
 
 		lag := s.kill(laggard)
@@ -257,9 +284,9 @@ func amnesia(s *stage) {
 	silence.end()
 }
 
-// vouch loses a disk while another node's machine reboots. On three nodes that one has
+// vouch loses a disk while another node's machine reboots. With three replicas that one has
 // then lost its page and a witness for good: it cannot know that its own disk is
-// current, so it must wait until an operator says so. On more, it needs nobody.
+// current, so it must wait until an operator says so. With five, it needs nobody.
 func vouch(s *stage) {
 	down := s.kill(s.journal[1])
 	s.try(s.journal[1].Reboot())
@@ -268,7 +295,7 @@ func vouch(s *stage) {
 	outage(lost)
 	lost.end()
 	down.end()
-	if len(s.Nodes) > 3 {
+	if s.replicas >= 5 {
 		return
 	}
 	wait := s.begin("no-witness", func() error { return s.journal[1].Post(s.ctx, "/v1/cluster/vouch", struct{}{}, nil) }, s.journal[1])

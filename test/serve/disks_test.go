@@ -119,7 +119,14 @@ func TestOldDiskWaitsForItsWitnessAndIsRebuilt(t *testing.T) {
 		t.Fatal("an old disk answered")
 	}
 
+	// The old copy is found out. With it goes the one disk that could have shown that the
+	// laggard's is no old copy too, so the shards stay down until somebody says so.
 	must.Do(t, witness.Start())
+	awaitNotReady(t, laggard, "waits for the former disk of n1;")
+	if err := witness.Get(t.Context(), "/v1/actors/shipment/1", nil); err == nil {
+		t.Fatal("a shard answered with only one disk that is known to be current")
+	}
+	must.Do(t, laggard.Post(t.Context(), "/v1/cluster/vouch", nil, nil))
 	leanOn(t, c, restored, fees)
 	must.Do(t, logged(restored, "the disk is out of date"))
 	if identity(t, restored) == old {
