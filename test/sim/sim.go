@@ -156,7 +156,11 @@ func (s *simulation) playRound(r Round, meanwhile func()) error {
 	}
 	faults.Wait()
 
+	whole := make(chan struct{})
+	faults.Go(func() { s.vouchWhereDue(r, whole) })
 	err := s.awaitWhole()
+	close(whole)
+	faults.Wait()
 	for _, record := range records {
 		if err == nil {
 			record.Whole = s.recorder.Now()

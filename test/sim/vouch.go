@@ -1,0 +1,56 @@
+package sim
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/test/checker"
+)
+
+// A replica whose machine has rebooted cannot tell its disk from an old copy without the other
+// replicas. If one of their disks is gone for good, it must wait until an operator vouches for it.
+// That is the one thing that an operator does here, and only then: for a machine that rebooted in
+// this round and kept its disk, and whose /readyz names a disk that this round took away.
+
+// vouchAfter is how long a wait must have lasted. One that was about to end has ended by then.
+const vouchAfter = 3 * time.Second
+
+// vouchWhereDue does so until whole is closed, and records the wait as an outage.
+func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
+	var lost, rebooted []int
+	for _, f := range r.Faults {
+		if f.Kind.losesDisk {
+			lost = append(lost, f.Victims...)
+		} else if f.Kind.reboots {
+			rebooted = append(rebooted, f.Victims...)
+		}
+	}
+	slices.Sort(rebooted)
+	rebooted = slices.DeleteFunc(slices.Compact(rebooted), func(i int) bool { return slices.Contains(lost, i) })
+	healed, since := s.recorder.Now(), map[int]time.Time{}
+	for len(lost) > 0 && len(rebooted) > 0 {
+		for _, i := range rebooted {
+			m := s.machines[i]
+			err := s.request(http.MethodGet, m.url()+"/readyz", time.Second, nil, nil)
+			names := func(gone int) bool { return strings.Contains(err.Error(), "the former disk of "+nodeName(gone)) }
+			switch {
+			case err == nil || !strings.Contains(err.Error(), "keelhaul vouch") || !slices.ContainsFunc(lost, names):
+				delete(since, i)
+			case since[i].IsZero():
+				since[i] = time.Now()
+			case time.Since(since[i]) >= vouchAfter:
+				s.log.Warn("VOUCH", "node", m.name)
+				s.fail(s.request(http.MethodPost, m.url()+"/v1/cluster/vouch", 5*time.Second, struct{}{}, nil))
+				s.recorder.Fault(checker.Fault{Kind: "no witness", Nodes: []string{m.name}, Start: healed, End: s.recorder.Now(), Outage: true})
+				delete(since, i)
+			}
+		}
+		select {
+		case <-whole:
+			return
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
