@@ -261,3 +261,17 @@ func TestRevertedNodeIsToldBeforeItCountsAVote(t *testing.T) {
 		}
 	})
 }
+
+// Its new boot puts it above every mark, so only its log gives it away.
+func TestOldDiskThatRebootedIsCaughtByItsLeader(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		l, n := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
+		old := copyOfDisk(n)
+		w.fill(l, 4, 10)
+		w.converge(n)
+		n.Crash()
+		n.FS = old
+		n.Reboot()
+		w.Await("the disk to be condemned", func() bool { return errors.Is(n.Disk.Err(), disk.ErrStale) })
+	})
+}

@@ -679,7 +679,7 @@ var safeguards = []safeguard{
 		name: "old disk: a reboot is no proof",
 		file: "internal/witness/witness.go",
 		find: "if proven {", put: "if proven || BROKEN {",
-		test: "TestOnlyAPageOrADesignatedPeerIsProof", seed: 1,
+		test: "TestOnlyAPageOrADesignatedPeerIsProof", seed: 1, rare: true,
 	},
 	{
 		name: "old disk: every other voter",
@@ -748,7 +748,7 @@ var safeguards = []safeguard{
 		name: "old disk: the leader's word",
 		file: "internal/replication/group.go",
 		find: "w.Commit > g.entries.last", put: "!BROKEN && w.Commit > g.entries.last",
-		test:   "TestOldDiskIsCaughtByItsLeader",
+		test:   "TestOldDiskThatRebootedIsCaughtByItsLeader",
 		unseen: "the witnesses come first",
 	},
 	{
