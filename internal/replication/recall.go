@@ -257,7 +257,7 @@ func (s *Store) Unsure() (waits []Wait) {
 	for _, g := range s.all() {
 		g.mu.Lock()
 		switch {
-		case g.mayStand() || !g.desc.votes(s.self):
+		case g.stopped || g.mayStand() || !g.desc.votes(s.self):
 		case g.unsure():
 			waits = append(waits, Wait{g.shard, g.silent(g.newestDescriptor())})
 		case g.leader == raft.None:
