@@ -207,7 +207,9 @@ func refresh(t *placement.Table, view *membership.View) (rows placement.Rows) {
 	for _, row := range t.Members {
 		m, alive := view.Member(row.ID)
 		spoken = min(spoken, m.Version)
-		if now := describedBy(row, m); alive && now != row {
+		// A new address waits until its disk has been checked. It could be a copy's, whose empty
+		// successor would then pass for the node on a new disk, and have the good one retired.
+		if now := describedBy(row, m); alive && now != row && (now.Addr == row.Addr || m.Willing) {
 			rows.Members = append(rows.Members, now)
 		}
 	}

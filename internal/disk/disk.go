@@ -40,6 +40,8 @@ var (
 	rulingsKey  = []byte{KindDisk, 'n'} // see [page]
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
+	homePrefix  = []byte{KindDisk, 'o'} // followed by a peer's identity
+	placesKey   = []byte{KindDisk, 'm'} // see [Disk.Arrive]
 
 	replayKey       = []byte{KindDisk, 'p'} // see [replayStart]
 	reachKey        = []byte{KindDisk, 'r'} // the position of the last record that the tree has
@@ -74,6 +76,7 @@ type Disk struct {
 	numbered uint64        // the last number taken; guarded by order
 	durable  atomic.Uint64
 	trusted  atomic.Bool
+	homes    homes
 	marks    marks
 	claims   claims
 	lineage  lineage
@@ -227,6 +230,9 @@ func (d *Disk) load() error {
 		if err := d.folder.recordCluster(id.Cluster); err != nil {
 			return err
 		}
+	}
+	if err := d.homes.load(d); err != nil {
+		return err
 	}
 	d.numbered, d.node = id.Syncs, id.Node
 	d.durable.Store(id.Syncs)

@@ -44,6 +44,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 		return nil, err
 	}
 	d.marks.drain(b)
+	d.homes.drain(b)
 	if numbered {
 		d.numbered = max(d.numbered, d.Boot()<<bootShift) + 1
 		d.lineage.drain(b)

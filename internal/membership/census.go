@@ -104,38 +104,55 @@ func (c *census) endReprieves(now instant, inTouch func(ident.Node) bool) {
 	}
 }
 
-// resolve finds the latest life of every node but self.
-func (c *census) resolve(self Member) {
-	latest := make(map[ident.Node]gossipName, len(c.listed))
-	for name := range c.listed {
-		if other, ok := latest[name.id]; !ok || other.born < name.born {
-			latest[name.id] = name
+// resolve finds the life that counts, of every node but self.
+func (c *census) resolve(self Member, twins *twins) {
+	type residence struct {
+		id   ident.Node
+		addr netip.AddrPort
+	}
+	latest := make(map[residence]life, len(c.listed))
+	left := map[ident.Node]life{}
+	for name, e := range c.listed {
+		if at := (residence{name.id, e.addr}); latest[at].born <= name.born {
+			latest[at] = life{name, e, true}
 		}
 	}
 	for name, e := range c.reprieved {
-		if e.left && name.born > latest[name.id].born {
-			latest[name.id] = name
+		at := residence{name.id, e.addr}
+		if other, ok := latest[at]; !ok || other.born < name.born && (e.left || !other.listed) {
+			latest[at] = life{name, e, false}
 		}
 	}
-	for name := range c.reprieved {
-		if other, ok := latest[name.id]; !ok {
-			latest[name.id] = name
-		} else if other != name {
-			delete(c.reprieved, name) // the contact is with its next life
+	lives := make(map[ident.Node][]life, len(latest))
+	for at, l := range latest {
+		if l.left && left[at.id].born <= l.born {
+			left[at.id] = l
+		} else if !l.left && at.id != self.ID {
+			lives[at.id] = append(lives[at.id], l)
 		}
 	}
-	delete(latest, self.ID)
+	for id, l := range left {
+		// One that came before it has crashed, unless the one that left was its twin.
+		if ident.PlaceOf(l.addr) == twins.homes.Home(id).Place || len(lives[id]) == 0 {
+			lives[id] = slices.DeleteFunc(lives[id], func(earlier life) bool { return earlier.born < l.born })
+		}
+	}
 
 	clear(c.latest)
 	clear(c.addrs)
-	for id, name := range latest {
-		e, ok := c.listed[name]
-		if !ok {
-			e = c.reprieved[name]
+	for id, l := range left {
+		c.latest[id] = l.entry
+	}
+	delete(c.latest, self.ID)
+	for id, l := range twins.choose(lives) {
+		c.latest[id] = l.entry
+		if l.present(self.Cluster) {
+			c.addrs[id] = l.addr
 		}
-		c.latest[id] = e
-		if e.present(self.Cluster) {
-			c.addrs[id] = e.addr
+	}
+	for name, e := range c.reprieved {
+		if chosen, ok := c.latest[name.id]; ok && chosen != e && !e.left {
+			delete(c.reprieved, name) // the contact is with its next life
 		}
 	}
 	c.dirty = false
@@ -177,6 +194,8 @@ func (m *Membership) refresh() {
 	stale := listed && e.profile != m.self
 	m.mu.Unlock()
 
+	m.askChallenged()
+
 	// Comparing, rather than remembering an edit, also repeats an update that
 	// memberlist dropped because it raced with a refutation.
 	if stale {
@@ -190,9 +209,9 @@ func (m *Membership) publish(edited bool) {
 	now := m.clock.now()
 	reprieve := reprieveTime(len(old.members), m.roundTrip)
 	m.census.endReprieves(now, func(id ident.Node) bool { return now.since(m.contacts.with(id)) < reprieve })
-	changed := edited || m.census.dirty
+	changed := m.twins.judge(now, m.roundTrip) || edited || m.census.dirty
 	if changed {
-		m.census.resolve(m.self.Member)
+		m.census.resolve(m.self.Member, &m.twins)
 	}
 	hearsay := m.hearsay(now, reprieve)
 	if !changed && slices.Equal(hearsay, m.census.hearsay) && !m.returns.recent() && m.cfg.Lie == nil {

@@ -39,6 +39,7 @@ func (m *Membership) SetRoster(seats []Seat) {
 	m.mu.Lock()
 	wasSeated := m.contacts.seated()
 	m.contacts.reseat(seats)
+	m.census.dirty = m.census.dirty || m.twins.contested()
 	m.wallClocks.keep(seats)
 	m.contacts.declare(m.self.Willing)
 	newlySeated := m.contacts.seated() && !wasSeated
@@ -173,6 +174,15 @@ func (m *Membership) receive(packet []byte) {
 		return
 	}
 	now := m.clock.now()
+	sender := process{from, ident.PlaceOf(addr)}
+	if m.twins.heardAt(sender) {
+		m.census.dirty = true
+	}
+	if b.Refusal != "" || !m.twins.accepts(from, sender.place) {
+		m.mu.Unlock()
+		m.receiveFromTwin(&b, addr)
+		return
+	}
 	if asked := instant(b.Echo); now.add(-leaseTerm) < asked && asked <= now {
 		m.roundTrip += (now.since(asked) - m.roundTrip) / 8
 		m.contacts.touch(from, asked)

@@ -16,6 +16,8 @@
 // lists that differ, which are then reconciled (rejoin.go); they overrule a
 // verdict of death on a member that is provably in touch (census.go); and they
 // fill the view while memberlist is still finding a large cluster (hearsay.go).
+//
+// A copy of a disk has the identity of its original. twins.go decides which process counts.
 // They also carry the time of day, so that one wrong clock is outvoted (clocks.go).
 package membership
 
@@ -46,6 +48,9 @@ type Config struct {
 	// Join lists other nodes' gossip addresses. It may name this node, host
 	// names, and nodes that are down: those that are missing are tried for good.
 	Join []string
+
+	// Homes is the disk. Without one, nothing is remembered from life to life.
+	Homes Homes
 
 	// Stamp, if set, is put on every lease packet and handed to the receiver's
 	// Heard, several times a second, between random pairs of nodes. Neither may
@@ -98,6 +103,7 @@ type Membership struct {
 	mu        sync.Mutex
 	self      profile
 	census    census
+	twins     twins
 	returns   returns
 	contacts  contacts
 	retired   []ident.Node  // sorted
@@ -132,6 +138,11 @@ func Start(cfg Config) (*Membership, error) {
 		return nil, fmt.Errorf("cannot advertise %q: %w", cfg.Self.Addr, err)
 	}
 
+	if cfg.Homes == nil {
+		cfg.Homes = forgetful{}
+	}
+	self.setMoves(cfg.Homes.Arrive(ident.PlaceOf(addr)))
+
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Membership{
 		cfg:       cfg,
@@ -148,6 +159,7 @@ func Start(cfg Config) (*Membership, error) {
 		reconcile: make(chan netip.AddrPort),
 		stop:      stop,
 	}
+	m.twins = twins{homes: cfg.Homes, join: cfg.Join, contacts: &m.contacts, log: m.log}
 	m.metrics = newMetrics(m)
 	m.changed.Store(new(make(chan struct{})))
 	m.view.Store(newView([]Member{cfg.Self}))

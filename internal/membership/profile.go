@@ -44,13 +44,14 @@ type profile struct {
 	Member
 	starting bool // it has not yet been willing in this life
 	left     bool
+	moves    moves
 }
 
 func (p profile) encode() []byte {
 	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
 		Cluster: uint64(p.Cluster), Willing: p.Willing, Behind: p.Behind, Stalled: p.Stalled, Version: p.Version, Starting: p.starting, Left: p.left,
-		SetAside: p.SetAside,
+		SetAside: p.SetAside, Moves: p.moves.encode(),
 	})
 }
 
@@ -78,7 +79,7 @@ func decodeProfile(n *memberlist.Node) (gossipName, profile, error) {
 	if _, _, err := splitAddr(pb.Addr); err != nil {
 		return gossipName{}, profile{}, fmt.Errorf("the address of node %v: %w", name.id, err)
 	}
-	return name, profile{starting: pb.Starting, left: pb.Left, Member: Member{
+	return name, profile{starting: pb.Starting, left: pb.Left, moves: decodeMoves(pb.Moves), Member: Member{
 		ID: name.id, Name: pb.Name, Addr: pb.Addr, URL: pb.Url, Machine: pb.Machine, Zone: pb.Zone,
 		Cluster: ident.Cluster(pb.Cluster), Willing: pb.Willing, Behind: pb.Behind, Stalled: pb.Stalled, Version: pb.Version,
 		SetAside: pb.SetAside,
@@ -91,3 +92,32 @@ func (p profile) present(c ident.Cluster) bool { return !p.left && !foreign(c, p
 // foreign reports whether a and b are different clusters. A node that has none
 // yet is at home anywhere.
 func foreign(a, b ident.Cluster) bool { return a != 0 && b != 0 && a != b }
+
+// moves are a disk's latest, oldest first, and then zeros. An array keeps profiles comparable.
+type moves [6]ident.Move
+
+func (ms moves) encode() (list []*membershippb.Move) {
+	for _, m := range ms {
+		if m.From != 0 {
+			list = append(list, &membershippb.Move{From: uint32(m.From), Syncs: m.Syncs})
+		}
+	}
+	return list
+}
+
+func decodeMoves(list []*membershippb.Move) (ms moves) {
+	for i, m := range list[max(0, len(list)-len(ms)):] {
+		ms[i] = ident.Move{From: ident.Place(m.From), Syncs: m.Syncs}
+	}
+	return ms
+}
+
+// setMoves takes as many of the latest as fit.
+func (p *profile) setMoves(list []ident.Move) {
+	for list = list[max(0, len(list)-len(p.moves)):]; ; list = list[1:] {
+		p.moves = moves{}
+		if copy(p.moves[:], list) == 0 || p.checkSize() == nil {
+			return
+		}
+	}
+}

@@ -23,7 +23,7 @@ func (l *life) answering() *api.Error {
 	if active {
 		return api.Errorf(api.CodeMinority, "node %s is not in touch with a majority of the cluster; try another node", l.cfg.Name)
 	}
-	return l.unavailable(cmp.Or(l.witness.Waiting(), "it is loading its replicas"))
+	return l.unavailable(cmp.Or(l.members.Refusal(), l.witness.Waiting(), "it is loading its replicas"))
 }
 
 func (l *life) unavailable(why string) *api.Error {

@@ -94,7 +94,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	l.members, err = membership.Start(membership.Config{
-		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join,
+		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d,
 		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, NoLease: cfg.NoLease, Lie: cfg.Lie,
 	})
 	if err != nil {
@@ -102,6 +102,7 @@ func begin(cfg Config) (*life, error) {
 		l.transport.Close()
 		return nil, errors.Join(fmt.Errorf("cannot gossip on --listen %s: %w", cfg.Listen, err), d.Close())
 	}
+	l.transport.CheckPlaces(l.members)
 	waiting := admission.NewBudget(memory.share(messagesShare))
 	l.queue = admission.NewQueue(admission.Config{Env: e, Memory: waiting, Debt: d.Debt})
 	d.PaceBy(l.queue)

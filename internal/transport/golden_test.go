@@ -2,14 +2,16 @@ package transport
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/test/golden"
 )
 
 // Nodes of two releases must agree on these bytes.
 func TestGoldenFrames(t *testing.T) {
-	text := fmt.Appendf(nil, "hello %x\n", hello{version: version, purpose: 1, kind: KindActor, verdict: otherVersion, cluster: 1, from: 2, to: 3}.encode())
+	text := fmt.Appendf(nil, "hello %x\n", hello{version: version, purpose: 1, kind: KindActor, verdict: otherVersion, cluster: 1, from: 2, to: 3, place: ident.PlaceOf(netip.MustParseAddrPort("10.0.0.1:7400"))}.encode())
 	for _, f := range []frame{
 		{typ: framePost, kind: KindRaft, payload: []byte("post")},
 		{typ: frameCall, kind: KindActor, id: 1, payload: []byte("call")},

@@ -23,10 +23,16 @@ import (
 //	16  the sender
 //	24  whom the sender means to reach
 //	32  CRC32C of all that precedes
+//
+// and from version 2 on:
+//
+//	36  the sender's place
+//	40  CRC32C of all that precedes
 const (
-	magic     = "KEEL"
-	helloSize = 36
-	version   = WireVersion
+	magic          = "KEEL"
+	helloSize      = 44
+	firstHelloSize = 36 // in version 1
+	version        = WireVersion
 )
 
 // WireVersion covers all that nodes send each other, by gossip too. Nodes of different wire
@@ -41,6 +47,7 @@ type hello struct {
 	verdict  verdict
 	cluster  ident.Cluster
 	from, to ident.Node
+	place    ident.Place
 }
 
 type purpose uint8
@@ -60,6 +67,7 @@ const (
 	otherCluster
 	otherNode
 	unhandled
+	otherPlace
 )
 
 func (v verdict) Error() string {
@@ -70,6 +78,8 @@ func (v verdict) Error() string {
 		return "the two nodes belong to different clusters; check --join and --data"
 	case otherNode:
 		return "the node that was asked for is no longer at that address; another has taken its place"
+	case otherPlace:
+		return "one of the two nodes knows the other's disk at another address; this passes if it has just moved, and otherwise one runs on a copy"
 	case unhandled:
 		return "the peer does not handle this kind of message"
 	}
@@ -84,36 +94,50 @@ func (h hello) encode() []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(h.cluster))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.from))
 	b = binary.BigEndian.AppendUint64(b, uint64(h.to))
+	if h.version > 1 {
+		b = binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
+		b = binary.BigEndian.AppendUint32(b, uint32(h.place))
+	}
 	return binary.BigEndian.AppendUint32(b, crc32.Checksum(b, castagnoli))
 }
 
 func readHello(r io.Reader) (hello, error) {
 	var b [helloSize]byte
 	// Judge the first bytes at once: a stranger may never send more.
-	n, err := io.ReadAtLeast(r, b[:], len(magic))
+	n, err := io.ReadAtLeast(r, b[:firstHelloSize], len(magic))
 	if err != nil {
 		return hello{}, err
 	}
 	if string(b[:len(magic)]) != magic {
 		return hello{}, errNotKeelhaul
 	}
-	if _, err := io.ReadFull(r, b[n:]); err != nil {
-		return hello{}, err
+	readTo := func(end int) error {
+		if _, err := io.ReadFull(r, b[n:end]); err != nil {
+			return err
+		}
+		if n = end; binary.BigEndian.Uint32(b[n-4:]) != crc32.Checksum(b[:n-4], castagnoli) {
+			return fmt.Errorf("%w: the handshake fails its checksum", errProtocol)
+		}
+		return nil
 	}
-	if binary.BigEndian.Uint32(b[32:]) != crc32.Checksum(b[:32], castagnoli) {
-		return hello{}, fmt.Errorf("%w: the handshake fails its checksum", errProtocol)
+	if err = readTo(firstHelloSize); err == nil && b[4] > 1 {
+		err = readTo(helloSize)
+	}
+	if err != nil {
+		return hello{}, err
 	}
 	return hello{
 		version: b[4], purpose: purpose(b[5]), kind: Kind(b[6]), verdict: verdict(b[7]),
 		cluster: ident.Cluster(binary.BigEndian.Uint64(b[8:])),
 		from:    ident.Node(binary.BigEndian.Uint64(b[16:])),
 		to:      ident.Node(binary.BigEndian.Uint64(b[24:])),
+		place:   ident.Place(binary.BigEndian.Uint32(b[36:])),
 	}, nil
 }
 
 // greet is the dialler's half of the handshake.
 func (t *Transport) greet(c io.ReadWriter, to ident.Node, p purpose, k Kind) error {
-	h := hello{version: version, purpose: p, kind: k, cluster: t.cfg.Cluster(), from: t.cfg.Self, to: to}
+	h := hello{version: version, purpose: p, kind: k, cluster: t.cfg.Cluster(), from: t.cfg.Self, to: to, place: t.place()}
 	if _, err := c.Write(h.encode()); err != nil {
 		return err
 	}
@@ -127,6 +151,8 @@ func (t *Transport) greet(c io.ReadWriter, to ident.Node, p purpose, k Kind) err
 		return otherVersion
 	case reply.from != to:
 		return otherNode
+	case t.misplaced(reply):
+		return otherPlace
 	}
 	return nil
 }
@@ -137,7 +163,7 @@ func (t *Transport) admit(c io.ReadWriter) (hello, error) {
 	if err != nil {
 		return h, err
 	}
-	reply := hello{version: version, verdict: t.judge(h), cluster: t.cfg.Cluster(), from: t.cfg.Self, to: h.from}
+	reply := hello{version: version, verdict: t.judge(h), cluster: t.cfg.Cluster(), from: t.cfg.Self, to: h.from, place: t.place()}
 	_, err = c.Write(reply.encode())
 	if reply.verdict != welcome {
 		return h, reply.verdict
@@ -153,6 +179,8 @@ func (t *Transport) judge(h hello) verdict {
 		return otherCluster
 	case h.to != t.cfg.Self:
 		return otherNode
+	case t.misplaced(h):
+		return otherPlace
 	case h.purpose == forPosts, h.purpose == forCalls, h.purpose == forStream && t.onStream[h.kind] != nil:
 		return welcome
 	}
@@ -164,3 +192,25 @@ func (t *Transport) foreign(c ident.Cluster) bool {
 	own := t.cfg.Cluster()
 	return c != 0 && own != 0 && c != own
 }
+
+// Places tells a node's process from one that runs on a copy of its disk.
+type Places interface {
+	// Place is where this node runs.
+	Place() ident.Place
+	// Accepts reports whether the process at that place counts as that node.
+	Accepts(ident.Node, ident.Place) bool
+}
+
+func (t *Transport) place() ident.Place {
+	if t.places == nil {
+		return 0
+	}
+	return t.places.Place()
+}
+
+func (t *Transport) misplaced(h hello) bool {
+	return t.places != nil && !t.places.Accepts(h.from, h.place)
+}
+
+// CheckPlaces has every handshake ask p. It is called before [Transport.Start].
+func (t *Transport) CheckPlaces(p Places) { t.places = p }

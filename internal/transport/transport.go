@@ -117,6 +117,7 @@ type Transport struct {
 	onStream [256]func(ident.Node, net.Conn)
 	onPoster func(ident.Node)
 	started  chan struct{}
+	places   Places
 
 	ctx     context.Context // ends on Close, and every connection with it
 	cancel  context.CancelFunc

@@ -1258,6 +1258,20 @@ var safeguards = []safeguard{
 		unseen: "its actors are not busy in two partitions",
 	},
 	{
+		name: "twins: a copy that its original has outrun",
+		file: "internal/membership/twins.go",
+		find: "return l.moves[0].Syncs < mark &&", put: "return !BROKEN && l.moves[0].Syncs < mark &&",
+		test:   "TestClusterAndItsCopyStayApartThroughRestarts",
+		unseen: "it runs no copy beside its original",
+	},
+	{
+		name: "twins: only the home is heard",
+		file: "internal/membership/twins.go",
+		find: "(home == 0 || home == place)", put: "(home == 0 || home == place || BROKEN)",
+		test:   "TestWhichOfTwoProcessesCounts",
+		unseen: "it runs no copy beside its original",
+	},
+	{
 		name: "a store of an older format is refused",
 		file: "internal/disk/folder.go",
 		find: `v < oldestFormat ||`, put: `v < oldestFormat && !BROKEN ||`,

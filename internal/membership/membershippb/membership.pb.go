@@ -42,7 +42,9 @@ type Profile struct {
 	// How many shards have work on the member, and commit nothing.
 	Stalled uint32 `protobuf:"varint,12,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// The member only remembers its cluster, from a disk that it has set aside.
-	SetAside      bool `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	SetAside bool `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	// The latest changes of address that the member's disk has seen, oldest first.
+	Moves         []*Move `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +170,66 @@ func (x *Profile) GetSetAside() bool {
 	return false
 }
 
+func (x *Profile) GetMoves() []*Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+// Move says that a disk had that sync number when it left that place.
+type Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"fixed32,1,opt,name=from,proto3" json:"from,omitempty"`
+	Syncs         uint64                 `protobuf:"varint,2,opt,name=syncs,proto3" json:"syncs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Move) Reset() {
+	*x = Move{}
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Move) ProtoMessage() {}
+
+func (x *Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Move.ProtoReflect.Descriptor instead.
+func (*Move) Descriptor() ([]byte, []int) {
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Move) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Move) GetSyncs() uint64 {
+	if x != nil {
+		return x.Syncs
+	}
+	return 0
+}
+
 // Beat is a packet of the majority lease. An exchange has three: a question
 // (clock), its answer (echo and clock), and the answer to that (echo).
 type Beat struct {
@@ -194,14 +256,16 @@ type Beat struct {
 	// The sync number of the sender's disk.
 	Syncs uint64 `protobuf:"varint,10,opt,name=syncs,proto3" json:"syncs,omitempty"`
 	// A note for the layer above. It comes on a beat that asks for nothing.
-	Note          []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	Note []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
+	// Why the sender does not take the receiver for the node that it claims to be. Nothing else counts then.
+	Refusal       string `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +277,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[1]
+	mi := &file_internal_membership_membershippb_membership_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +290,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{1}
+	return file_internal_membership_membershippb_membership_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Beat) GetFrom() uint64 {
@@ -313,11 +377,18 @@ func (x *Beat) GetNote() []byte {
 	return nil
 }
 
+func (x *Beat) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 var File_internal_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xbe\x02\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xef\x02\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -332,7 +403,11 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	" \x01(\bR\bstarting\x12\x16\n" +
 	"\x06behind\x18\v \x01(\bR\x06behind\x12\x18\n" +
 	"\astalled\x18\f \x01(\rR\astalled\x12\x1b\n" +
-	"\tset_aside\x18\r \x01(\bR\bsetAside\"\x86\x02\n" +
+	"\tset_aside\x18\r \x01(\bR\bsetAside\x12/\n" +
+	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\"0\n" +
+	"\x04Move\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xa0\x02\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -346,7 +421,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x05table\x18\t \x01(\x04R\x05table\x12\x14\n" +
 	"\x05syncs\x18\n" +
 	" \x01(\x04R\x05syncs\x12\x12\n" +
-	"\x04note\x18\v \x01(\fR\x04noteB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
+	"\x04note\x18\v \x01(\fR\x04note\x12\x18\n" +
+	"\arefusal\x18\x14 \x01(\tR\arefusalB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_membership_membershippb_membership_proto_rawDescOnce sync.Once
@@ -360,17 +436,19 @@ func file_internal_membership_membershippb_membership_proto_rawDescGZIP() []byte
 	return file_internal_membership_membershippb_membership_proto_rawDescData
 }
 
-var file_internal_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_membership_membershippb_membership_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_membership_membershippb_membership_proto_goTypes = []any{
 	(*Profile)(nil), // 0: keelhaul.membership.Profile
-	(*Beat)(nil),    // 1: keelhaul.membership.Beat
+	(*Move)(nil),    // 1: keelhaul.membership.Move
+	(*Beat)(nil),    // 2: keelhaul.membership.Beat
 }
 var file_internal_membership_membershippb_membership_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: keelhaul.membership.Profile.moves:type_name -> keelhaul.membership.Move
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_membership_membershippb_membership_proto_init() }
@@ -384,7 +462,7 @@ func file_internal_membership_membershippb_membership_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_membership_membershippb_membership_proto_rawDesc), len(file_internal_membership_membershippb_membership_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

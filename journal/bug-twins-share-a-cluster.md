@@ -1,0 +1,36 @@
+# Clients were served by a staging copy of the cluster
+
+`twins_share_a_cluster`
+
+**How it showed.** Snapshots of three folders were started behind a firewall, and cleared each other. When the firewall went, the
+originals dialled the copies. Their clients read the copies' history, and had sends acknowledged into it.
+
+**Cause.** A node's identity was all that beats and connections showed. Of two processes with one identity, gossip took the later.
+
+**Fix.** Each node keeps on its disk a *home* for each peer: the one address from which it takes that peer's beats and connections.
+The handshake carries the sender's, and both ends check it. A process elsewhere becomes the home only if two things hold.
+
+1. The home is dead by gossip or has not answered a challenge, or the roster gives the new address.
+2. The home had not gone on since the disk left it. Each disk gossips its last six moves, with its sync number at each. If we heard a
+   higher number from the home, this is a copy. Unlike its present number, that evidence does not fade as the copy works.
+
+Both ends must accept, so the two clusters go on side by side, also while some of their nodes are down. A refused process is told why.
+An old copy that has yet to check itself may still ask its witnesses, so that a node restored elsewhere is rebuilt as before. While a
+copy serves within sight, enrolled nodes without a seat are ignored, since the copy may have admitted them.
+See `internal/membership/twins.go`.
+
+**Tests.** `TestBugTwinsShareACluster`, `TestClusterAndItsCopyStayApartThroughRestarts`, `TestCopyOfARunningNodeIsToldWhyItWaits`
+and `TestNodesThatMoveAreNoTwins`.
+
+**Cost.** A node that crashes and starts at once at another address waits for the challenge: it is ready after 0.8 to 1.0 s of
+virtual time on three nodes. A handshake has 8 more bytes, a profile up to about 100, and a disk one row for each peer. Speed was not measured.
+
+**Tried.** To wait for memberlist's verdict alone took 1.5 to 1.8 s, and failed `TestARestartedNodeIsSoonBack`. To keep to the living
+process, with no evidence, lets a copy in whenever its original restarts.
+
+**What is left.**
+
+- A copy that has moved more than six times has forgotten the evidence. It is kept out only while its original answers, or by its own refusal of us.
+- Copies at the very addresses of their originals, on a network that is later swapped in, are old disks and no twins.
+- With host names in the roster, a peer that was away while others cleared an old copy at a new address goes on refusing it, and logs
+  that. Rebuild either of the two. With IP addresses it follows the roster.
