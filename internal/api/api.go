@@ -15,6 +15,7 @@ import (
 // Limits on requests.
 const (
 	MaxIDBytes     = limits.ID
+	MaxAfter       = 64 // ids that one send comes after
 	MaxBodyBytes   = limits.Body
 	MaxBodyDepth   = 100 // objects and arrays within each other
 	MaxBatchSends  = limits.BatchSends
@@ -103,6 +104,37 @@ type Send struct {
 	Caller Caller `json:"-"`
 	// AfterRefusal is too. It says that the caller has just had a 429, perhaps for the send named by After.
 	AfterRefusal bool `json:"-"`
+	// MoreAfter has the ids beyond the first, if the send comes after several.
+	MoreAfter []string `json:"-"`
+	// Request tells this copy of the message from all others. The router draws one if it is zero.
+	Request uint64 `json:"-"`
+	// AfterRequests, unless nil, is beside After and MoreAfter. It has the Request of each predecessor whose own
+	// predecessors are left out, or zero. If another copy took that one's turn, the answer is [CodePredecessorRepeated].
+	AfterRequests []uint64 `json:"-"`
+}
+
+// Predecessor is a message that a send comes after.
+type Predecessor struct {
+	ID      string
+	Request uint64 // see [Send.AfterRequests]
+}
+
+// AfterIDs lists the ids that the send comes after.
+func (s *Send) AfterIDs() []string {
+	if s.After == "" {
+		return nil
+	}
+	return append([]string{s.After}, s.MoreAfter...)
+}
+
+// Predecessors is AfterIDs, with their requests.
+func (s *Send) Predecessors() (all []Predecessor) {
+	for i, id := range s.AfterIDs() {
+		if all = append(all, Predecessor{ID: id}); i < len(s.AfterRequests) {
+			all[i].Request = s.AfterRequests[i]
+		}
+	}
+	return all
 }
 
 // Actor is the send's target.

@@ -36,24 +36,28 @@ const (
 	CodeMinority           Code = "minority"
 )
 
+// CodePredecessorRepeated is a host's answer to a gateway, which no client sees. See [Send.AfterRequests].
+const CodePredecessorRepeated Code = "predecessor_repeated"
+
 var statuses = map[Code]int{
-	CodeInvalid:            http.StatusBadRequest,
-	CodeUnauthenticated:    http.StatusUnauthorized,
-	CodeForbidden:          http.StatusForbidden,
-	CodeNotFound:           http.StatusNotFound,
-	CodeMethodNotAllowed:   http.StatusMethodNotAllowed,
-	CodeUnknownType:        http.StatusNotFound,
-	CodeUnknownMessage:     http.StatusNotFound,
-	CodeIDReused:           http.StatusConflict,
-	CodeAlreadyInitialized: http.StatusConflict,
-	CodeConflict:           http.StatusConflict,
-	CodeExpired:            http.StatusGone,
-	CodeTooLarge:           http.StatusRequestEntityTooLarge,
-	CodeWrongCluster:       http.StatusMisdirectedRequest,
-	CodeRefused:            http.StatusUnprocessableEntity,
-	CodePredecessorMissing: http.StatusTooEarly,
-	CodeOverloaded:         http.StatusTooManyRequests,
-	CodeHandlerFailed:      http.StatusInternalServerError,
+	CodeInvalid:             http.StatusBadRequest,
+	CodeUnauthenticated:     http.StatusUnauthorized,
+	CodeForbidden:           http.StatusForbidden,
+	CodeNotFound:            http.StatusNotFound,
+	CodeMethodNotAllowed:    http.StatusMethodNotAllowed,
+	CodeUnknownType:         http.StatusNotFound,
+	CodeUnknownMessage:      http.StatusNotFound,
+	CodeIDReused:            http.StatusConflict,
+	CodeAlreadyInitialized:  http.StatusConflict,
+	CodeConflict:            http.StatusConflict,
+	CodeExpired:             http.StatusGone,
+	CodeTooLarge:            http.StatusRequestEntityTooLarge,
+	CodeWrongCluster:        http.StatusMisdirectedRequest,
+	CodeRefused:             http.StatusUnprocessableEntity,
+	CodePredecessorMissing:  http.StatusTooEarly,
+	CodePredecessorRepeated: http.StatusTooEarly,
+	CodeOverloaded:          http.StatusTooManyRequests,
+	CodeHandlerFailed:       http.StatusInternalServerError,
 }
 
 // Status is the HTTP status that goes with the code.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -28,6 +29,7 @@ func (g *Gateway) batch(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	order := g.chainsOf(sends)
 	held := requestCost
 	for i, s := range sends {
 		if s == nil {
@@ -43,10 +45,10 @@ func (g *Gateway) batch(x *exchange) error {
 		}
 	}
 	x.memory.setBulk(held) // the request's own bytes, which may be mostly padding, are garbage now
-	if err := x.memory.growBulk(len(results) * sendCost); err != nil {
+	if err := x.memory.growBulk(len(results)*sendCost + order.size()); err != nil {
 		return err
 	}
-	g.dispatch(x, sends, results)
+	g.dispatch(x, sends, order, results)
 	g.metrics.countSends(results...)
 	x.respondInParts(encodeResults(results), "]}\n")
 	return nil
@@ -148,6 +150,8 @@ func (p *batchParser) entry() (s *api.Send, flaw *api.Error, err error) {
 		case isBody:
 			// A copy, or one message in a mailbox would keep its whole batch in memory.
 			s.Body = bytes.Clone(value)
+		case field == &s.After && value.Kind() == '[':
+			flaw = cmp.Or(flaw, setAfterList(s, value))
 		case field != nil && value.Kind() != 'n':
 			if p.text, err = jsontext.AppendUnquote(p.text[:0], value); err != nil {
 				flaw = errNotText
@@ -157,6 +161,21 @@ func (p *batchParser) entry() (s *api.Send, flaw *api.Error, err error) {
 		return nil
 	})
 	return s, flaw, err
+}
+
+// setAfterList reads a list of ids, and no more of it than shows that it is too long.
+func setAfterList(s *api.Send, list jsontext.Value) *api.Error {
+	dec := jsontext.NewDecoder(bytes.NewBuffer(list))
+	_, _ = dec.ReadToken() // the bracket
+	var ids []string
+	for len(ids) <= api.MaxAfter && dec.PeekKind() != ']' {
+		id, err := dec.ReadToken()
+		if err != nil || id.Kind() != '"' {
+			return errAfterID
+		}
+		ids = append(ids, id.String())
+	}
+	return setAfter(s, ids)
 }
 
 func textField(s *api.Send, name []byte) *string {

@@ -36,7 +36,7 @@ func (g *Gateway) sendOne(x *exchange) api.Result {
 		return api.Result{Err: err}
 	}
 	results := make([]api.Result, 1)
-	g.dispatch(x, []*api.Send{s}, results)
+	g.dispatch(x, []*api.Send{s}, nil, results)
 	return results[0]
 }
 
@@ -46,9 +46,8 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 		return nil, err
 	}
 	id, idErr := optionalHeader(x.r.Header, api.HeaderID)
-	after, afterErr := optionalHeader(x.r.Header, api.HeaderAfter)
-	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, After: after, Trace: x.r.Header.Get("Traceparent")}
-	if err := cmp.Or(idErr, afterErr, g.checkEnvelope(x, s)); err != nil {
+	s := &api.Send{Type: x.actor.Type, Key: x.actor.Key, Message: x.message, ID: id, Trace: x.r.Header.Get("Traceparent")}
+	if err := cmp.Or(idErr, setAfter(s, x.r.Header[api.HeaderAfter]), g.checkEnvelope(x, s)); err != nil {
 		return nil, err
 	}
 	body, err := x.readBody(api.MaxBodyBytes)
@@ -64,8 +63,11 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 
 // dispatch hands on the sends, in order, and returns when each has a result or
 // it is time to answer. A nil send has its result already.
-func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result) {
+func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, results []api.Result) {
 	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}
+	if order != nil {
+		f.again = make(chan int, len(sends))
+	}
 	for i, s := range sends {
 		if s != nil {
 			results[i].Err = errTimedOut // until we hear better
@@ -86,15 +88,22 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result)
 			continue
 		}
 		s.Caller, s.AfterRefusal = x.caller, s.After != "" && g.accounts.Of(x.caller.Token).refused.Recent()
+		order.mark(i, s)
 		g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
 	}
 
 	timer := time.NewTimer(time.Until(x.answer))
 	defer timer.Stop()
-	select {
-	case <-f.landed:
-	case <-timer.C:
-		f.abandon()
+	for over := false; !over; {
+		select {
+		case i := <-f.again:
+			g.sendAgain(x, f, order, i, sends[i])
+		case <-f.landed:
+			over = true
+		case <-timer.C:
+			f.abandon()
+			over = true
+		}
 	}
 	var atHosts time.Duration
 	for _, r := range results {
@@ -103,10 +112,24 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, results []api.Result)
 	x.waited, x.shed = x.waited+atHosts, len(f.shed) > 0
 }
 
+// sendAgain hands on a send that came after a repeat, with the names of what is ahead of that.
+func (g *Gateway) sendAgain(x *exchange, f *flight, order *chains, i int, s *api.Send) {
+	s, bytes, err := order.widen(i, *s)
+	if err == nil {
+		err = x.memory.growBulk(bytes)
+	}
+	if err != nil {
+		f.record(i, api.Result{Err: err})
+		return
+	}
+	g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
+}
+
 // flight gathers the results of one request's sends, and wakes its goroutine
 // once, however many there are.
 type flight struct {
 	landed chan struct{} // closed when none is missing
+	again  chan int      // has room for every send; see [chains]
 	memory *footprint
 
 	mu      sync.Mutex
@@ -125,7 +148,7 @@ func (f *flight) refusalOfPredecessor(sends []*api.Send, i int) *api.Error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, k := range slices.Backward(f.shed) {
-		if p := sends[k]; p.ID == s.After && p.Key == s.Key && p.Type == s.Type {
+		if p := sends[k]; p.Key == s.Key && p.Type == s.Type && (p.ID == s.After || slices.Contains(s.MoreAfter, p.ID)) {
 			return f.results[k].Err
 		}
 	}
@@ -136,6 +159,10 @@ func (f *flight) record(i int, r api.Result) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.results == nil {
+		return
+	}
+	if r.Err != nil && r.Err.Code == api.CodePredecessorRepeated {
+		f.again <- i
 		return
 	}
 	if f.replies+len(r.Ack.Reply) > limits.Answer || !f.memory.hasRoom(len(r.Ack.Reply)) {

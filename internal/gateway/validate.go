@@ -77,13 +77,43 @@ func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
 		return err
 	case !api.ValidID(s.ID):
 		return invalid("a send needs an id (%s), the same on every attempt: %s", api.HeaderID, api.IDRule)
-	case s.After != "" && !api.ValidID(s.After):
-		return invalid("after (%s) must be an id: %s", api.HeaderAfter, api.IDRule)
-	case s.After == s.ID:
-		return invalid("a message cannot come after itself: after (%s) names an earlier message's id", api.HeaderAfter)
+	}
+	if err := checkAfter(s); err != nil {
+		return err
 	}
 	if !validTrace(s.Trace) {
 		s.Trace = "" // as W3C Trace Context asks: a bad trace is dropped, and fails nothing
+	}
+	return nil
+}
+
+var (
+	errAfterID    = invalid("after (%s) must be an id: %s", api.HeaderAfter, api.IDRule)
+	errAfterCount = invalid("after (%s) names at most %d ids", api.HeaderAfter, api.MaxAfter)
+)
+
+// setAfter takes the ids of a list, or of as many header lines. A comma is part of an id.
+func setAfter(s *api.Send, ids []string) *api.Error {
+	switch s.After, s.MoreAfter = "", nil; {
+	case len(ids) > api.MaxAfter:
+		return errAfterCount
+	case slices.Contains(ids, ""):
+		return errAfterID
+	case len(ids) > 1:
+		s.After, s.MoreAfter = ids[0], slices.Clone(ids[1:])
+	case len(ids) == 1:
+		s.After = ids[0]
+	}
+	return nil
+}
+
+func checkAfter(s *api.Send) *api.Error {
+	for _, id := range s.AfterIDs() {
+		if !api.ValidID(id) {
+			return errAfterID
+		} else if id == s.ID {
+			return invalid("a message cannot come after itself: after (%s) names an earlier message's id", api.HeaderAfter)
+		}
 	}
 	return nil
 }

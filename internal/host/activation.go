@@ -27,8 +27,9 @@ type activation struct {
 	// Guarded by shard.mu.
 	running    bool
 	mailbox    []*job
-	postponed  map[string][]*job // by the id that they wait for
-	nPostponed int
+	postponed  map[string][]*wait // by the id that they wait for
+	links      map[string][]*link // by the id that was repeated
+	nPostponed int                // of both
 
 	unsaved int     // turns appended and not yet settled
 	last    *flight // the latest of them

@@ -16,28 +16,45 @@ const shortWait = 250 * time.Millisecond
 // NoteRefusal says that this node has just answered a token's send with 429.
 func (h *Host) NoteRefusal(token string) { h.refusals.Of(token).Note() }
 
-// postpone sets a client's message aside until the one that it comes after has had
+// wait is a postponed job's wait for one id. A job that names several may have one after another.
+type wait struct {
+	job    *job
+	id     string
+	linked bool // the job does not name the id, but has it from a [link]
+	expiry *time.Timer
+}
+
+// postpone sets a client's message aside until one that it comes after has had
 // its turn, or its time is up. It holds up nothing else meanwhile.
 //
 // A caller's postponed jobs count as one holder of the node's memory, and not as part of their
 // mailboxes, where they would keep out the very messages that they wait for.
-func (a *activation) postpone(j *job) error {
-	sh := a.shard
+func (a *activation) postpone(w *wait) error {
+	sh, j := a.shard, w.job
 	j.work.Release()
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	switch {
+	if err := a.roomToWait(j); err != nil {
+		return err
+	} else if a.postponed == nil {
+		a.postponed = map[string][]*wait{}
+	}
+	a.postponed[w.id] = append(a.postponed[w.id], w)
+	a.nPostponed++
+	a.setAside(j, +1)
+	a.awaitPredecessor(w, time.Now(), shortWait)
+	a.breakCycle(w)
+	return nil
+}
+
+// roomToWait says why a job's caller cannot have another wait or link. The caller holds the lock.
+func (a *activation) roomToWait(j *job) error {
+	switch sh := a.shard; {
 	case sh.over:
 		return ErrNotHost
 	case !sh.Memory.Fits(admission.Client, int(j.client.postponed.Load())+a.nPostponed*jobOverhead, 0):
 		return sh.shed()
-	case a.postponed == nil:
-		a.postponed = map[string][]*job{}
 	}
-	a.postponed[j.after] = append(a.postponed[j.after], j)
-	a.nPostponed++
-	a.setAside(j, +1)
-	a.awaitPredecessor(j, time.Now(), shortWait)
 	return nil
 }
 
@@ -46,18 +63,19 @@ func (a *activation) postpone(j *job) error {
 //
 // A job whose predecessor got 429 would otherwise wait out its time, and so would the answer
 // to its batch. Nobody can say which jobs those are, since most batches are refused unparsed.
-func (a *activation) awaitPredecessor(j *job, since time.Time, wait time.Duration) {
-	sh, whole := a.shard, j.deadline.Sub(since)
-	wait = min(wait, whole)
-	j.expiry = time.AfterFunc(time.Until(since.Add(wait/2)), func() {
-		if wait == whole || j.afterRefusal || sh.refusals.Of(j.token).Recent() {
-			a.giveUp(j, since.Add(wait))
+func (a *activation) awaitPredecessor(w *wait, since time.Time, length time.Duration) {
+	sh, j := a.shard, w.job
+	whole := j.deadline.Sub(since)
+	length = min(length, whole)
+	w.expiry = time.AfterFunc(time.Until(since.Add(length/2)), func() {
+		if length == whole || j.afterRefusal || sh.refusals.Of(j.token).Recent() {
+			a.giveUp(w, since.Add(length))
 			return
 		}
 		sh.mu.Lock()
 		defer sh.mu.Unlock()
-		if slices.Contains(a.postponed[j.after], j) {
-			a.awaitPredecessor(j, since, 2*wait)
+		if slices.Contains(a.postponed[w.id], w) {
+			a.awaitPredecessor(w, since, 2*length)
 		}
 	})
 }
@@ -66,20 +84,20 @@ func (a *activation) awaitPredecessor(j *job, since time.Time, wait time.Duratio
 // predecessor is missing is to read the actor, and a host that was replaced would say
 // it of a message that its successor has applied. Most waits are over long before
 // this, and cost no round trip.
-func (a *activation) giveUp(j *job, until time.Time) {
+func (a *activation) giveUp(w *wait, until time.Time) {
 	sh := a.shard
-	ctx, cancel := context.WithDeadline(context.Background(), j.deadline)
+	ctx, cancel := context.WithDeadline(context.Background(), w.job.deadline)
 	defer cancel()
 	err := errUnconfirmed
 	if sh.session.Log.Barrier(ctx) == nil {
-		err = errPredecessor(j)
+		err = errPredecessor(w.id)
 	}
 	sh.mu.Lock()
 	defer sh.mu.Unlock()
-	if slices.Contains(a.postponed[j.after], j) {
-		j.expiry = time.AfterFunc(time.Until(until), func() {
-			if a.expire(j) {
-				sh.answer(j, api.Ack{}, err)
+	if slices.Contains(a.postponed[w.id], w) {
+		w.expiry = time.AfterFunc(time.Until(until), func() {
+			if a.expire(w) {
+				sh.answer(w.job, api.Ack{}, err)
 			}
 		})
 	}
@@ -89,46 +107,65 @@ var errUnconfirmed error = api.Errorf(api.CodeUnavailable,
 	"the actor's host has not seen the message that this one comes after, and could not reach a majority to be sure; retry with the same id")
 
 // errPredecessor cannot tell an id that never came from one that has expired. Only the sender can.
-func errPredecessor(j *job) error {
+func errPredecessor(id string) error {
 	return api.Errorf(api.CodePredecessorMissing, "the actor does not know the id %q. If that message has had no 200 or 422, send it, and then retry this one. "+
-		"If it has, its id has expired: do not send it again, and retry this one without naming it", j.after)
+		"If it has, its id has expired: do not send it again, and retry this one without naming it", id)
 }
 
-// expire takes a job out, if it is still postponed.
-func (a *activation) expire(j *job) bool {
+// expire ends a wait, unless it is over.
+func (a *activation) expire(w *wait) bool {
 	a.shard.mu.Lock()
 	defer a.shard.mu.Unlock()
-	jobs := a.postponed[j.after]
-	i := slices.Index(jobs, j)
-	if i < 0 {
+	if !a.stopWaiting(w) {
 		return false
 	}
-	if a.postponed[j.after] = slices.Delete(jobs, i, i+1); len(jobs) == 1 {
-		delete(a.postponed, j.after)
-	}
-	a.forget(j)
 	a.review()
 	return true
 }
 
-// recall returns the jobs that wait for id to the mailbox. The caller holds the lock.
-func (a *activation) recall(id string) {
-	jobs := a.postponed[id]
-	if jobs == nil {
-		return
+// The rest is for callers that hold the lock.
+
+// stopWaiting reports false if the wait was over already.
+func (a *activation) stopWaiting(w *wait) bool {
+	if !remove(a.postponed, w.id, w) {
+		return false
 	}
-	delete(a.postponed, id)
-	for _, j := range jobs {
-		j.expiry.Stop()
-		a.forget(j)
-	}
-	a.mailbox = append(a.mailbox, jobs...)
+	a.forget(w)
+	return true
 }
 
-func (a *activation) forget(j *job) {
-	a.setAside(j, -1)
+// remove takes an item out of one of a map's lists, and reports whether it was there.
+func remove[T comparable](lists map[string][]T, key string, item T) bool {
+	list := lists[key]
+	i := slices.Index(list, item)
+	if i < 0 {
+		return false
+	}
+	if lists[key] = slices.Delete(list, i, i+1); len(list) == 1 {
+		delete(lists, key)
+	}
+	return true
+}
+
+// recall returns the jobs that wait for id to the mailbox.
+func (a *activation) recall(id string) {
+	waits := a.postponed[id]
+	delete(a.postponed, id)
+	for _, w := range waits {
+		a.forget(w)
+		a.mailbox = append(a.mailbox, w.job)
+	}
+}
+
+func (a *activation) forget(w *wait) {
+	w.expiry.Stop()
+	a.setAside(w.job, -1)
+	a.endWait()
+}
+
+func (a *activation) endWait() {
 	if a.nPostponed--; a.nPostponed == 0 {
-		a.postponed = nil
+		a.postponed, a.links = nil, nil
 	}
 }
 

@@ -299,6 +299,6 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 	}
 	sh.accept(s.Actor(), admission.Client, &job{
 		message: s.Message, body: s.Body, trace: s.Trace,
-		id: s.ID, after: s.After, afterRefusal: s.AfterRefusal, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
+		id: s.ID, after: s.Predecessors(), afterRefusal: s.AfterRefusal, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
 	})
 }

@@ -27,12 +27,13 @@ type job struct {
 	// A client.
 	client       *client
 	token        string
-	id, after    string
-	afterRefusal bool // see [api.Send]
+	id           string
+	after        []api.Predecessor // that are not yet known to have had their turns
+	linked       []string          // what it must wait for besides; see [link]
+	afterRefusal bool              // see [api.Send]
 	request      uint64
 	deadline     time.Time
-	began        time.Time   // its run
-	expiry       *time.Timer // while it is postponed
+	began        time.Time // its run
 
 	// An actor.
 	from   string
@@ -65,6 +66,17 @@ type job struct {
 // jobOverhead is roughly what a job holds on to besides its body, here and in
 // the layers on either side.
 const jobOverhead = 2 << 10
+
+// cost is the memory that a job is admitted at.
+func (j *job) cost() int {
+	bytes := len(j.body) + jobOverhead
+	for _, p := range j.after[min(len(j.after), 1):] { // the overhead allows for one
+		bytes += idCost(p.ID)
+	}
+	return bytes
+}
+
+func idCost(id string) int { return len(id) + 48 }
 
 func (j *job) fingerprint() journal.Digest { return journal.Fingerprint(j.message, j.body) }
 

@@ -41,11 +41,16 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		return false, err
 	case receipt == nil:
 	case !j.fingerprint().Matches(receipt):
+		if err := a.leaveLink(j); err != nil {
+			return false, err
+		}
 		a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeIDReused,
 			"id %q was used for another message or body; give each message an id of its own", j.id))
 		return false, nil
 	default:
 		if err := a.reserve(j, len(receipt.Reply)); err != nil {
+			return false, err
+		} else if err := a.leaveLink(j); err != nil {
 			return false, err
 		}
 		a.shard.charge(a.shard.session.Context(), j.class(), len(receipt.Reply))
@@ -56,13 +61,11 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		return false, nil
 	}
 
-	if j.after == "" {
-		return true, nil
-	}
-	if predecessor, err := a.journal.Receipt(j.after); predecessor != nil || err != nil {
+	missing, linked, err := a.firstMissing(j)
+	if missing == "" || err != nil {
 		return err == nil, err
 	}
-	return false, a.postpone(j)
+	return false, a.postpone(&wait{job: j, id: missing, linked: linked})
 }
 
 func (a *activation) screenMail(j *job) (owed bool, err error) {

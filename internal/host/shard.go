@@ -2,6 +2,7 @@ package host
 
 import (
 	"container/list"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -67,7 +68,7 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) er
 	}
 	cost := 0
 	for _, j := range jobs {
-		cost += len(j.body) + jobOverhead
+		cost += j.cost()
 	}
 	var caller *admission.Holder
 	if client := jobs[0].client; client != nil {
@@ -95,7 +96,7 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) er
 	}
 	for _, j := range jobs {
 		j.to, j.held = a, sh.Memory.Claim(caller)
-		j.held.Set(len(j.body) + jobOverhead)
+		j.held.Set(j.cost())
 		a.admitted.Add(int64(j.held.Bytes()))
 	}
 	a.mailbox = append(a.mailbox, jobs...)
@@ -164,6 +165,11 @@ func (sh *shard) close() {
 		if a.idleAt == nil {
 			for id := range a.postponed {
 				a.recall(id)
+			}
+			for id, links := range a.links {
+				for _, l := range slices.Clone(links) {
+					a.dropLink(id, l)
+				}
 			}
 			jobs, a.mailbox = append(jobs, a.mailbox...), nil
 		}

@@ -11,6 +11,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"strconv"
@@ -93,7 +94,7 @@ func (r *Router) spawn(f func()) bool {
 func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	send := &pb.Send{
 		Message: s.Message, Id: s.ID, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace,
-		Request: r.Env.Rand.Uint64(),
+		MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, Request: cmp.Or(s.Request, r.Env.Rand.Uint64()),
 	}
 	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
 	r.start(request, deadline, func(a *pb.Answer) {

@@ -109,6 +109,7 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	case *pb.Request_Send:
 		s := work.Send
 		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace, Caller: callerOf(request)}
+		send.MoreAfter, send.AfterRequests = s.MoreAfter, s.AfterRequests
 		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
 			done(answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err))
 		})

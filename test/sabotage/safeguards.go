@@ -545,8 +545,22 @@ var safeguards = []safeguard{
 	{
 		name: "wait for the predecessor",
 		file: "internal/host/screen.go",
-		find: `if j.after == "" {`, put: `if j.after == "" || BROKEN {`,
+		find: `if missing == "" || err != nil {`, put: `if missing == "" || err != nil || BROKEN {`,
 		test: "TestAfter", seed: 1,
+	},
+	{
+		name: "a batch's chain followed past a repeat",
+		file: "internal/host/links.go",
+		find: "case p.Request != receipt.Request:", put: "case p.Request != receipt.Request && !BROKEN:",
+		pkg: "test/misuse", test: "TestBatchKeepsItsChainAcrossRepeats",
+		unseen: "its chains have no old ids",
+	},
+	{
+		name: "a repeat leaves a link",
+		file: "internal/host/links.go",
+		find: "if missing == nil {", put: "if missing == nil || BROKEN {",
+		pkg: "test/misuse", test: "TestBugAfterRepeatedID",
+		unseen: "its chains have no old ids",
 	},
 	{
 		name: "a majority before calling it missing",

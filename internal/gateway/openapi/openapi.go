@@ -41,6 +41,10 @@ func Describe(types app.Registry) ([]byte, error) {
 		t := reflect.TypeOf(v)
 		d.define(t.Name(), schemaOf(t))
 	}
+	id := &jsonschema.Schema{Type: "string"}
+	d.Components["schemas"]["Batch"].(*jsonschema.Schema).Properties["sends"].Items.Properties["after"] = &jsonschema.Schema{
+		AnyOf: []*jsonschema.Schema{id, {Type: "array", Items: new(*id), MaxItems: new(api.MaxAfter)}},
+	}
 	for _, t := range types {
 		d.addActor(t)
 	}

@@ -408,6 +408,8 @@ type Send struct {
 	Request       uint64                 `protobuf:"fixed64,5,opt,name=request,proto3" json:"request,omitempty"`
 	Trace         string                 `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
 	AfterRefusal  bool                   `protobuf:"varint,7,opt,name=after_refusal,json=afterRefusal,proto3" json:"after_refusal,omitempty"`
+	MoreAfter     []string               `protobuf:"bytes,8,rep,name=more_after,json=moreAfter,proto3" json:"more_after,omitempty"`
+	AfterRequests []uint64               `protobuf:"fixed64,9,rep,packed,name=after_requests,json=afterRequests,proto3" json:"after_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,20 @@ func (x *Send) GetAfterRefusal() bool {
 		return x.AfterRefusal
 	}
 	return false
+}
+
+func (x *Send) GetMoreAfter() []string {
+	if x != nil {
+		return x.MoreAfter
+	}
+	return nil
+}
+
+func (x *Send) GetAfterRequests() []uint64 {
+	if x != nil {
+		return x.AfterRequests
+	}
+	return nil
 }
 
 type Delivery struct {
@@ -1269,7 +1285,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x05batch\x18\n" +
 	" \x01(\bR\x05batchB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\xaf\x01\n" +
+	"\x06_slice\"\xf5\x01\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1277,7 +1293,10 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x18\n" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x14\n" +
 	"\x05trace\x18\x06 \x01(\tR\x05trace\x12#\n" +
-	"\rafter_refusal\x18\a \x01(\bR\fafterRefusal\"m\n" +
+	"\rafter_refusal\x18\a \x01(\bR\fafterRefusal\x12\x1d\n" +
+	"\n" +
+	"more_after\x18\b \x03(\tR\tmoreAfter\x12%\n" +
+	"\x0eafter_requests\x18\t \x03(\x06R\rafterRequests\"m\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+)
+
+// chains is how a batch's sends come after each other.
+//
+// A send must wait for all that is ahead of it in its chain, since the one that it names may be a
+// repeat, whose id the host has had all along. To name all those in every send would cost the square
+// of the chain's length. So a send first names only its own predecessors, each with the number of
+// its request. If that very request took the predecessor's turn, then all ahead of it have had
+// theirs. If not, the host says so, and the send is handed on again with more names.
+//
+// A nil *chains is a request in which no send comes after another.
+type chains struct {
+	entries []chainEntry // beside the sends
+	bytes   int
+}
+
+type chainEntry struct {
+	id      string
+	after   []string
+	before  []int  // beside after: which entry has that id, or -1
+	next    []int  // the entries that have this one in before
+	request uint64 // unless no send needs it
+	tries   int    // how often it has been handed on again
+}
+
+// maxNamed is the most that one send may have to wait for: a whole batch, and what one send can name outside it.
+const maxNamed = api.MaxBatchSends + api.MaxAfter
+
+// chainsOf must be given the sends that will be rejected too, for their ids may be known all the same.
+func (g *Gateway) chainsOf(sends []*api.Send) *chains {
+	if !slices.ContainsFunc(sends, func(s *api.Send) bool { return s != nil && s.After != "" }) {
+		return nil
+	}
+	type name struct{ typ, key, id string }
+	c, nearest := &chains{entries: make([]chainEntry, len(sends))}, map[name]int{}
+	for i, s := range slices.Backward(sends) {
+		if s != nil && api.ValidID(s.ID) && checkAfter(s) == nil {
+			c.entries[i], nearest[name{s.Type, s.Key, s.ID}] = chainEntry{id: s.ID, after: s.AfterIDs()}, i
+		}
+	}
+	// An id that occurs twice means the last copy before the send, or failing that the first after it.
+	for i, s := range sends {
+		e := &c.entries[i]
+		for _, id := range e.after {
+			k, found := nearest[name{s.Type, s.Key, id}]
+			if !found {
+				k = -1
+			} else {
+				p := &c.entries[k]
+				if p.next = append(p.next, i); len(p.after) > 0 && p.request == 0 {
+					p.request = g.Env.Rand.Uint64() | 1
+				}
+			}
+			e.before, c.bytes = append(e.before, k), c.bytes+nameCost(id)
+		}
+		if e.id != "" {
+			nearest[name{s.Type, s.Key, e.id}] = i
+		}
+	}
+	return c
+}
+
+// nameCost is the memory that a predecessor's id takes, here and on its way to the host.
+func nameCost(id string) int { return 2*len(id) + 64 }
+
+func (c *chains) size() int {
+	if c == nil {
+		return 0
+	}
+	return c.bytes
+}
+
+// mark prepares the ith send for its first try.
+func (c *chains) mark(i int, s *api.Send) {
+	if c == nil {
+		return
+	}
+	s.Request = c.entries[i].request
+	for n, k := range c.entries[i].before {
+		if k >= 0 && c.entries[k].request != 0 {
+			if s.AfterRequests == nil {
+				s.AfterRequests = make([]uint64, len(c.entries[i].before))
+			}
+			s.AfterRequests[n] = c.entries[k].request
+		}
+	}
+}
+
+// widen returns a copy of the ith send that names what is ahead of its predecessors, and the memory that this takes.
+func (c *chains) widen(i int, s api.Send) (_ *api.Send, bytes int, _ *api.Error) {
+	c.entries[i].tries++
+	ahead := c.ahead(i)
+	if len(ahead) > maxNamed {
+		return nil, 0, api.Errorf(api.CodeTooLarge, "by way of the batch's other sends, this one comes after more than %d messages: split the batch", maxNamed)
+	}
+	s.After, s.MoreAfter, s.AfterRequests = ahead[0].ID, nil, nil
+	for n, p := range ahead {
+		if n > 0 {
+			s.MoreAfter = append(s.MoreAfter, p.ID)
+		}
+		s.AfterRequests, bytes = append(s.AfterRequests, p.Request), bytes+nameCost(p.ID)
+	}
+	return &s, bytes, nil
+}
+
+// ahead lists what the ith send comes after, nearest first. The first time, it stops at a send that
+// was itself handed on again, since the host found that one new. After that it names everything.
+func (c *chains) ahead(i int) (ahead []api.Predecessor) {
+	// An entry that comes after this send is not followed. In the chain A, B, C, A
+	// of which the batch has the last three, B comes after the first copy of A.
+	self, passed := &c.entries[i], c.behind(i)
+	named := map[api.Predecessor]bool{}
+	for queue := []int{i}; len(queue) > 0 && len(ahead) <= maxNamed; queue = queue[1:] {
+		at := &c.entries[queue[0]]
+		for n, k := range at.before {
+			p := api.Predecessor{ID: at.after[n]}
+			switch {
+			case k < 0 || passed[k]:
+			case self.tries == 1 && c.entries[k].tries > 0:
+				p.Request = c.entries[k].request
+			default:
+				passed[k], queue = true, append(queue, k)
+			}
+			if p.ID != self.id && !named[p] {
+				named[p], ahead = true, append(ahead, p)
+			}
+		}
+	}
+	return ahead
+}
+
+// behind marks the ith entry, and all that come after it.
+func (c *chains) behind(i int) []bool {
+	marked := make([]bool, len(c.entries))
+	marked[i] = true
+	for queue := []int{i}; len(queue) > 0; queue = queue[1:] {
+		for _, k := range c.entries[queue[0]].next {
+			if !marked[k] {
+				marked[k], queue = true, append(queue, k)
+			}
+		}
+	}
+	return marked
+}

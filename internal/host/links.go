@@ -1,0 +1,161 @@
+package host
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/api"
+)
+
+// Take the chain Z, A, B, each after the one before, in which A repeats an old id. The actor
+// has A's receipt from the start, so that says nothing of Z. Three things keep B behind Z:
+//
+//   - B may name Z as well.
+//   - If A and B are in one batch, the gateway names Z for it. See [api.Send.AfterRequests].
+//   - Otherwise A, if it gets here before B, leaves a link to Z, which B then follows.
+//
+// The third is all that a host can do by itself. A B that comes first is no different
+// from a message that follows the old A, and must be applied.
+
+// link says what a repeat was to come after, that had not had its turn. It lasts as long as the
+// repeat would have waited if it had been new: its sender may give those messages up.
+type link struct {
+	missing []string
+	until   time.Time
+	client  *client
+	held    admission.Claim
+	expiry  *time.Timer
+}
+
+// linkOverhead is roughly a link, its timer and its place in a map.
+const linkOverhead = 512
+
+var errPredecessorRepeated = api.Errorf(api.CodePredecessorRepeated, "what this message comes after is a repeat, and its own predecessors must be named")
+
+// firstMissing returns an id that a new message must still wait for, or "". It says whether that is from a link.
+func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
+	for ; len(j.after) > 0; j.after = j.after[1:] {
+		p := j.after[0]
+		switch receipt, err := a.journal.Receipt(p.ID); {
+		case receipt == nil:
+			return p.ID, false, err
+		case p.Request == 0:
+			j.linked = a.followLinks(j.linked, p.ID, j.id)
+		case p.Request != receipt.Request:
+			return "", false, errPredecessorRepeated
+		}
+	}
+	for ; len(j.linked) > 0; j.linked = j.linked[1:] {
+		if receipt, err := a.journal.Receipt(j.linked[0]); receipt == nil {
+			return j.linked[0], true, err
+		}
+	}
+	return "", false, nil
+}
+
+// followLinks adds what the repeats of id were to come after, except for self.
+func (a *activation) followLinks(ids []string, id, self string) []string {
+	a.shard.mu.Lock()
+	defer a.shard.mu.Unlock()
+	for _, l := range a.links[id] {
+		for _, missing := range l.missing {
+			if missing != self && len(ids) < api.MaxAfter && !slices.Contains(ids, missing) {
+				ids = append(ids, missing)
+			}
+		}
+	}
+	return ids
+}
+
+// leaveLink is for a repeat, which gets its answer whatever it comes after.
+func (a *activation) leaveLink(j *job) error {
+	var named, missing []string
+	for _, p := range j.after {
+		named = a.followLinks(append(named, p.ID), p.ID, j.id)
+	}
+	bytes := linkOverhead
+	for _, id := range named {
+		if receipt, err := a.journal.Receipt(id); err != nil {
+			return err
+		} else if receipt == nil {
+			missing, bytes = append(missing, id), bytes+idCost(id)
+		}
+	}
+	if missing == nil {
+		return nil
+	}
+
+	sh, id := a.shard, j.id
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	same := slices.IndexFunc(a.links[id], func(l *link) bool { return slices.Equal(l.missing, missing) })
+	if same >= 0 && !a.links[id][same].until.Before(j.deadline) {
+		return nil
+	} else if err := a.roomToWait(j); err != nil {
+		return err
+	} else if same >= 0 {
+		a.dropLink(id, a.links[id][same])
+	} else if len(a.links[id]) >= api.MaxAfter {
+		return sh.shed()
+	}
+	if a.links == nil {
+		a.links = map[string][]*link{}
+	}
+	l := &link{missing: missing, until: j.deadline, client: j.client, held: sh.Memory.Claim(&j.client.working)}
+	l.held.Set(bytes)
+	l.client.postponed.Add(int64(bytes))
+	l.expiry = time.AfterFunc(time.Until(l.until), func() {
+		sh.mu.Lock()
+		defer sh.mu.Unlock()
+		a.dropLink(id, l)
+		a.review()
+	})
+	a.links[id] = append(a.links[id], l)
+	a.nPostponed++ // which keeps the activation
+	return nil
+}
+
+// The rest is for callers that hold the lock.
+
+func (a *activation) dropLink(id string, l *link) {
+	if !remove(a.links, id, l) {
+		return
+	}
+	l.expiry.Stop()
+	l.client.postponed.Add(-int64(l.held.Bytes()))
+	l.held.Release()
+	a.endWait()
+}
+
+// breakCycle frees a job that a link has made to wait for its own successor, now that w closes the
+// circle. In the chain A, B, C, A, the repeat's link is to C, but B comes after the first copy.
+func (a *activation) breakCycle(w *wait) {
+	if len(a.links) == 0 {
+		return
+	}
+	seen := map[string]bool{}
+	var search func(at, linked *wait) *wait
+	search = func(at, linked *wait) *wait {
+		if at.linked {
+			linked = at
+		}
+		if at.job.id == w.id {
+			return linked
+		} else if seen[at.job.id] {
+			return nil
+		}
+		seen[at.job.id] = true
+		for _, next := range a.postponed[at.job.id] {
+			if found := search(next, linked); found != nil {
+				return found
+			}
+		}
+		return nil
+	}
+	if found := search(w, nil); found != nil {
+		a.stopWaiting(found)
+		found.job.linked = found.job.linked[1:]
+		a.mailbox = append(a.mailbox, found.job)
+	}
+}
