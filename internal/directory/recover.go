@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -76,7 +77,12 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 	}
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
 	found := &findings{survivors: make(map[ident.Node][]placement.Holding)}
-	for i, o := range d.callAll(ctx, nodes, &pb.Request{Kind: &pb.Request_Survey{Survey: true}}) {
+	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}}
+	for i, o := range d.callAll(ctx, nodes, request) {
+		if _, answered := errors.AsType[*api.Error](o.err); o.err != nil && !answered && !errors.Is(o.err, context.DeadlineExceeded) {
+			// The connection may have been to the node before its reboot, and idle since.
+			o.answer, o.err = d.call(ctx, nodes[i], request)
+		}
 		if o.err == nil && o.answer.Version > versionOf(d.Table()) {
 			o.err = d.pull(ctx, nodes[i])
 		}
