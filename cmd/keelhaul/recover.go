@@ -127,8 +127,9 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 In %s, turns that only the lost disks had are gone, even if they were
 acknowledged. Their ids are forgotten, so a retry applies them again. What they sent
 to other actors stays applied there, and what other actors sent them is not sent again.
-A lost turn that is taken again, for a retry or because its timer fires again, sends
-its messages a SECOND time. Mail between actors of other shards is not touched.
+A lost turn that is taken again, for a retry or because its timer fires again, sends its
+messages again. One is applied a SECOND time if it is a question, if it now says something
+else, or if its receiver had since had 8 more from that sender. Other mail is not touched.
 `, count(len(plan.Shards), "shard"))
 		if slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Unconfirmed > 0 }) {
 			fmt.Fprintln(w, "Entries that may never have been committed are kept, since they may have been acknowledged.\n"+

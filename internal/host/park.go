@@ -175,7 +175,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	}
 	skipped := j.record(a.shard.timeOf(j))
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
-	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Number: j.number, Parked: true})
+	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Number: j.number, MailCause: j.cause, Parked: true})
 }
 
 func errNotParked(a ident.Actor, id string) error {

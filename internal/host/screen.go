@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // screen decides whether a job is owed a turn. If it is not, and there is no
@@ -81,8 +82,19 @@ func (a *activation) screenMail(j *job) (owed bool, err error) {
 		a.answerWhenSaved(j, api.Ack{}, nil)
 	case j.result != nil:
 		return a.screenAnswer(j)
+	default:
+		return a.screenResent(j)
 	}
-	return standing == journal.Next, nil
+	return false, nil
+}
+
+// screenResent drops the mail of a turn that a forced recovery has made its sender take twice.
+func (a *activation) screenResent(j *job) (owed bool, err error) {
+	resent, err := a.journal.Resent(j.number, j.cause, &pb.Record{From: j.from, Message: j.message, Body: j.body, Exchange: j.exchange})
+	if err != nil || !resent {
+		return err == nil, err
+	}
+	return false, a.aside(j, journal.Drop(j.from, j.number, false), func() { a.shard.answer(j, api.Ack{}, nil) })
 }
 
 var (

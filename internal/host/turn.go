@@ -66,7 +66,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	t := &journal.Turn{
 		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
-		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, Parked: j.parked != nil,
+		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, Parked: j.parked != nil,
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason

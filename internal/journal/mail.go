@@ -69,9 +69,14 @@ func (d *Draft) send(t *Turn) error {
 	return nil
 }
 
-// receive counts a piece of mail as consumed.
-func (d *Draft) receive(from string, number uint64, parked bool) (err error) {
-	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch}
+// receive counts a piece of mail as consumed. Its [mailDigest] may be nil.
+func (d *Draft) receive(from string, number uint64, parked bool, digest []byte) (err error) {
+	var old pb.Count
+	if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
+		return err
+	}
+	recent, before := remembered(&old, number)
+	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch, Recent: lastDigests(recent, digest), BeforeRecovery: before}
 	if parked {
 		// It may have been parked before a recovery, so it must not use up the one gap.
 		count.Epoch = 0

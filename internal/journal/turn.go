@@ -27,8 +27,9 @@ type Turn struct {
 	Request     uint64
 	KeepID      bool
 	// For mail.
-	Number uint64
-	Parked bool // this is the copy that was set aside
+	Number    uint64
+	MailCause app.Cause // as it came
+	Parked    bool      // this is the copy that was set aside
 
 	// Prepare sets these, for the host to release after the commit.
 	Position ident.Position
@@ -70,7 +71,7 @@ func (d *Draft) consume(t *Turn) error {
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
-		if err := d.receive(r.From, t.Number, t.Parked); err != nil {
+		if err := d.receive(r.From, t.Number, t.Parked, mailDigest(t.MailCause, r)); err != nil {
 			return err
 		}
 		if r.Exchange != "" && r.Result == nil {

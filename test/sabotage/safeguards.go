@@ -836,6 +836,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "mail that a recovered sender repeats is dropped",
+		file: "internal/journal/resent.go",
+		find: "if number < epochNumbers {", put: "if BROKEN || number < epochNumbers {",
+		pkg: "test/memcluster", test: "TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "no lease for a retired node",
 		file: "internal/membership/lease.go",
 		find: "retired && b.Clock != 0", put: "!BROKEN && retired && b.Clock != 0",

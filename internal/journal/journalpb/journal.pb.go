@@ -1308,13 +1308,16 @@ func (x *Receipt) GetFingerprintRest() uint64 {
 
 // Count is the number of the last message from one actor to another.
 type Count struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`   // the shard's forced recoveries when this was written
-	Parked        bool                   `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"` // the next is
-	Topic         uint32                 `protobuf:"fixed32,4,opt,name=topic,proto3" json:"topic,omitempty"`  // at the sender: what the mail is filed under in the outbox
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Last   uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Epoch  uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`   // the shard's forced recoveries when this was written
+	Parked bool                   `protobuf:"varint,3,opt,name=parked,proto3" json:"parked,omitempty"` // the next is
+	Topic  uint32                 `protobuf:"fixed32,4,opt,name=topic,proto3" json:"topic,omitempty"`  // at the sender: what the mail is filed under in the outbox
+	// At the receiver: the digests of the last mail, oldest first, since the sender's last forced recovery and before it.
+	Recent         []byte `protobuf:"bytes,5,opt,name=recent,proto3" json:"recent,omitempty"`
+	BeforeRecovery []byte `protobuf:"bytes,6,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Count) Reset() {
@@ -1373,6 +1376,20 @@ func (x *Count) GetTopic() uint32 {
 		return x.Topic
 	}
 	return 0
+}
+
+func (x *Count) GetRecent() []byte {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *Count) GetBeforeRecovery() []byte {
+	if x != nil {
+		return x.BeforeRecovery
+	}
+	return nil
 }
 
 // Mail is a message from one actor to another.
@@ -1819,12 +1836,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
-	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\"_\n" +
+	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\"\xa0\x01\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06parked\x18\x03 \x01(\bR\x06parked\x12\x14\n" +
-	"\x05topic\x18\x04 \x01(\aR\x05topic\"\xac\x01\n" +
+	"\x05topic\x18\x04 \x01(\aR\x05topic\x12\x16\n" +
+	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
+	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\"\xac\x01\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +

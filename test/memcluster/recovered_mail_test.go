@@ -1,0 +1,136 @@
+package memcluster_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+// feeLoss is a cluster in which one end of a shipment's mail to an account is about to lose its last turns.
+type feeLoss struct {
+	*memcluster.Cluster
+	t                 *testing.T
+	shipment, account string
+	laggard           *memcluster.Node
+	lost              []*memcluster.Node
+	through           *memcluster.Node // is none of those
+	shard             api.Placement    // the one that will be recovered
+}
+
+// withFeeLoss cuts off one replica of the actor of that type. The other actor can do without the two that are left.
+func withFeeLoss(t *testing.T, losing string, test func(*feeLoss)) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(7, `"shards": 7`)
+		place := func(actor string) (p api.Placement) {
+			_, body := c.Nodes[0].Get("/v1/actors/" + actor + "/placement")
+			c.Must(json.Unmarshal([]byte(body), &p))
+			return p
+		}
+		f := &feeLoss{Cluster: c, t: t, shard: place(losing + "/0")}
+		for _, n := range c.Nodes {
+			switch slices.Index(f.shard.Replicas, n.Config.Name) {
+			case -1:
+				f.through = n
+			case 2:
+				f.laggard = n
+			default:
+				f.lost = append(f.lost, n)
+			}
+		}
+		other, key := map[string]string{"shipment": "account", "account": "shipment"}[losing], 0
+		shared := func(name string) bool { return !slices.Contains(f.shard.Replicas, name) }
+		for ; len(slices.DeleteFunc(place(fmt.Sprint(other, "/", key)).Replicas, shared)) > 1; key++ {
+			if key > 1000 {
+				t.Fatal("the story failed: no shard is far enough away")
+			}
+		}
+		if f.shipment, f.account = "0", fmt.Sprint(key); losing == "account" {
+			f.shipment, f.account = f.account, f.shipment
+		}
+		f.fee("before")
+		time.Sleep(time.Second)
+		f.laggard.PowerOff()
+		test(f)
+	})
+}
+
+func (f *feeLoss) fee(id string) {
+	f.t.Helper()
+	for range 60 {
+		body := fmt.Sprintf(`{"account": %q, "cents": 1}`, f.account)
+		if status, _ := lastCopyAsk(f.Cluster, f.through, "POST", "/v1/actors/shipment/"+f.shipment+"/customs_fee", id, body); status == http.StatusOK {
+			return
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	f.t.Fatalf("the story failed: %s was never acknowledged", id)
+}
+
+// recover loses the two replicas that are up to date, and restarts their shard from the third.
+func (f *feeLoss) recover() {
+	time.Sleep(10 * time.Second)
+	for _, n := range f.lost {
+		n.PowerOff()
+	}
+	f.laggard.Config.Join = []string{f.through.Config.Listen}
+	f.laggard.Start()
+	time.Sleep(10 * time.Second)
+	lastCopyAsk(f.Cluster, f.laggard, "POST", "/v1/cluster/vouch", "", "{}")
+	time.Sleep(5 * time.Second)
+	plan, err := lastCopyRecover(f.Cluster, f.through)
+	f.Must(err)
+	if !slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Shard == f.shard.Shard && s.Start < s.End }) {
+		f.t.Fatalf("the plan does not name shard %d: %+v", f.shard.Shard, plan)
+	}
+	time.Sleep(10 * time.Second)
+}
+
+// books gives the shipment's fees and the account's charges, once the mail has had time.
+func (f *feeLoss) books() (fees, charges int64) {
+	time.Sleep(20 * time.Second)
+	var shipment struct{ State freight.Shipment }
+	var account struct{ State freight.Account }
+	_, body := f.through.Get("/v1/actors/shipment/" + f.shipment)
+	f.Must(json.Unmarshal([]byte(body), &shipment))
+	_, body = f.through.Get("/v1/actors/account/" + f.account)
+	f.Must(json.Unmarshal([]byte(body), &account))
+	return shipment.State.FeesCents, account.State.ChargedCents
+}
+
+// The shipment forgets two fees that the account has been charged, and its client sends them again.
+func TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce(t *testing.T) {
+	withFeeLoss(t, "shipment", func(f *feeLoss) {
+		f.fee("first")
+		f.fee("second")
+		f.recover()
+		if fees, charges := f.books(); fees != 1 || charges != 3 {
+			t.Fatalf("the story failed: %d fees and %d charges", fees, charges)
+		}
+		for _, id := range []string{"first", "second", "new"} {
+			f.fee(id)
+		}
+		if fees, charges := f.books(); fees != 4 || charges != 4 {
+			t.Errorf("%d fees were charged %d times", fees, charges)
+		}
+	})
+}
+
+// The account forgets a charge that is on no other disk. That is all that it loses.
+func TestRecoveredReceiverLosesOnlyTheMailOfItsLostTurns(t *testing.T) {
+	withFeeLoss(t, "account", func(f *feeLoss) {
+		f.fee("lost")
+		f.recover()
+		f.fee("after")
+		if fees, charges := f.books(); fees != 3 || charges != 2 {
+			t.Errorf("%d fees were charged %d times", fees, charges)
+		}
+	})
+}
