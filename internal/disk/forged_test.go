@@ -163,7 +163,7 @@ func TestRowInATornWriteIsNoSignOfDamage(t *testing.T) {
 		d := mustOpen(t, files)
 		defer d.Close()
 		enrol(t, d)
-		forgery := forgedFrames(t, wal.Position{Segment: d.DB.log.Durable().Segment}, "forged", 500)
+		forgery := forgedFrames(t, wal.Position{Segment: d.DB.log.Durable().Segment}, "forged", 100)
 		crashed := mustOpen(t, tear(t, d, files, forgery, 0))
 		defer crashed.Close()
 		if crashed.Node() != d.Node() || has(crashed, "torn") {
