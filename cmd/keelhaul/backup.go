@@ -69,6 +69,7 @@ func (c *cli) restoreCommand() *cobra.Command {
 		Long: `Restore takes the place of init. It verifies the backup, founds a cluster on N
 nodes with empty data folders, and fills it. The cluster may be of any size. It
 does no work until it is full, so if restore is interrupted, run it again.
+Once it has finished, another run changes nothing, and fails.
 
 Stop the old cluster first: both would fire the same timers and make the same calls.
 

@@ -66,13 +66,14 @@ type Target struct {
 
 // Restore verifies a backup, founds a cluster, fills it, and only then lets it
 // work. If it is interrupted the cluster stays closed, and Restore may be run again.
+// Once the cluster has opened, Restore fails: it cannot take back what that has done since.
 func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, error) {
 	m, err := Verify(ctx, store, o)
 	if err != nil {
 		return nil, err
 	}
-	if restoring, err := t.found(ctx, m); err != nil || !restoring {
-		return m, err
+	if err := t.found(ctx, m); err != nil {
+		return nil, err
 	}
 	if err := retry(ctx, func() error { return t.learnRoutes(ctx) }); err != nil {
 		return nil, err
@@ -96,8 +97,8 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	})
 }
 
-// found founds the cluster unless an earlier run has, and reports whether it still waits for rows.
-func (t Target) found(ctx context.Context, m *Manifest) (restoring bool, err error) {
+// found founds the cluster unless an earlier run has, and fails unless it still waits for rows.
+func (t Target) found(ctx context.Context, m *Manifest) error {
 	highest := t.TokensAbove
 	for _, s := range m.Shards {
 		highest = max(highest, s.Token)
@@ -113,16 +114,19 @@ func (t Target) found(ctx context.Context, m *Manifest) (restoring bool, err err
 		Recoveries: uint32(min(highest/api.TokensPerRecovery, api.MaxRecoveries)) + recoveriesSince + 1,
 	}
 	if err := t.Found(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
-		return false, err
+		return err
 	}
 	var view api.Cluster
 	if err := retry(ctx, func() error { return t.anyNode(ctx, http.MethodGet, "/v1/cluster", nil, &view) }); err != nil {
-		return false, err
+		return err
 	}
 	if view.Backup != m.ID {
-		return false, api.Errorf(api.CodeConflict, "the nodes belong to a cluster that did not begin as this backup; restore into nodes with empty data folders")
+		return api.Errorf(api.CodeConflict, "the nodes belong to a cluster that did not begin as this backup; restore into nodes with empty data folders")
 	}
-	return view.Restoring, nil
+	if !view.Restoring {
+		return api.Errorf(api.CodeConflict, "nothing was restored: an earlier restore of this backup has finished here, and the cluster keeps all that it has done since; to go back to the backup, restore into nodes with empty data folders")
+	}
+	return nil
 }
 
 // loader gives rows to the new cluster's shards.
