@@ -107,12 +107,12 @@ func (f *finder) wait(rt *route, c *call, notAt ident.Node) {
 }
 
 // forget is wait for a call that has no time left. It begins the search, for the next.
+//
+// It does not doubt what the peer has said. One that was merely slow has no news, and would hold
+// its probe while the shard's calls waited. The word of one that is dead ends when that probe fails.
 func (f *finder) forget(rt *route, c *call, notAt ident.Node) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if p := f.peers[notAt]; p != nil {
-		p.doubt(c)
-	}
 	if rt.to.CompareAndSwap(uint64(notAt), 0) && rt.search == nil && f.router.ctx.Err() == nil {
 		f.begin(rt)
 		rt.search.slice = c.slice
