@@ -103,6 +103,11 @@ func TestOnlyTheListedFailureIsExpected(t *testing.T) {
 			t.Errorf("exit %d with %q: %s, want %s", run.exit, run.output, got, run.want)
 		}
 	}
+	for _, output := range []string{"    print('lost 3 turns'\nSyntaxError: '(' was never closed", "# example\n./main.go:7:2: undefined: x\nTraceback (most recent call last):"} {
+		if got := lucky.judge(1, output); got != unbuilt {
+			t.Errorf("a script that printed %q: %s", output, got)
+		}
+	}
 	if sure.expects(unbuilt) || lucky.expects(unbuilt) {
 		t.Error("a test that does not build is expected")
 	}

@@ -51,11 +51,16 @@ const (
 	unbuilt   outcome = "does not build"
 )
 
+// unsound is how a script ends that is itself wrong, or whose program does not compile. No luck explains that.
+var unsound = regexp.MustCompile(`(?m)^(Syntax|Indentation|Import|ModuleNotFound|Name)Error: |^\S+\.go:\d+:\d+: |: Syntax error: |^python3: can't open file`)
+
 // judge goes by the exit code and the output. A test that panics or times out exits 2.
 func (b bug) judge(exit int, output string) outcome {
 	switch {
 	case exit == 0:
 		return passed
+	case !b.isGo() && unsound.MatchString(output):
+		return unbuilt
 	case exit == 1 && b.sign.MatchString(output) && !strings.Contains(output, "Traceback (most recent call last)"):
 		return shown
 	}
