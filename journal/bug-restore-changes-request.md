@@ -12,3 +12,6 @@ If it did, it is 300. With the request left out of the key, the provider would t
 that no comparison of keys reveals. Only the provider knows, so only an application that asks it, or an operator who compares the books, can tell.
 
 **To avoid it,** send again in the first order, and let each message's mail arrive before the next; or hold back the messages that make calls until the books have been compared.
+
+**Attacked.** An independent reviewer looked for a fix in the runtime, and agrees that there is none while a service can only be asked to act. An application has one more way: to make a call for each debt,
+and give the provider a key that names the debt in place of the runtime's. Parcelwise cannot, since its `settle` is specified as one request for the whole sum.

@@ -7,7 +7,7 @@
 
 **The cause.** A call's key was [drawn at random](60-calls-to-the-outside.md) by its turn. A turn that was lost and taken again drew another.
 
-**The fix.** A turn now has a *cause* of 16 bytes (`internal/app/cause.go`). A client's message has the hash of its id, its actor and the cluster's *lineage*. Mail and timers are saved with a
+**The fix.** A turn now has a *cause* of 16 bytes (`internal/app/cause.go`). A client's message has the hash of its id, its body, its actor and the cluster's *lineage*. Mail and timers are saved with a
 hash of the cause of the turn that wrote them. A call's key is the hash of its turn's cause, the service, the request, and how many equal calls the turn made before it.
 
 - The lineage is the id of the cluster that a chain of restores began with. So an unrelated cluster that gets the same message makes other keys.
@@ -20,3 +20,6 @@ hash of the cause of the turn that wrote them. A call's key is the hash of its t
 
 **Cost.** 18 bytes for each piece of mail and each timer while it waits, a SHA-256 for each of them and for their turn, and one more look-up for each call. The time is not measured by itself.
 Mail, timers, parked messages, the table's settings and a backup's manifest each have a new field.
+
+**Attacked.** An independent reviewer tried repeating timers, other orders of sending, reused ids and mail that comes twice, and [all four went wrong](bug-call-keys-drift.md); they are fixed.
+Parking, expiring ids, ended actors and the limit on a turn's size were read, and nothing was found. No real forced recovery was run.

@@ -1,9 +1,11 @@
 package app
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 )
 
 // Cause says why a turn is taken, in a way that comes out the same when a restore or a
@@ -41,6 +43,17 @@ func (c Cause) Key() string { return uuid(binary.BigEndian.Uint64(c), binary.Big
 type Effects struct {
 	Of   Cause
 	seen map[[causeBytes]byte]uint64
+}
+
+// ByBody lists the indexes of n effects in the order of their bodies. Given to [Effects.Next] in that order,
+// they get the same causes although the handler made them in another, as one that ranges over a map does.
+func ByBody(n int, body func(int) []byte) []int {
+	order := make([]int, n)
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return bytes.Compare(body(a), body(b)) })
+	return order
 }
 
 // Next is the cause of the next effect with those labels.

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // An exchange is a question to another actor, or a call to a service. It ends in
@@ -23,6 +26,17 @@ func NewExchange(r *rand.Rand) string { return uuid(r.Uint64(), r.Uint64()) }
 
 func uuid(hi, lo uint64) string {
 	return fmt.Sprintf("%08x-%04x-4%03x-%04x-%012x", hi>>32, hi>>16&0xffff, hi&0xfff, lo>>50|0x8000, lo&(1<<48-1))
+}
+
+// Again is the id of an exchange that is begun at a position, while another with the same key is open.
+func Again(key string, at ident.Position) string {
+	return key + "~" + strconv.FormatUint(uint64(at), 36)
+}
+
+// KeyOf is what a service is given for an exchange.
+func KeyOf(exchange string) string {
+	key, _, _ := strings.Cut(exchange, "~")
+	return key
 }
 
 // sequelMark is not UTF-8, so no handler can set or cancel a sequel's timer.

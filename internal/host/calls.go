@@ -132,7 +132,7 @@ func awaits(call *pb.Timer, dueMs int64) bool {
 
 // try makes an attempt at the call that a timer holds. The caller has one of the service's slots.
 func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer, crashed bool) *attempt {
-	ctx, found, key := sh.session.Context(), &attempt{dueMs: call.DueMs}, app.ExchangeOf(timer)
+	ctx, found, key := sh.session.Context(), &attempt{dueMs: call.DueMs}, app.KeyOf(app.ExchangeOf(timer))
 	endSpan := sh.traceAttempt(actor, call)
 	if s.Service == nil {
 		found.err = fmt.Errorf("this program does not provide the service %q: add it to the node's Services", call.Service)

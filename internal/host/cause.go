@@ -12,7 +12,9 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 	case len(j.cause) > 0:
 		return j.cause
 	case j.id != "" && !handler.ForgetID: // an id that expires may be applied again, and that is another turn
-		return app.Cause(nil).Then(uint64(a.shard.Lineage()), a.actor.Type, a.actor.Key, j.id)
+		// A restore that loses an id frees it for another message.
+		sum := j.fingerprint()
+		return app.Cause(nil).Then(uint64(a.shard.Lineage()), a.actor.Type, a.actor.Key, j.id).Then(sum[0]).Then(sum[1])
 	}
 	return app.RandomCause(a.shard.Env.Rand)
 }

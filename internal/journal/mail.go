@@ -37,8 +37,8 @@ type Sent struct {
 func (d *Draft) send(t *Turn) error {
 	counts := map[ident.Actor]*pb.Count{}
 	from, _ := ident.ParseActor(d.actor.address)
-	effects := app.Effects{Of: t.Cause}
-	for _, m := range t.Output.Sends {
+	causes := mailCauses(t)
+	for i, m := range t.Output.Sends {
 		to := m.To.String()
 		count := counts[m.To]
 		if count == nil {
@@ -53,10 +53,7 @@ func (d *Draft) send(t *Turn) error {
 		}
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
-		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending)}
-		if t.Cause != nil && m.Ending == 0 { // an answer's turn has the cause of its sequel
-			mail.Cause = effects.Next("mail", to, m.Message)
-		}
+		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i]}
 		t.Mail = append(t.Mail, Sent{route, mail})
 		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
 	}
@@ -67,6 +64,18 @@ func (d *Draft) send(t *Turn) error {
 		}
 	}
 	return nil
+}
+
+// mailCauses has an entry for each of the turn's messages. The bodies only set the order, since they may hold the time.
+func mailCauses(t *Turn) []app.Cause {
+	sends, effects := t.Output.Sends, app.Effects{Of: t.Cause}
+	causes := make([]app.Cause, len(sends))
+	for _, i := range app.ByBody(len(sends), func(i int) []byte { return sends[i].Body }) {
+		if m := &sends[i]; t.Cause != nil && m.Ending == 0 { // an answer's turn has the cause of its sequel
+			causes[i] = effects.Next("mail", m.To.String(), m.Message)
+		}
+	}
+	return causes
 }
 
 // receive counts a piece of mail as consumed. Its [mailDigest] may be nil.

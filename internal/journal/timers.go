@@ -70,20 +70,17 @@ func (d *Draft) putTimer(name string, timer *pb.Timer) {
 }
 
 func (d *Draft) setTimers(t *Turn) error {
-	effects := app.Effects{Of: t.Cause}
-	for i := range t.Output.Timers {
+	causes := timerCauses(t)
+	for i, cause := range causes {
 		timer := &t.Output.Timers[i]
-		var cause app.Cause
-		if t.Cause != nil && timer.Message != "" {
-			cause = causeOf(timer, &effects)
-		}
 		if cause != nil && timer.Call != nil {
-			// After a forced recovery the same mail may come twice. Its second call must not replace the first's sequel.
-			name := app.SequelTimer(cause.Key())
-			if pending, err := d.actor.Timer(name); err != nil {
+			// After a forced recovery the same mail may come twice. Its second call has
+			// the first's key, but must not replace the first's sequel.
+			timer.Name = app.SequelTimer(cause.Key())
+			if pending, err := d.actor.Timer(timer.Name); err != nil {
 				return err
-			} else if pending == nil {
-				timer.Name = name
+			} else if pending != nil {
+				timer.Name = app.SequelTimer(app.Again(cause.Key(), t.Position))
 			}
 		}
 		if _, err := d.cancelTimer(timer.Name); err != nil {
@@ -106,6 +103,18 @@ func (d *Draft) setTimers(t *Turn) error {
 	return nil
 }
 
+// timerCauses has an entry for each of the turn's timers.
+func timerCauses(t *Turn) []app.Cause {
+	timers, effects := t.Output.Timers, app.Effects{Of: t.Cause}
+	causes := make([]app.Cause, len(timers))
+	for _, i := range app.ByBody(len(timers), func(i int) []byte { return timers[i].Body }) {
+		if t.Cause != nil && timers[i].Message != "" {
+			causes[i] = causeOf(&timers[i], &effects)
+		}
+	}
+	return causes
+}
+
 // causeOf leaves out whatever may differ when a turn is taken again, such as a due time that is
 // counted from now. But calls that ask for different things must never share a key, and nor must two beats.
 func causeOf(timer *app.Timer, effects *app.Effects) app.Cause {
@@ -115,7 +124,7 @@ func causeOf(timer *app.Timer, effects *app.Effects) app.Cause {
 	case app.ExchangeOf(timer.Name) != "":
 		return effects.Next("sequel", timer.Message)
 	case timer.Every > 0:
-		return effects.Next("beat", timer.Name).Then(uint64(timer.DueMs))
+		return effects.Next("beat", timer.Name).Then(timer.Beats)
 	}
 	return effects.Next("timer", timer.Name)
 }

@@ -531,7 +531,7 @@ var safeguards = []safeguard{
 	{
 		name: "a call's key follows its cause",
 		file: "internal/journal/timers.go",
-		find: "} else if pending == nil {", put: "} else if pending == nil && !BROKEN {",
+		find: "if cause != nil && timer.Call != nil {", put: "if cause != nil && timer.Call != nil && !BROKEN {",
 		pkg: "test/memcluster", test: "TestACallsKeyFollowsItsCause",
 		unseen: "it restores no backup",
 	},
@@ -944,8 +944,8 @@ var safeguards = []safeguard{
 	{
 		name: "a call's stable key",
 		file: "internal/host/calls.go",
-		find: "app.ExchangeOf(timer)",
-		put:  "app.ExchangeOf(timer); if BROKEN && call.Attempts > 0 { key = app.NewExchange(sh.Env.Rand) }",
+		find: "app.KeyOf(app.ExchangeOf(timer))",
+		put:  "app.KeyOf(app.ExchangeOf(timer)); if BROKEN && call.Attempts > 0 { key = app.NewExchange(sh.Env.Rand) }",
 		test: "TestCallKeepsItsKeyThroughFailuresAndHosts", seed: 1,
 	},
 	{

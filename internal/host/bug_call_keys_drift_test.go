@@ -1,0 +1,39 @@
+package host_test
+
+import (
+	"context"
+	"encoding/json"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/host"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// After a forced recovery of its sender, mail may come again under a new number. Its call must have
+// the old key even while the first is still open, and each must have its sequel.
+func TestBugMailThatComesAgainKeepsItsKey(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		var bank outside
+		w.providers = []actor.Provider{bank.provide("bank", actor.Limits{}, func(context.Context, int) error {
+			time.Sleep(time.Second)
+			return nil
+		})}
+		w.moveTo(w.Nodes[1])
+		body, err := json.Marshal(note{Line: "pay", Errand: &errand{Call: "bank", Request: "it"}})
+		w.Must(err)
+		d := &host.Delivery{Route: journal.Route{From: ident.Actor{Type: "diary", Key: "a"}, To: ident.Actor{Type: "diary", Key: "b"}}}
+		for number := range uint64(3) {
+			d.Mail = append(d.Mail, &pb.Mail{Number: number + 1, Message: "note", Body: body, Cause: []byte("sixteen bytes...")})
+		}
+		w.host.Load().Receive(d, func(host.Receipt, error) {})
+		time.Sleep(10 * time.Second)
+		w.wantLines("b", "pay", "pay", "pay", "did it", "did it", "did it")
+		if _, keys, _ := bank.seen(); keys != 1 {
+			t.Errorf("the bank was given %d keys", keys)
+		}
+	})
+}
