@@ -171,12 +171,13 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(memory/compactionMemory), 4))
 	memTable := max(1<<20, min(memory/(2*memTables), 256<<20))
 	o := &pebble.Options{
-		FS:                 d.guard,
-		FormatMajorVersion: storeFormat,
-		MaxOpenFiles:       d.env.Files.Store(),
-		Merger:             keepGreatest,
-		DisableWAL:         true,
-		Logger:             storeLogger{d},
+		FS:                  d.guard,
+		FormatMajorVersion:  storeFormat,
+		MaxOpenFiles:        d.env.Files.Store(),
+		MaxManifestFileSize: manifestBytes,
+		Merger:              keepGreatest,
+		DisableWAL:          true,
+		Logger:              storeLogger{d},
 		// Write buffers are charged to the cache, and start small.
 		Cache:                       d.cache,
 		MemTableSize:                uint64(memTable),

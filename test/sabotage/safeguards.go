@@ -1434,6 +1434,13 @@ var safeguards = []safeguard{
 		unseen: "its disks do not damage what is synced",
 	},
 	{
+		name: "the manifest is read from its copy",
+		file: "internal/disk/manifest.go",
+		find: "manifest := soundPieces(pieces)", put: "if BROKEN { pieces = nil }\nmanifest := soundPieces(pieces)",
+		test:   "TestDamageToOneManifestFileCostsNothing",
+		unseen: "a disk that it damages is rebuilt from its peers",
+	},
+	{
 		name: "checkpoint: replay reaches as far",
 		file: "internal/disk/recover.go",
 		find: "if err == nil && !reached {", put: "if err == nil && !reached && !BROKEN {",

@@ -1,0 +1,18 @@
+# Damage to the manifest forfeited a store whose tables were sound
+
+`manifest_forfeits_disk`
+
+**How it showed.** With Pebble's manifest flipped, blank or gone, the disk was condemned and nothing could be salvaged. A power cut
+could do that too, since each addition to the manifest rewrites the sector of the last.
+
+**Cause.** One file says which tables make up the store, and there was one of it.
+
+**Fix.** The manifest has a copy, of pieces with a SHA-256 each. An addition is fsynced there first. A reader takes the copy as far as
+it is sound, and the rest from the manifest, so damage to either alone costs nothing. Each start writes both anew. See `internal/disk/manifest.go`.
+
+**Test.** `TestDamageToOneManifestFileCostsNothing`.
+
+**Cost.** One more fsync for each flush, compaction and ingestion, and none for a commit. A manifest is renewed from 4 MiB on instead of
+128, since both files are read whole. Speed was not measured. A store of 4401034 gets its copy at its first start.
+
+**What is left.** Damage to both files, or the loss of the empty `marker.manifest` file whose name says which manifest counts, still makes the store unreadable.
