@@ -17,4 +17,4 @@ acknowledged payments, and said nothing.
 **Cost.** One empty file and one fsync of the folder at each stop. The size takes unused bits of the header.
 
 **What is left.** After a crash, sectors at the end of the log that read as blank look exactly like a write that never happened,
-and so does a cut inside a segment's first frame. Only peers or the page can show those. Logs that 4401034 wrote have neither proof.
+and so does a cut inside a segment's first frame. Only peers or [the page](bug-most-disks-old.md) can show those. Logs that 4401034 wrote have neither proof.

@@ -45,6 +45,9 @@ func (r *retainer) undo(f *folder) error {
 	if err != nil {
 		return err
 	}
+	if slices.ContainsFunc(r.found, func(name string) bool { return holdsData(name) && !slices.Contains(names, name) }) {
+		return nil // a segment was recycled, so there is no way back
+	}
 	var markers, others []string
 	for _, name := range names {
 		switch {
