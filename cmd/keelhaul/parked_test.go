@@ -92,7 +92,7 @@ func TestParked(t *testing.T) {
 	for _, m := range parked.Messages {
 		names[strings.TrimPrefix(m.Actor, "relay/")] = m.Actor + " " + m.ID
 	}
-	expect(t, "parked list", exitOK, `relay/two +[0-9a-f]{16} +hear +relay/a .*a bug`)
+	expect(t, "parked list", exitOK, `relay/two +[0-9a-f]{32} +hear +relay/a .*a bug`)
 	expect(t, "parked list --refused", exitOK, `relay/no +1 +hear +relay/a .*as told`)
 	expect(t, "parked show "+names["one"], exitOK, `Body +\{"Word":"one"\}.*a bug`)
 	expect(t, "parked show one two", exitFailed, "TYPE/KEY")
