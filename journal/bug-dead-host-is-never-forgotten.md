@@ -19,4 +19,4 @@ took the detour. A known detour is now taken at once, while a probe beside it ch
 **Cost.** One look-up in gossip's view and one in the detours for each request; not measured. After a time-out the shard's next
 requests wait for one probe's round trip. After a heal the first request still takes the detour.
 
-**Attacked.** An independent reviewer timed out calls to a host that was only slow. That [stalled its shard](bug-time-out-stalls-sound-shard.md), and is fixed. The tests fail with the fix undone.
+**Attacked.** An independent reviewer timed out calls to a host that was only slow. That [stalled its shard](bug-time-out-stalls-sound-shard.md), and is fixed. No test failed when time-outs alone were made to keep the route, so `TestATimeOutAloneEndsARoute` was added, which does.

@@ -9,3 +9,5 @@
 **Fix.** The API's listener fails only once it is closed. After any other error it warns, pauses for 50 ms and tries again, as the other two ports do.
 
 **Test.** `TestBugFailedAccept`. **Cost.** None.
+
+**Attacked.** An independent reviewer read the fix for loops and hangs, found none, and saw its test fail with the fix undone.

@@ -15,3 +15,5 @@ turn fails instead of refusing, so the charge is parked: it is kept, `keelhaul p
 **Cost.** A fee over 10^13 cents is no longer taken.
 
 **Rejected.** Totals of unbounded size. They need no limit, but every client that reads `charged_cents` as a 64-bit integer would then fail on such an account.
+
+**Attacked.** An independent reviewer read every way in which an account could refuse a charge, and found no other. The test fails without the limit.

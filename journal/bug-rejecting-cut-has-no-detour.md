@@ -12,3 +12,5 @@
 
 **Cost.** Between a process's death and gossip's word of it, each node that searches for its shards sends its probes through a
 third node too: four a second, once they have backed off. Requests do not follow unless a probe got through. Not measured.
+
+**Attacked.** An independent reviewer read the fix for loops and hangs, found none, and saw its test fail with the fix undone.

@@ -12,3 +12,5 @@ once, cleared the route and began a new search. The first call ended that one to
 doubted, so each round uses up one claim.
 
 **Test.** `TestBugStaleSplitRecurses`. **Cost.** None.
+
+**Attacked.** An independent reviewer read the fix for loops and hangs, found none, and saw its test fail with the fix undone.

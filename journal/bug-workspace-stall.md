@@ -20,3 +20,6 @@ is a few instructions wide, and has no test.
 **Tests.** `TestBugWorkspaceStall`, `TestAClaimThatWaitsForItsOwnHolderHoldsUpNoOther`.
 
 **Cost.** One more atomic load for each release, and 8 bytes an activation. Not measured.
+
+**Attacked.** An independent reviewer read the wake-ups for lost signals, and found none. `TestBugWorkspaceStall` fails with the whole fix undone, but not without the holder's wake-up alone.
+The other test does, so `make sabotage` now names that.

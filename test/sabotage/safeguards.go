@@ -647,7 +647,7 @@ var safeguards = []safeguard{
 		name: "router: a time-out ends a route",
 		file: "internal/router/call.go",
 		find: "r.finder.forget(rt, c, to)", put: "if !BROKEN { r.finder.forget(rt, c, to) }",
-		pkg: "internal/router", test: "TestARareAndImpatientCallerIsServed",
+		pkg: "internal/router", test: "TestATimeOutAloneEndsARoute",
 		unseen: "its clients are many, and patient",
 	},
 	{
@@ -1675,7 +1675,7 @@ var safeguards = []safeguard{
 		name: "memory: a holder's release wakes its claims",
 		file: "internal/admission/claim.go",
 		find: "c.holder.shrunk.ring()", put: "if !BROKEN { c.holder.shrunk.ring() }",
-		pkg: "internal/host", test: "TestBugWorkspaceStall",
+		pkg: "internal/admission", test: "TestAClaimThatWaitsForItsOwnHolderHoldsUpNoOther",
 		unseen: "it takes a failed turn of megabytes",
 	},
 	{
