@@ -14,8 +14,9 @@ and `Turn.Now` and a turn's `time_ms` are that time, so a delay that is set on a
 - A peer that has died keeps its vote, and a machine has one vote however many nodes it runs.
 - Where the node's own clock lies within a peer's bounds, that peer votes for it. So with sound clocks nothing changes.
 
-**What is left.** With two votes, as on two machines or after a restart while the third is down, nobody can tell which clock is right. Timers then wait
+**What is left.** With two votes, as on two machines or after both have restarted while the third is down, nobody can tell which clock is right. Timers then wait
 for the earlier, and so may be late but not early; other turns get the node's own clock. An error smaller than the best round trip is not seen.
+A clock that was wrong when its machine died keeps that vote until the machine is back or removed.
 
 **Tests.** `TestBugClockAheadFiresEarly`, and `clocks_test.go` in `internal/membership`. `make sabotage` breaks it.
 
@@ -23,3 +24,6 @@ for the earlier, and so may be late but not early; other turns get the node's ow
 
 **Rejected.** Giving up the shards when the clock is off: between the step and the hand-over the timers would still fire. Passing on the agreed time in place
 of each machine's own: it would help a node with two votes, but an error could then go round for ever with no clock behind it.
+
+**Attacked.** An independent reviewer ran 60 cases: 3, 4 and 12 nodes; a clock a day ahead or behind, 30 years behind or 250 ahead; after a step, a restart or a restart of all, and beside a dead node.
+One kind [went wrong](bug-wrong-clock-beside-dead-node.md), and is fixed. The test fails with the fix undone.

@@ -10,3 +10,5 @@
 machines have reached, and missed beats are counted from that.
 
 **Test.** `TestBugClockStepSilencesBeat`.
+
+**Attacked.** Together with [that fix](bug-clock-ahead-fires-early.md), with old and newly set repeating timers. The test fails with the fix undone.

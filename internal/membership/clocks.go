@@ -20,6 +20,9 @@ const clocksKept = 6
 //
 // Each machine has one vote, however many nodes run on it. A peer whose bounds
 // contain our own time votes for that, so where the clocks agree nothing is changed.
+//
+// Two votes decide nothing. But the one peer may remember a third machine, which died before we
+// started, so its median is then a third vote. That is never passed on, so no error can go round.
 type wallClocks struct {
 	readings atomic.Pointer[[]reading] // oldest first; replaced whole
 }
@@ -28,6 +31,17 @@ type wallClocks struct {
 type reading struct {
 	machine     string
 	least, most int64
+	// If hasMedian, the median of the clocks that the machine has read is that much more than its own.
+	hasMedian bool
+	toMedian  int64
+}
+
+// vote is the time by a clock that is off from the reading's by that much.
+func (r reading) vote(off, own int64, before, after instant) int64 {
+	if least := r.least + off + int64(before); own < least || own > r.most+off+int64(after) {
+		return least
+	}
+	return own
 }
 
 func (w *wallClocks) load() []reading {
@@ -38,8 +52,8 @@ func (w *wallClocks) load() []reading {
 }
 
 // note takes in an answer. It and keep are not called at the same time.
-func (w *wallClocks) note(machine string, wall int64, asked, heard instant) {
-	r := reading{machine, wall - int64(heard), wall - int64(asked)}
+func (w *wallClocks) note(machine string, wall, median int64, asked, heard instant) {
+	r := reading{machine, wall - int64(heard), wall - int64(asked), median != 0, median - wall}
 	next := make([]reading, 0, clocksKept+1)
 	for _, old := range w.load() {
 		if old.machine != machine {
@@ -64,13 +78,12 @@ func (w *wallClocks) keep(seats []Seat) {
 // middle returns the lower and the upper median of the votes, which differ only if those are even in number.
 // Our own wall clock was read between before and after.
 func (w *wallClocks) middle(own int64, before, after instant) (lower, upper int64) {
-	votes := append(make([]int64, 0, clocksKept+1), own)
-	for _, r := range w.load() {
-		if least := r.least + int64(before); own < least || own > r.most+int64(after) {
-			votes = append(votes, least)
-		} else {
-			votes = append(votes, own)
-		}
+	readings, votes := w.load(), append(make([]int64, 0, clocksKept+1), own)
+	for _, r := range readings {
+		votes = append(votes, r.vote(0, own, before, after))
+	}
+	if len(readings) == 1 && readings[0].hasMedian {
+		votes = append(votes, readings[0].vote(readings[0].toMedian, own, before, after))
 	}
 	slices.Sort(votes)
 	return votes[(len(votes)-1)/2], votes[len(votes)/2]
@@ -98,13 +111,23 @@ func (m *Membership) Time() (now, reached time.Time) {
 	return time.Unix(0, min(max(own, lower), upper)), time.Unix(0, lower)
 }
 
+// tellWallClock gives this node's clock and its median, for an answer. The caller holds mu.
+func (m *Membership) tellWallClock() (wall, median int64) {
+	before := m.clock.now()
+	wall = m.cfg.Env.Now().UnixNano()
+	if len(m.wallClocks.load()) >= 2 {
+		median, _ = m.wallClocks.middle(wall, before, m.clock.now())
+	}
+	return wall, median
+}
+
 // noteWallClock takes in the clock of a seat on another machine. The caller holds mu.
-func (m *Membership) noteWallClock(from ident.Node, wall int64, asked, heard instant) {
+func (m *Membership) noteWallClock(from ident.Node, wall, median int64, asked, heard instant) {
 	i, ok := m.contacts.index[from]
 	if !ok {
 		return
 	}
 	if machine := m.contacts.seats[i].machine(); machine != m.cfg.Self.Machine {
-		m.wallClocks.note(machine, wall, asked, heard)
+		m.wallClocks.note(machine, wall, median, asked, heard)
 	}
 }

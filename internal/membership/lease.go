@@ -186,7 +186,7 @@ func (m *Membership) receive(packet []byte) {
 	if asked := instant(b.Echo); now.add(-leaseTerm) < asked && asked <= now {
 		m.roundTrip += (now.since(asked) - m.roundTrip) / 8
 		m.contacts.touch(from, asked)
-		m.noteWallClock(from, b.Wall, asked, now)
+		m.noteWallClock(from, b.Wall, b.Median, asked, now)
 		m.contacts.merge(asked, b.Ages, b.Rows)
 		m.renew(now)
 		m.compareLists(from, addr, b.Census, now)
@@ -197,7 +197,7 @@ func (m *Membership) receive(packet []byte) {
 	} else if b.Clock != 0 {
 		answer = m.newBeat()
 		answer.Echo, answer.Ages, answer.Rows = b.Clock, m.contacts.ages(now), m.contacts.rows
-		answer.Wall = m.cfg.Env.Now().UnixNano()
+		answer.Wall, answer.Median = m.tellWallClock()
 		if b.Echo == 0 {
 			answer.Clock = uint64(now) // ask in return
 		}

@@ -249,6 +249,8 @@ type Beat struct {
 	Rows []uint32 `protobuf:"fixed32,7,rep,packed,name=rows,proto3" json:"rows,omitempty"`
 	// With an echo: the sender's wall clock, in Unix nanoseconds.
 	Wall int64 `protobuf:"fixed64,15,opt,name=wall,proto3" json:"wall,omitempty"`
+	// With wall: the median of three or more machines' clocks as the sender has itself read them, or zero.
+	Median int64 `protobuf:"fixed64,31,opt,name=median,proto3" json:"median,omitempty"`
 	// A hash of the sender's member list.
 	Census uint32 `protobuf:"fixed32,8,opt,name=census,proto3" json:"census,omitempty"`
 	// The version of the sender's copy of the directory's table.
@@ -349,6 +351,13 @@ func (x *Beat) GetWall() int64 {
 	return 0
 }
 
+func (x *Beat) GetMedian() int64 {
+	if x != nil {
+		return x.Median
+	}
+	return 0
+}
+
 func (x *Beat) GetCensus() uint32 {
 	if x != nil {
 		return x.Census
@@ -407,7 +416,7 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xa0\x02\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb8\x02\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -417,6 +426,7 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x04ages\x18\x06 \x01(\fR\x04ages\x12\x12\n" +
 	"\x04rows\x18\a \x03(\aR\x04rows\x12\x12\n" +
 	"\x04wall\x18\x0f \x01(\x10R\x04wall\x12\x16\n" +
+	"\x06median\x18\x1f \x01(\x10R\x06median\x12\x16\n" +
 	"\x06census\x18\b \x01(\aR\x06census\x12\x14\n" +
 	"\x05table\x18\t \x01(\x04R\x05table\x12\x14\n" +
 	"\x05syncs\x18\n" +
