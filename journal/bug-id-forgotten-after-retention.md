@@ -28,7 +28,14 @@ addresses such as `shipment/MSKU7000001`, and replies such as `{"events":17}`:
 That is for each replica, and for ever: `End` and erasure keep ids too. Worked out for 80,000 UUIDs a second on three replicas, it is 1.7 TB a day, or 2.1 TB a year on each of 300 nodes.
 Backups and the copying of shards grow with it. Memory does not, since [the filter](142-a-filter-for-any-number-of-ids.md) has a budget. Random ids beyond that budget cost a read each.
 
-Kept ids are not partitioned, so compaction rewrites old ones along with new. Entry 124 shows what that does to a deep store. We have not measured it again.
+Kept ids are not partitioned, so compaction rewrites old ones along with new. `BenchmarkFullStore`, one run each on a busy machine, after some two retentions:
+
+| An event in the full store | Ids expire | Ids are kept |
+| --- | --- | --- |
+| Shallow: processor time, and bytes written to tables | 35 µs, 536 | 38 µs, 778 |
+| Deep | 82 µs, 2,031 | 73 µs, 2,571 |
+
+The times are within the noise. The bytes written will rise further as the ids pile up, which this does not show.
 Cluster version 3 has two more fields and three more kinds of row; a snapshot has 30 spans, where it had 27.
 
 **Not taken.** Keeping only a hash of the id, or dropping the reply after the retention, would save perhaps half. But a repeat is owed its first answer, and the filter's ranges need ids in their order.
