@@ -91,10 +91,10 @@ func Draw(seed uint64) Scenario {
 	if s.Nodes == 3 {
 		s.Rounds = append(s.Rounds, s.drawRestart(env.Seeded(seed, restartStream)))
 	}
-	if r := env.Seeded(seed, rollbackStream); s.Nodes >= 3 && r.IntN(4) == 0 {
-		s.Rounds = append(s.Rounds, s.drawRollback(r))
-	}
 	s.Hostility = drawHostility(seed, s.Nodes)
+	if seed >= rollbackSeeds {
+		s.aimAtRollbacks(env.Seeded(seed, rollbackStream))
+	}
 	return s
 }
 
