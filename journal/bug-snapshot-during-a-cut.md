@@ -35,8 +35,8 @@ again votes for a log behind the longest, or stands with one.
 
 ## Tests
 
-`TestBugSnapshotDuringACut`, `recall_test.go` and `old_disks_test.go`. `make sabotage` breaks each rule. A quarter of the simulator's
-runs on three nodes or more now end with disks that lose their last writes, in a power cut or during a cut (`test/sim/rollbacks.go`).
+`TestBugSnapshotDuringACut`, `recall_test.go` and `old_disks_test.go`. `make sabotage` breaks each rule. The simulator's
+seeds from 1,000,000 on have disks that lose their last writes, in a power cut or during a cut (`test/sim/rollbacks.go`).
 
 ## The cost
 

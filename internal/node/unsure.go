@@ -76,11 +76,21 @@ func (s *supervisor) awaited(t *placement.Table, id ident.Node) string {
 	if m == nil {
 		return "node " + id.String()
 	}
-	successor := func(other membership.Member) bool { return other.Name == m.Name && other.ID != id }
-	if !t.Seated(id) || slices.ContainsFunc(s.members.View().Members(), successor) {
+	if s.gone(id) {
 		return "the former disk of " + m.Name
 	}
 	return m.Name
+}
+
+// gone reports whether a disk has lost its seat, or its node runs on another.
+func (l *life) gone(id ident.Node) bool {
+	t, view := l.directory.Table(), l.members.View()
+	m := t.Member(id)
+	if m == nil {
+		return false // this node's table is behind
+	}
+	successor := func(other membership.Member) bool { return other.Name == m.Name && other.ID != id }
+	return !t.Seated(id) || slices.ContainsFunc(view.Members(), successor)
 }
 
 // settle tells the disk once it holds every replica that it can have had before its boot.

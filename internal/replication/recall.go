@@ -160,11 +160,13 @@ func (g *group) newestDescriptor() Descriptor {
 }
 
 // silent lists the replicas of d whose answers would make the set complete. Of one or two voters
-// the others are no majority, so the learners count too: one may have been promoted.
+// the others are no majority, so the learners count too: one may have been promoted. Not one
+// whose disk is gone, though, for that is what a power cut makes of a node that was just joining.
 func (g *group) silent(d Descriptor) (nodes []ident.Node) {
 	othersSuffice := d.hasQuorum(func(id uint64) bool { return id != g.id })
 	for _, r := range d.Replicas {
-		if r.ID != g.id && g.answers[r.ID] == nil && !(r.Learner && othersSuffice) {
+		excused := r.Learner && (othersSuffice || g.store.Gone != nil && g.store.Gone(r.Node))
+		if r.ID != g.id && g.answers[r.ID] == nil && !excused {
 			nodes = append(nodes, r.Node)
 		}
 	}

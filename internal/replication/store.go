@@ -31,6 +31,8 @@ type Config struct {
 	// MayPost, unless nil, is asked before each Raft message to a peer, and must not block.
 	// A message that it refuses is lost, as if that peer were down.
 	MayPost func(ident.Node) bool
+	// Gone, unless nil, reports whether a disk is known to be lost for good. It must not block.
+	Gone func(ident.Node) bool
 	// Queue paces catching up, snapshots and checksums.
 	Queue *admission.Queue
 

@@ -89,7 +89,7 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 	// A seat has a record if any disk under its name has one. So a replacement
 	// that has heard from this node counts, although it is not admitted yet.
 	recorded, clearedByOne := map[string]bool{}, false
-	juniors := map[string]bool{} // admitted while this node was away, so they can never have one
+	juniors := map[string]bool{} // admitted after this node and with no record, so they can never get one
 	for id, p := range e.peers {
 		if p.said == nil || p.said.Ruling == witnesspb.Ruling_RULING_PENDING {
 			continue
@@ -101,8 +101,8 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		if m := t.Member(id); p.said.Mark > 0 || m != nil && m.Admitted <= me.Admitted {
 			recorded[p.name] = true
 			clearedByOne = clearedByOne || e.clearedByOne(t, id)
-		} else if t.Seated(id) {
-			juniors[p.name] = true
+		} else if seat := t.Named(p.name); seat != nil && seat.Admitted > me.Admitted {
+			juniors[p.name] = true // perhaps under a new identity, if it crashed before it had saved the first
 		}
 	}
 	var without []string
