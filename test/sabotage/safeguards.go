@@ -693,7 +693,7 @@ var safeguards = []safeguard{
 		name: "old disk: a reboot is no proof",
 		file: "internal/witness/witness.go",
 		find: "if proven {", put: "if proven || BROKEN {",
-		test: "TestOnlyAPageOrADesignatedPeerIsProof", seed: 51, rare: true,
+		test: "TestOnlyAPageOrADesignatedPeerIsProof", seed: 1000004,
 	},
 	{
 		name: "old disk: every other voter",
