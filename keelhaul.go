@@ -100,7 +100,7 @@ type Node struct {
 	// twice, or be left out if [Sandboxed]. [Main] and [App] set it. The node also
 	// takes over [runtime/debug.SetCrashOutput].
 	//
-	// Without it, a message that was running at three deaths is taken to be their cause.
+	// Without it, a message that was running at three deaths is held back, for longer after each.
 	Isolate bool
 
 	// Log defaults to [slog.Default].

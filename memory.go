@@ -40,9 +40,9 @@ func limitMemory(budget int64) {
 	}
 }
 
-// sandboxMemory is the heap at which a sandbox is out of memory. It holds no caches, only
-// what the application's code allocates.
-func sandboxMemory(budget int64) int64 { return max(budget/4, 128<<20) }
+// sandboxMemory is the heap at which a sandbox is out of memory. It is all that the node
+// has, since code that works in the node must not crash for being a suspect.
+func sandboxMemory(budget int64) int64 { return max(budget, 128<<20) }
 
 // maxStack ends a runaway recursion well before Go's own limit of 1 GB, which is more than
 // many nodes have. The deepest JSON that can be decoded needs about a tenth of it.

@@ -2,6 +2,7 @@ package app
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/google/btree"
 )
@@ -15,6 +16,9 @@ func LengthRow(collection string) string { return collection + "#" }
 
 // ItemRow names an item's row. No key begins with [AfterKeys].
 func ItemRow(collection, key string) string { return collection + "/" + key }
+
+// FirstOfCollection is the least name that an item can have in the collection of that item's row.
+func FirstOfCollection(row string) string { return row[:strings.IndexByte(row, '/')+1] }
 
 // AfterKeys sorts after any key, since it is not UTF-8.
 const AfterKeys = "\xff"

@@ -1,50 +1,75 @@
 package host
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
-// maxHung is how many abandoned handlers an actor may have for one kind of message.
-const maxHung = 4
+// hungRest is how long after an actor's last overrun the retries of its hung messages fail unrun.
+const hungRest = 15 * time.Second
 
-// hung counts abandoned handlers that have not returned, so that the retries of
-// a message that hangs do not each cost a goroutine and a time-out.
+// hung has the messages whose handlers were abandoned and have not returned. Their retries
+// run in the sandbox, so that they cost no more goroutines, and only now and then, so that
+// they do not take all of their actor's time. It says nothing about any other message.
 type hung struct {
 	any atomic.Bool
 	mu  sync.Mutex
-	by  map[hungKey]int
+	by  map[ident.Actor]*hungActor
+}
+
+type hungActor struct {
+	runs    map[hungKey]int
+	overran time.Time // last
 }
 
 type hungKey struct {
-	actor       ident.Actor
-	message     string
-	fingerprint journal.Digest // zero for the sum over all bodies
+	source      string
+	number      uint64
+	fingerprint journal.Digest
 }
 
+func (j *job) hungKey() hungKey {
+	return hungKey{cmp.Or(j.id, j.from, j.timer), max(j.number, uint64(j.setAt)), j.fingerprint()}
+}
+
+// count is told +1 of a run that is abandoned, -1 if it returns, and 0 of an overrun in the sandbox.
 func (s *hung) count(a ident.Actor, j *job, delta int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.by == nil {
-		s.by = map[hungKey]int{}
+		s.by = map[ident.Actor]*hungActor{}
 	}
-	for _, key := range []hungKey{{a, j.message, journal.Digest{}}, {a, j.message, j.fingerprint()}} {
-		if s.by[key] += delta; s.by[key] == 0 {
-			delete(s.by, key)
-		}
+	if s.by[a] == nil {
+		s.by[a] = &hungActor{runs: map[hungKey]int{}}
+	}
+	h, key := s.by[a], j.hungKey()
+	if delta >= 0 {
+		h.overran = time.Now()
+	}
+	if h.runs[key] += delta; h.runs[key] == 0 {
+		delete(h.runs, key)
+	}
+	if len(h.runs) == 0 {
+		delete(s.by, a)
 	}
 	s.any.Store(len(s.by) > 0)
 }
 
-// bars reports whether this very message still hangs, or too many of its kind do.
-func (s *hung) bars(a ident.Actor, j *job) bool {
+// look reports whether this very message still hangs, and if so, whether it is too soon to try it again.
+func (s *hung) look(a ident.Actor, j *job) (hangs, resting bool) {
 	if !s.any.Load() {
-		return false
+		return false, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.by[hungKey{a, j.message, j.fingerprint()}] > 0 || s.by[hungKey{a, j.message, journal.Digest{}}] >= maxHung
+	h := s.by[a]
+	if h == nil || h.runs[j.hungKey()] <= 0 {
+		return false, false
+	}
+	return true, time.Since(h.overran) < hungRest
 }

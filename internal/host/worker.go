@@ -152,13 +152,16 @@ func (a *activation) perform(w *worker) bool {
 
 // handle runs a job's handler.
 func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error) {
-	if j.slow = a.shard.hung.bars(a.actor, j); j.slow {
+	hangs, resting := a.shard.hung.look(a.actor, j)
+	if j.slow = resting && j.parked == nil; j.slow { // a parked one is seldom tried, and must get its chance
 		return app.Output{}, errors.New("it is still running from an earlier try")
 	}
 	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, in)
+	w.call.Hung = hangs
 	r, err := w.run(a.shard, j)
 	if sandbox.Is(err, sandbox.Overran) { // in a sandbox
 		j.slow = true
+		a.shard.hung.count(a.actor, j, 0)
 	}
 	return r.Output, err
 }

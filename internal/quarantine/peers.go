@@ -19,7 +19,11 @@ const warnTimeout = time.Second
 func (q *Quarantine) Listen(t *transport.Transport) {
 	t.HandleCall(transport.KindQuarantine, func(_ ident.Node, history []byte, answer func([]byte)) {
 		q.merge(history)
-		answer(codec.Encode(q.history()))
+		// The peer takes the answer to mean that this node will never trust the culprit.
+		go func() {
+			q.archive.save(q.history)
+			answer(codec.Encode(q.history()))
+		}()
 	})
 }
 
@@ -42,6 +46,7 @@ func (q *Quarantine) Warn(t *transport.Transport, peers []ident.Node) {
 		})
 	}
 	calls.Wait()
+	q.archive.save(q.history)
 }
 
 // Warned reports whether a peer has been told of the deaths that this node knew of when it

@@ -14,6 +14,11 @@
 //
 // So a death never convicts, and nobody has to tell os.Exit from SIGKILL, or the culprit
 // from what ran beside it. To be suspected costs an innocent message some milliseconds.
+//
+// Two rules cover the ways in which a sandbox is not the node. A call that fails there
+// without a crash is tried in the node as well, so a kill costs sound code only time. And
+// code returns to the node only once the sandbox has stopped crashing under it, and later
+// each time that it goes on to crash the node (suspects.go).
 package quarantine
 
 import (
@@ -51,8 +56,9 @@ type Call struct {
 	// they are a client's id, or a sender or a timer and the number that goes with it.
 	Source string
 	Number uint64
-	// Crashed says that the call is known to have ended a process.
-	Crashed bool
+	// Crashed says that the call is known to have ended a process, and Hung that an
+	// earlier try of it is still running in the node.
+	Crashed, Hung bool
 }
 
 func (c *Call) id() callID {
@@ -75,8 +81,12 @@ func (c *Call) reader() uint64 {
 	if c.Role != sandbox.Handler {
 		return 0
 	}
+	return codeID(sandbox.Code{Role: sandbox.View, Name: c.Name})
+}
+
+func codeID(c sandbox.Code) uint64 {
 	var buffer [128]byte
-	return xxhash.Sum64(appendCode(buffer[:0], sandbox.Code{Role: sandbox.View, Name: c.Name}))
+	return xxhash.Sum64(appendCode(buffer[:0], c))
 }
 
 func appendCode(b []byte, c sandbox.Code) []byte {
@@ -100,18 +110,21 @@ type Config struct {
 
 // Quarantine is the one door to the application's code.
 type Quarantine struct {
-	env      env.Env
-	program  sandbox.Program
-	pool     *sandbox.Pool // nil if there is no sandbox
-	recorder recorder
-	overran  chan struct{} // a call has been abandoned
-	proved   chan struct{} // there is proof that peers may lack
+	env     env.Env
+	program sandbox.Program
+	// Providers have sandboxes of their own, or after a crash turns would wait for slow
+	// services. Both are nil if there is no sandbox.
+	pool, providers *sandbox.Pool
+	archive         archive
+	recorder        recorder
+	overran         chan struct{} // a call has been abandoned
+	proved          chan struct{} // there is proof that peers may lack
 
 	firstWarning []byte   // what there was to warn of at the start, or nil
 	warned       sync.Map // ident.Node to whether it has answered a warning; false while one is under way
 
-	isolated, crashed prometheus.Counter
-	complaint         rate.Sometimes
+	isolated, crashed         prometheus.Counter
+	complaint, crashComplaint rate.Sometimes
 
 	wary     atomic.Bool // suspects.any, so that a node with no suspects takes no lock
 	mu       sync.Mutex
@@ -132,17 +145,21 @@ func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
 		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{},
-		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), complaint: rate.Sometimes{Interval: time.Minute},
+		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
 		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were made in a child process."}),
 		crashed:  metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_crashes_total", Help: "Those of them that crashed it."}),
 	}
 	if c.Launch != nil {
-		q.pool = sandbox.NewPool(c.Launch)
+		q.pool, q.providers = sandbox.NewPool(c.Launch), sandbox.NewPool(c.Launch)
+		q.pool.Crashed, q.providers.Crashed = q.sandboxCrashed, q.sandboxCrashed
 	}
 	q.recorder = newRecorder(mapFile(c))
-	deaths := q.recorder.load().Deaths
+	q.archive = archive{env: c.Env, file: c.File, busy: make(chan struct{}, 1)}
+	deaths := append(q.archive.load().Deaths, q.recorder.load().Deaths...)
 	d := q.recorder.running()
-	if crashedOutsideCall(c) {
+	culprit := crashedGoroutine(c)
+	if d.Crashed = culprit != ""; d.Crashed && !inCall(culprit) {
+		// A call may have started that goroutine and returned.
 		addCalls(d, q.recorder.returned[:])
 	}
 	if len(d.Calls) > 0 {
@@ -151,24 +168,24 @@ func Open(c Config) *Quarantine {
 		c.Env.Log.Warn("this node died while it ran the application's code; those calls are now suspects", "calls", len(d.Calls), "sandbox", q.pool != nil)
 	}
 	q.learn(deaths...)
+	q.archive.save(q.history)
 	q.firstWarning = q.warning()
 	q.recorder.clear()
 	return q
 }
 
-// crashedOutsideCall reports whether Go ended the last process on a goroutine that was in
-// no call. A call may have started that one and returned, and its turn may not be saved yet.
-func crashedOutsideCall(c Config) bool {
+// crashedGoroutine returns the stack on which Go ended the last process, if it did.
+func crashedGoroutine(c Config) string {
 	if c.File == "" || c.Env.KeepCrash == nil {
-		return false
+		return ""
 	}
 	report, err := c.Env.KeepCrash(c.File + "-crash")
 	if err != nil {
 		c.Env.Log.Error("if a goroutine that a handler has started crashes this node, the node may not know which handler", "err", err)
 	}
-	_, stacks, crashed := strings.Cut(report, "\ngoroutine ")
+	_, stacks, _ := strings.Cut(report, "\ngoroutine ")
 	culprit, _, _ := strings.Cut(stacks, "\n\n") // Go prints it first
-	return crashed && !inCall(culprit)
+	return culprit
 }
 
 // mapFile never unmaps, since an abandoned call may return at any time and free its slot.
@@ -186,8 +203,10 @@ func mapFile(c Config) []byte {
 // Close notes that the node has ended in good order.
 func (q *Quarantine) Close() {
 	q.recorder.clear()
+	q.archive.close()
 	if q.pool != nil {
 		q.pool.Close()
+		q.providers.Close()
 	}
 }
 
@@ -221,18 +240,19 @@ func (q *Quarantine) Abandon(c *Call, delta int) {
 // timeout is what the call would be allowed there. Besides the errors of
 // [Quarantine.Run], it can end with that of ctx.
 func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration) (r sandbox.Return, diverted bool, err error) {
-	if !c.Crashed && !q.wary.Load() {
+	if !c.Crashed && !c.Hung && !q.wary.Load() {
 		return r, false, nil
 	}
 	id, reader, now := c.id(), c.reader(), q.env.Now()
 	q.mu.Lock()
 	v, last := q.suspects.judge(id, now), q.crashes[c.Code]
+	deadlyState := false
 	if q.suspects.proven(reader, now) {
-		v = max(v, suspected)
+		v, deadlyState = max(v, suspected), true
 	}
 	q.mu.Unlock()
 	switch {
-	case c.Crashed:
+	case c.Crashed, c.Hung:
 		v = convicted
 	case v == trusted:
 		return r, false, nil
@@ -244,21 +264,58 @@ func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration)
 	err = errors.New("the program has not set Node.Isolate")
 	if q.pool != nil {
 		// A call that is eating memory is given the time to show it.
-		r, err = q.pool.Run(ctx, &c.Call, 2*timeout)
+		r, err = q.poolOf(c).Run(ctx, &c.Call, 2*timeout)
 		if !errors.Is(err, sandbox.ErrUnavailable) {
 			q.isolated.Inc()
-			if failure, ok := err.(*sandbox.Failure); ok && failure.Kind == sandbox.Crashed {
+			switch failure, failed := err.(*sandbox.Failure); {
+			case !failed:
+			case failure.Kind == sandbox.Crashed:
 				q.convict(c, failure)
 				q.tryReader(ctx, c, timeout)
+			case v == suspected && !deadlyState && ctx.Err() == nil && q.blamesSandbox(id, failure):
+				return sandbox.Return{}, false, nil
 			}
 			return r, true, err
 		}
 	}
 	q.complaint.Do(func() { q.env.Log.Warn("suspect code cannot be run in a sandbox", "code", c.Code.String(), "err", err) })
-	if v == convicted {
+	if c.Hung {
+		return r, true, sandbox.Failuref(sandbox.Overran, "it is still running from an earlier try, and %v", err)
+	} else if v == convicted {
 		return r, true, sandbox.Failuref(sandbox.Failed, "it has crashed or hung this program too often, and is not run for now, since %v", err)
 	}
 	return r, false, nil
+}
+
+func (q *Quarantine) poolOf(c *Call) *sandbox.Pool {
+	if c.Role == sandbox.Provider {
+		return q.providers
+	}
+	return q.pool
+}
+
+func (q *Quarantine) blamesSandbox(id callID, failure *sandbox.Failure) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.suspects.blamesSandbox(id, failure, q.env.Now())
+}
+
+// sandboxCrashed keeps the code that was in a crashed sandbox from returning to the node,
+// whether or not any one call can be shown to crash. If it was alone there, that is proof.
+func (q *Quarantine) sandboxCrashed(ran []sandbox.Code) {
+	if len(ran) == 1 {
+		q.crashComplaint.Do(func() {
+			q.env.Log.Error("a sandbox has crashed, and its code stays out of the node", "code", ran[0].String())
+		})
+		q.prove(callID{code: codeID(ran[0])})
+		return
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, code := range ran {
+		q.suspects.retry(codeID(code))
+	}
+	q.wary.Store(q.suspects.any())
 }
 
 func (q *Quarantine) convict(c *Call, failure *sandbox.Failure) {
@@ -285,9 +342,14 @@ func (q *Quarantine) tryReader(ctx context.Context, c *Call, timeout time.Durati
 	}
 }
 
-// prove records that some code is deadly. The history keeps only the latest proof for each.
+// prove records that some code is deadly. The history keeps only the latest proof for each
+// that names a call, and the latest that names none.
 func (q *Quarantine) prove(id callID) {
-	q.learn(&pb.Death{Id: id.code, TimeMs: q.env.Now().UnixMilli(), Proven: true, Codes: []uint64{id.code}, Calls: []uint64{id.call}})
+	proof := id.code
+	if id.call == 0 {
+		proof = ^proof
+	}
+	q.learn(&pb.Death{Id: proof, TimeMs: q.env.Now().UnixMilli(), Proven: true, Codes: []uint64{id.code}, Calls: []uint64{id.call}})
 	wake.Up(q.proved)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 const (
@@ -16,12 +17,15 @@ const (
 	// probation is how long all calls of some code are isolated on suspicion alone, counted
 	// from the first. If the suspicion is right, the culprit is retried within that time.
 	probation = 10 * time.Second
+	// What goes on killing is kept out of the node for longer each time: for the probation,
+	// then for growth times as long, and so on, up to maxGrowths times, which is a month.
+	growth, maxGrowths = 8, 6
 
 	// Abandoned calls cannot be stopped outside a sandbox. So once a piece of code has this
 	// many it is isolated, and if that is impossible, at the higher number it is not run.
 	isolateAbandoned, refuseAbandoned = 4, 1024
-	// refuseDeaths is how often a call may be running at a death before it is not run again,
-	// if it cannot be isolated.
+	// refuseDeaths is how often a call may be running at a death before it is kept out of
+	// the node, even if the sandbox is of no use to it.
 	refuseDeaths = 3
 )
 
@@ -39,8 +43,9 @@ type suspects struct {
 	history   *pb.History
 	calls     map[uint64][]*pb.Death // the deaths at which each was running, newest first
 	codes     map[uint64][]*pb.Death
-	onTrial   map[uint64]time.Time // code on probation, and since when; zero before its first call
-	abandoned map[uint64]int       // by code
+	crashes   map[uint64][]*pb.Death // those of codes that were surely no kills
+	onTrial   map[uint64]time.Time   // code on probation, and since when; zero before its first call
+	abandoned map[uint64]int         // by code
 }
 
 func newSuspects() *suspects {
@@ -57,6 +62,9 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 		case i < 0:
 			deaths, fresh = append(deaths, d), append(fresh, d)
 		case d.TimeMs >= deaths[i].TimeMs:
+			if d.TimeMs > deaths[i].TimeMs {
+				fresh = append(fresh, d)
+			}
 			deaths[i] = d
 		}
 	}
@@ -66,22 +74,42 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 		s.history.Deaths = s.history.Deaths[:len(s.history.Deaths)-1]
 	}
 
-	s.calls, s.codes = map[uint64][]*pb.Death{}, map[uint64][]*pb.Death{}
+	s.calls, s.codes, s.crashes = map[uint64][]*pb.Death{}, map[uint64][]*pb.Death{}, map[uint64][]*pb.Death{}
 	for _, d := range s.history.Deaths {
 		for i := range d.Calls {
 			s.calls[d.Calls[i]] = appendOnce(s.calls[d.Calls[i]], d)
 			s.codes[d.Codes[i]] = appendOnce(s.codes[d.Codes[i]], d)
+			if d.Crashed {
+				s.crashes[d.Codes[i]] = appendOnce(s.crashes[d.Codes[i]], d)
+			}
 		}
 	}
 	// A bug seldom has one victim. If each of a thousand timers had to kill a node before
 	// it was suspected, the cluster would be down for hours.
 	for _, d := range fresh {
 		for _, code := range d.Codes {
-			if count, _ := recent(s.codes[code], now); count >= 2 {
-				s.onTrial[code] = time.Time{}
+			// Proof and crashes count at any age, or a daily timer would kill a node a day.
+			if count, _ := recent(s.codes[code], now); count >= 2 || d.Proven || d.Crashed && len(s.crashes[code]) >= 2 {
+				s.retry(code)
 			}
 		}
 	}
+}
+
+// retry begins a new probation with the code's next call.
+func (s *suspects) retry(code uint64) { s.onTrial[code] = time.Time{} }
+
+// serving reports whether the term that some deaths have earned still lasts. It begins
+// with the newest, is the probation if there are least of them, and grows with each further one.
+func serving(deaths []*pb.Death, least int, now time.Time) bool {
+	if len(deaths) < least {
+		return false
+	}
+	term := probation
+	for range min(len(deaths)-least, maxGrowths) {
+		term *= growth
+	}
+	return now.Sub(time.UnixMilli(deaths[0].TimeMs)).Abs() < term
 }
 
 func appendOnce(deaths []*pb.Death, d *pb.Death) []*pb.Death {
@@ -101,18 +129,31 @@ func recent(deaths []*pb.Death, now time.Time) (count int, proven bool) {
 	return count, proven
 }
 
-// judge is given the wall clock, by which deaths are dated. If that is wrong, only the
-// suspicion of a whole piece of code ends too soon.
+// judge is given the wall clock, by which deaths are dated. If that is wrong, a term
+// ends too soon, and a call that was running at a death is still a suspect.
 func (s *suspects) judge(id callID, now time.Time) verdict {
-	deaths, _ := recent(s.calls[id.call], now)
 	proven := s.proven(id.code, now)
 	switch abandoned := s.abandoned[id.code]; {
-	case deaths >= refuseDeaths, abandoned >= refuseAbandoned:
+	case serving(s.calls[id.call], refuseDeaths, now), abandoned >= refuseAbandoned:
 		return convicted
-	case s.calls[id.call] != nil, proven, abandoned >= isolateAbandoned, s.onProbation(id.code):
+	case s.calls[id.call] != nil, proven, abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code):
 		return suspected
 	}
 	return trusted
+}
+
+// blamesSandbox reports whether a suspect's failure in the sandbox may be the sandbox's own
+// fault, so that the node must try the call too. A sandbox lacks whatever the program's
+// set-up leaves out there, and is far from the rows.
+func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.Time) bool {
+	if s.proven(id.code, now) {
+		return false
+	} else if failure.Kind != sandbox.Overran {
+		return failure.Kind != sandbox.Crashed // it has run to its end, and harmed nothing
+	}
+	// One that did not end may have been eating memory. Or it waits for work that only a node starts.
+	deaths, _ := recent(s.calls[id.call], now)
+	return s.abandoned[id.code] == 0 && (failure.Starved || deaths == 0 && s.calls[id.call] != nil)
 }
 
 // proven reports whether some code has lately been shown to be deadly.

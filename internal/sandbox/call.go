@@ -72,6 +72,19 @@ type Program struct {
 	Services app.Services
 }
 
+// has reports whether the program has some code. The zero Code does nothing, and is always there.
+func (p Program) has(c Code) bool {
+	switch typ := p.Types[c.Name]; c.Role {
+	case Handler:
+		return typ != nil && typ.Handlers[c.Part] != nil
+	case View, ViewItems:
+		return typ != nil
+	case Provider:
+		return p.Services[c.Name] != nil
+	}
+	return true
+}
+
 // Run makes a call on this goroutine. The program must have the code that it names, if any.
 // The error is an [*app.Refusal] or a [*Failure].
 func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
@@ -119,6 +132,8 @@ type Failure struct {
 	Text, ForLog string
 	// Stack is where a panic happened, or all that a crashed process printed.
 	Stack string
+	// Starved says that it overran in a sandbox, and spent most of its time waiting for rows.
+	Starved bool
 }
 
 // Kind tells the failures that the runtime treats differently.

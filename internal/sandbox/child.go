@@ -24,19 +24,14 @@ type Process interface {
 	Wait() *Failure
 }
 
-// ErrUnavailable means that no child could be started, so the call was not made.
-var ErrUnavailable = errors.New("no sandbox could be started")
+// ErrUnavailable means that no child could be started, or that it lacks the code, so the call was not made.
+var ErrUnavailable = errors.New("no sandbox can run it")
 
 // startTimeout covers the application's own set-up, which the child repeats.
 const startTimeout = 20 * time.Second
 
 // dyingTimeout is how long a child that answers nothing is given to end by itself.
 const dyingTimeout = 10 * time.Second
-
-// A row may cost a child a round trip, and the node a small part of that, so a sound turn
-// with thousands of rows would overrun only here. Its waits for rows therefore do not
-// count against it, up to maxFreeScans, after which a loop that reads for ever still ends.
-const maxFreeScans = app.MaxTurnRows
 
 // child is one process and the calls that are under way in it.
 type child struct {
@@ -126,7 +121,9 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 	}
 	number, responses := c.register()
 	defer c.unregister(number)
-	deadline, scans := time.Now().Add(timeout), 0
+	// A row may cost a child a round trip, and the node a small part of that. So waits for rows
+	// earn a call more time, but at most half as much again, since its actor waits too.
+	deadline, waited := time.Now().Add(timeout), time.Duration(0)
 	overrun := time.NewTimer(timeout)
 	defer overrun.Stop()
 
@@ -139,11 +136,11 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 		case r := <-responses:
 			switch {
 			case r.Scan != nil:
-				if scans++; scans <= maxFreeScans {
-					deadline = deadline.Add(r.Scan.Waited)
-					overrun.Reset(time.Until(deadline))
-				}
+				waited += r.Scan.Waited
+				overrun.Reset(time.Until(deadline) + min(waited, timeout/2))
 				requests, next = c.requests, &request{Number: number, Page: read(in.Rows, r.Scan)}
+			case r.Lacks:
+				return Return{}, fmt.Errorf("%w: as a sandbox, the program is set up without %v", ErrUnavailable, call.Code)
 			case r.Refusal != nil:
 				return Return{}, r.Refusal
 			case r.Failure != nil:
@@ -154,7 +151,9 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 		case <-c.ended:
 			return Return{}, c.exit
 		case <-overrun.C:
-			return Return{}, Failuref(Overran, "it ran for more than %v in the sandbox", timeout)
+			failure := Failuref(Overran, "it ran for more than %v in the sandbox", timeout)
+			failure.Starved = waited > timeout/2
+			return Return{}, failure
 		case <-ctx.Done():
 			return Return{}, ctx.Err()
 		}
@@ -178,12 +177,12 @@ func (c *child) unregister(number uint64) {
 func read(rows app.Rows, s *scan) (p page) {
 	size := 0
 	err := rows.Scan(s.From, s.To, func(r app.Row) bool {
-		p.Rows, size = append(p.Rows, r), size+len(r.Value)
-		p.Full = len(p.Rows) == pageRows || s.Bytes > 0 && size >= s.Bytes
+		p.Rows, size = append(p.Rows, r), size+rowOverhead+len(r.Name)+len(r.Value)
+		p.Full = len(p.Rows) == s.Rows || size >= s.Bytes
 		return !p.Full
 	})
 	if err != nil {
-		return page{Err: err.Error()}
+		p.Err = err.Error()
 	}
 	return p
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 )
@@ -24,7 +26,14 @@ const (
 // in it are repeated in ever smaller groups, and only one that ends a child of its own has
 // crashed. Repeating is safe: a handler's run has no effect until the parent journals
 // it, and a provider gets the same key.
+//
+// Some crashes are no one call's: they take two calls at once, or come from a goroutine
+// that a call has left behind. Those are told to Crashed, like any other.
 type Pool struct {
+	// Crashed, if it is set before the first call, is told whenever the shared child has
+	// ended by itself, with all the code that it ran.
+	Crashed func([]Code)
+
 	launch    Launch
 	repeating chan struct{}
 
@@ -37,9 +46,11 @@ type Pool struct {
 
 type sharedChild struct {
 	*child
-	users int
-	idle  *time.Timer
-	split split
+	users  int
+	ran    map[Code]bool
+	killed bool // by the pool
+	idle   *time.Timer
+	split  split
 }
 
 // NewPool starts no process until it is used.
@@ -53,6 +64,9 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Retu
 	if err != nil {
 		return Return{}, err
 	}
+	p.mu.Lock()
+	shared.ran[call.Code] = true
+	p.mu.Unlock()
 	r, err := shared.run(ctx, call, timeout)
 	p.leave(shared, Is(err, Overran) || ctx.Err() != nil)
 	if !Is(err, Crashed) {
@@ -105,13 +119,25 @@ func (p *Pool) join() (*sharedChild, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := &sharedChild{child: c}
+		s := &sharedChild{child: c, ran: map[Code]bool{}}
 		s.idle = time.AfterFunc(keepIdle, func() { p.retire(s) })
 		p.shared = s
+		go p.watch(s)
 	}
 	p.shared.users++
 	p.shared.idle.Reset(keepIdle)
 	return p.shared, nil
+}
+
+// watch reports a shared child's crash, unless children end with no call in them too.
+func (p *Pool) watch(s *sharedChild) {
+	<-s.ended
+	p.mu.Lock()
+	killed, ran := s.killed, slices.Collect(maps.Keys(s.ran))
+	p.mu.Unlock()
+	if !killed && p.Crashed != nil && closed(s.ready) && p.checkSound() == nil {
+		p.Crashed(ran)
+	}
 }
 
 // leave ends a call's use of a child. If the call is still running there, the only way
@@ -134,6 +160,7 @@ func (p *Pool) retire(s *sharedChild) {
 		p.shared = nil
 	}
 	if s.users == 0 {
+		s.killed = s.killed || !closed(s.ended)
 		s.idle.Stop()
 		s.process.Kill()
 	}

@@ -154,13 +154,15 @@ func heapBytes() int64 {
 }
 
 // limitHeap makes a hard limit of Go's soft one. The base is what the program loaded as it
-// started, for which no call must be blamed.
+// started, for which no call must be blamed. A heap of over a quarter of the limit must
+// also leave the node room in its container.
 func limitHeap(base, limit int64) {
 	debug.SetMemoryLimit(base + limit/2)
+	container := ownContainer()
 	for range time.Tick(10 * time.Millisecond) {
-		if heapBytes() > base+limit {
+		if used := heapBytes() - base; used > limit || used > limit/4 && nearlyFull(container) {
 			stacks := make([]byte, maxLastWords)
-			fmt.Fprintf(os.Stderr, "fatal error: out of memory: over the sandbox's %d MiB\n\n%s", limit>>20, stacks[:runtime.Stack(stacks, true)])
+			fmt.Fprintf(os.Stderr, "fatal error: out of memory: over the sandbox's %d MiB\n\n%s", min(used, limit)>>20, stacks[:runtime.Stack(stacks, true)])
 			os.Exit(2)
 		}
 	}

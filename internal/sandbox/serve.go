@@ -49,6 +49,9 @@ func (s *server) respond(r *response) {
 func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	r := &response{Number: number, Failure: ErrGoexit} // unless the call returns
 	defer s.respond(r)
+	if r.Lacks = !s.program.has(b.Code); r.Lacks {
+		return
+	}
 	if b.Code.Role == Provider {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, s.program.Services[b.Code.Name].Timeout)

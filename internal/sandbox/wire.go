@@ -43,21 +43,21 @@ type response struct {
 	Return  Return
 	Refusal *app.Refusal
 	Failure *Failure
+	Lacks   bool // the child's set-up has left out that code
 }
 
-// scan asks for up to pageRows of the actor's rows, from one name up to another.
+// scan asks for a page of the actor's rows, from one name up to another.
 type scan struct {
 	From, To string
-	Bytes    int           // if not zero, the page also ends once its values are so large
+	Rows     int           // the page ends once it has so many
+	Bytes    int           // or once they take so much room
 	Waited   time.Duration // by the call, for the answer to its last scan
 }
 
-const pageRows = 64
-
 type page struct {
 	Rows []app.Row
-	Full bool // there may be more after these
-	Err  string
+	Full bool   // there may be more after these
+	Err  string // why the row after these could not be read
 }
 
 // transmit writes messages until done is closed or a write fails. Those that are

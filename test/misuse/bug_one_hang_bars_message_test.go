@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package misuse_test
 
 import (
@@ -39,9 +37,7 @@ func (cashUp) Apply(t *actor.Turn[till]) error {
 // tillHangs stands for "for ever". The test must outlast it, since it may leave no goroutine behind.
 const tillHangs = 3 * time.Minute
 
-// A run that never returns bars, for as long as the node lives, every later message to that actor with
-// the same name and body, whatever its id and whatever the state is by then. They fail as
-// "still running from an earlier try", though they never ran, and a sandbox is there to run them in.
+// A run that never returns must not bar a later message to that actor with the same name and body.
 func TestBugOneHangBarsMessage(t *testing.T) {
 	types := []actor.Definition{actor.Define("till", actor.On[jam]("jam"), actor.On[cashUp]("cash_up"))}
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {

@@ -1,10 +1,7 @@
-//go:build openbugs
-
 package poison_test
 
 // Some fatal bugs take two calls at once, as Go's "concurrent map writes" does. Such a handler crashes
-// the shared sandbox, but each call then passes alone, so nothing is recorded against it. After the 10 s
-// of probation it is back in the node, and kills that. So nodes die for as long as the messages come.
+// the shared sandbox, and each call then passes alone. It must stay out of the node all the same.
 
 import (
 	"fmt"

@@ -1,10 +1,7 @@
-//go:build openbugs
-
 package poison_test
 
-// Once four runs of one kind of message have hung on an actor, the host runs no further message of
-// that kind for it, however sound, until the process ends: hung.bars comes before the sandbox, where
-// docs/actors.md says that further calls run. Clients get 500, and other actors' mail is parked.
+// However many runs of one kind of message have hung on an actor, sound messages of that kind must
+// still get their turns, from clients and from other actors.
 
 import (
 	"fmt"

@@ -1,11 +1,7 @@
-//go:build openbugs
-
 package poison_test
 
-// A call that was under way when its node was killed is a suspect for as long as that death is in the
-// history, which has no limit in time. Runs in the sandbox that crash nothing do not acquit it. So if its
-// provider needs work that Setup leaves out when keelhaul.Sandboxed(), as docs/actors.md demands, one
-// SIGKILL keeps the call from ever being made, while the node makes all others.
+// A call that was under way when its node was killed is a suspect. Its provider may need work that Setup
+// leaves out when keelhaul.Sandboxed(), as docs/actors.md demands. The call must be made all the same.
 
 import (
 	"context"

@@ -73,11 +73,13 @@ type Death struct {
 	// Tells one death from another. A later one with the same id replaces it.
 	Id     uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	TimeMs int64  `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// The process was a sandbox that ran nothing else, or the calls were seen to spin.
+	// The process was a sandbox that ran no other code, or the calls were seen to spin.
 	Proven bool `protobuf:"varint,3,opt,name=proven,proto3" json:"proven,omitempty"`
 	// What was running, as two lists of the same length.
-	Codes         []uint64 `protobuf:"fixed64,4,rep,packed,name=codes,proto3" json:"codes,omitempty"`
-	Calls         []uint64 `protobuf:"fixed64,5,rep,packed,name=calls,proto3" json:"calls,omitempty"`
+	Codes []uint64 `protobuf:"fixed64,4,rep,packed,name=codes,proto3" json:"codes,omitempty"`
+	Calls []uint64 `protobuf:"fixed64,5,rep,packed,name=calls,proto3" json:"calls,omitempty"`
+	// Go reported a crash, so it was no kill from outside.
+	Crashed       bool `protobuf:"varint,6,opt,name=crashed,proto3" json:"crashed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -147,19 +149,27 @@ func (x *Death) GetCalls() []uint64 {
 	return nil
 }
 
+func (x *Death) GetCrashed() bool {
+	if x != nil {
+		return x.Crashed
+	}
+	return false
+}
+
 var File_internal_quarantine_quarantinepb_quarantine_proto protoreflect.FileDescriptor
 
 const file_internal_quarantine_quarantinepb_quarantine_proto_rawDesc = "" +
 	"\n" +
 	"1internal/quarantine/quarantinepb/quarantine.proto\x12\x13keelhaul.quarantine\"=\n" +
 	"\aHistory\x122\n" +
-	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\"t\n" +
+	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\"\x8e\x01\n" +
 	"\x05Death\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06proven\x18\x03 \x01(\bR\x06proven\x12\x14\n" +
 	"\x05codes\x18\x04 \x03(\x06R\x05codes\x12\x14\n" +
-	"\x05calls\x18\x05 \x03(\x06R\x05callsB?Z=github.com/keelhaul/keelhaul/internal/quarantine/quarantinepbb\x06proto3"
+	"\x05calls\x18\x05 \x03(\x06R\x05calls\x12\x18\n" +
+	"\acrashed\x18\x06 \x01(\bR\acrashedB?Z=github.com/keelhaul/keelhaul/internal/quarantine/quarantinepbb\x06proto3"
 
 var (
 	file_internal_quarantine_quarantinepb_quarantine_proto_rawDescOnce sync.Once
