@@ -34,7 +34,7 @@ var program = Program{Types: app.Registry{"t": {Handlers: map[string]*app.Handle
 	}},
 	"read": {Run: func(in app.Input) (app.Output, error) {
 		for range in.Position {
-			if _, err := in.Rows.Get("row"); err != nil {
+			if err := in.Rows.Scan("", app.AfterKeys, nil); err != nil {
 				return app.Output{}, err
 			}
 		}
@@ -145,7 +145,9 @@ type pipeProcess struct{ net.Conn }
 func (p pipeProcess) Kill()        { p.Close() }
 func (pipeProcess) Wait() *Failure { return Crash("signal: killed", "") }
 
-func TestWaitingForRowsIsNoOverrunUnlessItNeverEnds(t *testing.T) {
+// Waits for rows earn a call time, but its actor must not be held for long. A call that needs
+// still more is told apart, so that the node can try it.
+func TestWaitingForRowsEarnsHalfAsMuchTimeAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewPool(func() (Process, error) {
 			near, far := net.Pipe()
@@ -154,13 +156,15 @@ func TestWaitingForRowsIsNoOverrunUnlessItNeverEnds(t *testing.T) {
 		})
 		defer pool.Close()
 		call := handler("read")
-		call.Input.Rows, call.Input.Position = distantRows{}, 25_000
+		call.Input.Rows, call.Input.Position = distantRows{}, 1400
 		if _, err := pool.Run(t.Context(), call, time.Second); err != nil {
-			t.Errorf("as many rows as a turn may write: %v", err)
+			t.Errorf("rows that take 1.4 s: %v", err)
 		}
 		call.Input.Position = 1 << 60
-		if _, err := pool.Run(t.Context(), call, time.Second); !Is(err, Overran) {
-			t.Errorf("rows without end: %v", err)
+		began := time.Now()
+		_, err := pool.Run(t.Context(), call, time.Second)
+		if took := time.Since(began); !Is(err, Overran) || !err.(*Failure).Starved || took > 1510*time.Millisecond {
+			t.Errorf("rows without end, after %v: %v", took, err)
 		}
 	})
 }
