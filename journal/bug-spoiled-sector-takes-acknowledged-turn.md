@@ -14,7 +14,9 @@ logs need no second reader. A start never appends to an old segment.
 **Tests.** `TestBugSpoiledSectorTakesAcknowledgedTurn`, `TestNoWriteTouchesASectorThatWasSynced`, and `TestGoldenFolders` for old logs.
 
 **Cost.** By arithmetic, half a sector more of log for each fsync, and up to a whole one on a quiet node. The device writes no more
-than before, since it wrote whole sectors anyway, but segments end sooner and so checkpoints come sooner. Speed was not measured.
+than before, since it wrote whole sectors anyway, but segments end sooner and so checkpoints come sooner. In three alternating runs
+of `BenchmarkLog` on a very busy machine, a synced write of 1 KiB took 291 to 535 µs before and 353 to 560 after, and one of 64 KiB
+420 to 612 and 494 to 612. That is too noisy to show a difference.
 A device that spoils more than 4 KiB at once is not covered.
 
 **Tried.** Padding outside the frame's MAC would make damage to it harmless. It needed a flag in the header and a second way to
