@@ -119,7 +119,7 @@ func TestBackupToS3UnderLoadAndRestoreOnFewerNodes(t *testing.T) {
 	}
 	s.keelhaul("", "restore s3://backups/one --nodes 2 --shards 5", 0, "Verifying: 6 of 6", "Loading: 6 of 6", "Restored")
 	s.keelhaul(large, "send shipment/large carrier_event - --timeout 1m --id 2 --json", 0, `"duplicate": true`, `"position": 3`)
-	s.keelhaul("", "restore s3://backups/one --nodes 2", 0) // and loads nothing again
+	s.keelhaul("", "restore s3://backups/one --nodes 2", 1, "nothing was restored") // and loads nothing again
 
 	fees := sum(s, "shipment", shipments, func(s freight.Shipment) int64 { return s.FeesCents })
 	for start := time.Now(); ; time.Sleep(100 * time.Millisecond) {
