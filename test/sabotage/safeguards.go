@@ -979,7 +979,7 @@ var safeguards = []safeguard{
 		name: "isolation of a proven handler",
 		file: "internal/quarantine/suspects.go",
 		find: "!= nil, proven,", put: "!= nil, proven && !BROKEN,",
-		pkg: "test/poison", test: "TestManyFatalTimersCostNoMoreDeathsThanOne",
+		test:   "TestSuspicionOfAWholeHandlerEnds",
 		unseen: "it takes many fatal messages, and a run has one",
 	},
 	{
