@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,9 @@ const (
 	// A newcomer raises the roster's majority before it can help to make one up. So
 	// if one more could cost the majority, the last is given this long to turn up.
 	admissionGap = 3 * time.Second
+	// callBackTimeout leaves time to tell a newcomer why it is refused. A dial that
+	// takes longer goes on, and serves its next request.
+	callBackTimeout = callTimeout - time.Second
 
 	// With fewer members than this, each is told of every version directly.
 	nudgeAllBelow = 32
@@ -260,6 +264,9 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 	case *pb.Request_Admit:
 		m := decodeMember(r.Admit)
 		m.ID = from
+		if err := g.callBack(ctx, m); err != nil {
+			return err
+		}
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m) })
 	case *pb.Request_SetState:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState) })
@@ -309,6 +316,21 @@ func (g *governor) submit(ctx context.Context, change func(*placement.Table) (pl
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// callBack makes sure that a newcomer answers at the address that it advertises. One that
+// can only call out would count as dead, and a few such seats cost the roster its majority.
+func (g *governor) callBack(ctx context.Context, m placement.Member) error {
+	const advice = "check its --advertise, and that the other nodes can reach that port and the next"
+	if !g.members.View().Alive(m.ID) { // as is usual for a moment, so the code is one that passes
+		return api.Errorf(api.CodeOverloaded, "gossip does not show %s alive at %s yet; if this lasts, %s", m.Name, m.Addr, advice)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callBackTimeout)
+	defer cancel()
+	if _, err := g.call(ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}}); err != nil {
+		return api.Errorf(api.CodeConflict, "%s cannot call %s back at %s: %s", g.Self.Name, m.Name, m.Addr, advice)
+	}
+	return nil
 }
 
 func (g *governor) admit(t *placement.Table, m placement.Member) (placement.Rows, error) {

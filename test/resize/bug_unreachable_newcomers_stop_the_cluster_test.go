@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package resize_test
 
 import (
@@ -17,10 +15,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// The directory admits whoever can call it, and never checks that it can be reached in return. Nodes
-// that advertise a wrong address (a container's own, say) thus take seats and count as dead. One is
-// admitted every 3 s until the working nodes are no majority, and then all of them refuse all work.
-// Stopping the newcomers does not help, and `node remove` needs the majority that is gone.
+// A node that advertises a wrong address (a container's own, say) gets no seat, and is told why. It would
+// count as dead, and a few such seats would leave the working nodes no majority, even to remove them.
 func TestBugUnreachableNewcomersStopTheCluster(t *testing.T) {
 	types := []actor.Definition{freight.Shipments, freight.Accounts}
 	t.Run("three join three", func(t *testing.T) {
@@ -53,6 +49,9 @@ func addUnreachableNodes(t *testing.T, c *memcluster.Cluster, count int) {
 	}
 	time.Sleep(time.Minute)
 	for _, n := range newcomers { // the operator sees the mistake
+		if _, why := n.Get("/readyz"); !strings.Contains(why, "--advertise") {
+			t.Errorf("%s does not say what is wrong: %s", n.Config.Name, why)
+		}
 		_ = n.Stop()
 	}
 	time.Sleep(time.Minute)
