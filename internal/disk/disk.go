@@ -304,8 +304,8 @@ func (d *Disk) Trusted() bool { return d.trusted.Load() }
 // sets the disk of such a node aside, because there is nothing to rebuild it from.
 func (d *Disk) SetAlone(alone bool) { d.Fail(d.folder.setAlone(alone)) }
 
-// Stalled reports whether a write has been stuck for two seconds or so.
-func (d *Disk) Stalled() bool { return d.guard.stalled() }
+// Stalled reports whether a write has been stuck for two seconds or so, or reads hang.
+func (d *Disk) Stalled() bool { return d.guard.stalled() || d.guard.reads.stalled() }
 
 // NewTable starts a scratch table for [Disk.Ingest]. Open clears any that are left.
 func (d *Disk) NewTable() (path string, t *Table, err error) {

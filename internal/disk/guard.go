@@ -19,7 +19,7 @@ import (
 // stallAfter is how long a write may take before the node gives up its shards.
 const stallAfter = 2 * time.Second
 
-// guard stands between the store and the file system, and sees every write.
+// guard stands between the store and the file system, and sees every write and read.
 //
 // Pebble has no way to stop on a write error. If its manifest fails it
 // panics or exits, with locks held; if a flush fails it retries for ever, even
@@ -35,6 +35,7 @@ type guard struct {
 	logSyncs prometheus.Observer
 	queue    atomic.Pointer[admission.Queue] // see [Disk.PaceBy]
 	log      atomic.Pointer[wal.Log]         // nil during replay
+	reads    readWatch
 
 	mu      sync.Mutex
 	writes  uint64
@@ -140,7 +141,12 @@ func (g *guard) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if g.dead() && strings.HasSuffix(path, ".sst") {
 		time.Sleep(20 * time.Millisecond)
 	}
-	return g.FS.Open(path, options...)
+	defer g.reads.end(g.reads.begin())
+	file, err := g.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &watchedFile{file, &g.reads}, nil
 }
 
 func (g *guard) Rename(old, path string) error {

@@ -15,7 +15,7 @@ var (
 	sizeDesc    = prometheus.NewDesc("keelhaul_disk_size_bytes", "The size of that file system.", nil, nil)
 	debtDesc    = prometheus.NewDesc("keelhaul_disk_compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.", nil, nil)
 	readAmpDesc = prometheus.NewDesc("keelhaul_disk_read_amplification", "Tables that a read may have to consult.", nil, nil)
-	stalledDesc = prometheus.NewDesc("keelhaul_disk_stalled", "1 while a write has been stuck for seconds.", nil, nil)
+	stalledDesc = prometheus.NewDesc("keelhaul_disk_stalled", "1 while a write or a read has been stuck for seconds.", nil, nil)
 )
 
 // metrics reports on an open disk.

@@ -160,7 +160,7 @@ func (s *supervisor) watchDisk() {
 	switch was := s.stalled.Swap(stalled); {
 	case stalled && !was:
 		s.stallSince = time.Now()
-		s.cfg.Env.Log.Error("the disk has stalled; this node gives up its shards until writes complete again")
+		s.cfg.Env.Log.Error("the disk has stalled; this node gives up its shards until its reads and writes complete again")
 	case stalled && time.Since(s.stallSince) >= stallLimit:
 		s.disk.Fail(errors.New("the disk has been stalled for a minute; check the device, and start the node again"))
 	case was && !stalled:

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package resize_test
 
 import (
@@ -20,10 +18,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// Only writes are timed. If one node's reads of its tables hang while its log still syncs, as on a network
-// volume that has lost some of its blocks' servers, it stays willing and goes on beating. Its shards are
-// never given up, although two healthy replicas of each are at hand. docs/nodes.md says of a disk
-// that stalls: "Gives up its shards after 2 s, and exits 1 after a minute".
+// A node whose reads of its tables hang while its log still syncs, as on a network volume that has
+// lost some of its blocks' servers, gives up its shards like one whose writes hang.
 func TestBugHungReadsKeepTheShards(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3)
