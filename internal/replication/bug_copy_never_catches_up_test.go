@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package replication_test
 
 import (
@@ -12,10 +10,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-// The log that gathers during a snapshot is kept for only 10 s after it (catchUpTime), however well the
-// receiver is getting on with it. If more than the replica's share of LogBytes is left then, the leader
-// throws it all away and sends the whole shard again, and so on for ever. So a large shard that is busy is
-// never rebuilt or moved, although the newcomer takes entries several times as fast as they come.
+// The log that gathers during a snapshot is kept for as long as the receiver gains on it, even if it is
+// more than the replica's share of LogBytes. Otherwise a large shard that is busy would be sent again and again.
 //
 // The story is scaled down: 64 MiB of rows and a share of 2 MiB. A node with 41 replicas has 50 MiB.
 func TestBugCopyNeverCatchesUp(t *testing.T) {
@@ -36,6 +32,9 @@ func TestBugCopyNeverCatchesUp(t *testing.T) {
 					}
 					w.set(l, ident.Slice(1+i%16), make([]byte, 20<<10))
 					time.Sleep(100 * time.Millisecond)
+				}
+				if n := snapshots(newcomer); n != 1 {
+					t.Errorf("the shard was copied %.0f times", n)
 				}
 				t.Logf("it votes after %v and %.0f snapshots", time.Since(began).Round(time.Second), snapshots(newcomer))
 			})

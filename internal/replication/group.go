@@ -66,12 +66,12 @@ type group struct {
 // peer is what a replica knows of another.
 type peer struct {
 	node    ident.Node
-	heard   tick   // when it last spoke
-	applied uint64 // as it last said
-	copying bool   // a snapshot is on its way to it
-	copyAt  tick   // the earliest time for another
-	keepLog tick   // until when it may catch up from its last snapshot
-	feed    feed   // of entries, while this replica leads it
+	heard   tick    // when it last spoke
+	applied uint64  // as it last said
+	copying bool    // a snapshot is on its way to it
+	copyAt  tick    // the earliest time for another
+	catchUp catchUp // from its last snapshot
+	feed    feed    // of entries, while this replica leads it
 
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
@@ -251,7 +251,7 @@ func (g *group) advance() {
 			case raftpb.MsgStorageApply:
 				g.handToApplier(m)
 			case raftpb.MsgSnap:
-				g.copyTo(m.GetTo())
+				g.copyIfNeeded(m.GetTo())
 			case raftpb.MsgApp:
 			default:
 				g.send(m)

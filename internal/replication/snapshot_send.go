@@ -14,6 +14,16 @@ import (
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
+// copyIfNeeded follows Raft's cue for a snapshot. Raft knows nothing of one that was sent because
+// the replica was missing, and would send the shard again. It is made to probe the log instead.
+func (g *group) copyIfNeeded(id uint64) {
+	if p := g.peers[id]; p != nil && !p.copying && p.applied >= g.entries.truncated() && p.catchUp.until > g.store.now() {
+		g.raft.ReportSnapshot(id, raft.SnapshotFinish)
+		return
+	}
+	g.copyTo(id)
+}
+
 // copyTo sends a snapshot to a replica that is missing or behind the log's start.
 //
 // A candidate does so too. A voter that slept through a split or the founding has
@@ -37,7 +47,7 @@ func (g *group) copyTo(id uint64) {
 		g.do(func() {
 			p.copying, p.copyAt = false, s.now()+beat
 			if status == raft.SnapshotFinish {
-				p.keepLog = s.now() + catchUpTime
+				p.catchUp = beginCatchUp(s.now())
 			}
 			g.raft.ReportSnapshot(id, status)
 		})

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"math"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -11,8 +13,24 @@ import (
 // are left for long are copied to the tree, which costs more.
 const truncateAt = 32 << 10
 
-// catchUpTime is how long the log is kept for a replica that has had a snapshot.
+// catchUpTime is how long the log is kept for a replica that has had a snapshot, from then
+// or from when it last came closer to the log's end than it had been.
 const catchUpTime tick = 100
+
+// catchUp is a replica's way from a snapshot to the end of the log. Only a new least lag
+// prolongs it, so a replica that is slower than the writes cannot make the log grow for ever.
+type catchUp struct {
+	until tick
+	lag   uint64 // the least so far, in entries
+}
+
+func beginCatchUp(now tick) catchUp { return catchUp{now + catchUpTime, math.MaxUint64} }
+
+func (c *catchUp) note(lag uint64, now tick) {
+	if now < c.until && lag < c.lag {
+		*c = catchUp{now + catchUpTime, lag}
+	}
+}
 
 // truncate drops the part of the log that every replica has. For one that lags
 // it keeps up to maxBytes, so that a pause or a restart costs no snapshot.
@@ -20,8 +38,11 @@ const catchUpTime tick = 100
 func (g *group) truncate(maxBytes int) {
 	if g.role == raft.StateLeader {
 		floor := g.hard.commit
-		g.raft.WithProgress(func(_ uint64, _ raft.ProgressType, pr tracker.Progress) {
+		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 			floor = min(floor, pr.Match)
+			if p := g.peers[id]; p != nil {
+				p.catchUp.note(g.entries.last-min(pr.Match, g.entries.last), g.store.now())
+			}
 		})
 		g.floor = floor
 	}
@@ -45,11 +66,11 @@ func (g *group) truncate(maxBytes int) {
 	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term}, purge: purge})
 }
 
-// copying reports whether a snapshot is under way or has just arrived. It is
+// copying reports whether a snapshot is under way or being caught up from. It is
 // useless without the log that follows it: the replica would only need another.
 func (g *group) copying() bool {
 	for _, p := range g.peers {
-		if p.copying || p.keepLog > g.store.now() {
+		if p.copying || p.catchUp.until > g.store.now() {
 			return true
 		}
 	}
