@@ -31,6 +31,7 @@ type feed struct {
 	flights []flight // not yet acknowledged
 	flying  int      // their bytes
 	offered uint64   // the entry that it was last told to fetch
+	fetches fetches
 	// check is set by the answer to a heartbeat, and by a rejection. Raft's next cue is then
 	// followed even with nothing to send, since the answer to an empty append shows what was lost.
 	check bool
@@ -193,6 +194,8 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
 	if ifValid(func() {
 		if w = g.appendAfter(ask.After, ask.From, entries); err != nil {
 			g.fail(err)
+		} else if len(entries) > 0 {
+			g.peers[ask.From].feed.fetches.note(first)
 		}
 	}) && err == nil {
 		w.Syncs = s.Disk.Syncs()

@@ -343,6 +343,7 @@ func (g *group) send(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
+		w.Limping = g.store.now() < g.gait.decline.until
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()
 	case raftpb.MsgTimeoutNow:
@@ -391,12 +392,11 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		}
 	case raftpb.MsgAppResp:
 		p.feed.window, p.feed.check = int(w.Window), w.Reject
-	case raftpb.MsgTimeoutNow:
-		if w.Limping {
-			p.lateness = maxLateness
-		}
 	case raftpb.MsgPreVote:
 		g.canvassed(w.From, now)
+	}
+	if w.Limping {
+		p.lateness = maxLateness
 	}
 	term := g.hard.term
 	_ = g.raft.Step(raftMessage(w)) // fails only for an answer from a replica that has left

@@ -20,6 +20,12 @@ import (
 // stops beating and does not campaign, and if the hand-over is slow the others
 // elect one of themselves over their own good links. What it sent before may
 // take ten seconds more to trickle through, so followers also note how old that is.
+//
+// A link may also lose only its large packets. Heartbeats are then prompt, and what
+// gives it away is that followers fetch the same entries again and again. One with
+// a slow disk or a narrow link takes long over a fetch, but does not repeat it. Entries that
+// are pushed block the heartbeats behind them, so the followers elect another by themselves.
+// Either way the replica is a perfect follower afterwards, and must not take the shard straight back.
 
 const (
 	// lateAfter is how long after the leader's own sync an acknowledgement is late.
@@ -36,6 +42,14 @@ const (
 
 	// staleAfter is far above the two beats by which a quiet leader's news of a follower is old.
 	staleAfter = 2 * patience
+
+	// lostFetches in a row are blamed on the link.
+	lostFetches = 2
+	// Nothing shows that such a link is mended, short of leading over it. So the replica declines
+	// the shard for a while, and for twice as long each time that it fails again.
+	minDecline, maxDecline tick = 300, 9600
+	// largePacket is about the least that a link with a wrong MTU loses.
+	largePacket = 1 << 10
 )
 
 // lateness scores how often something has recently been late.
@@ -72,6 +86,41 @@ func (r reply) age(term uint64, now tick) tick {
 	return now - r.sent
 }
 
+// fetches counts how often in a row a follower was served the same piece of the log.
+type fetches struct {
+	first   uint64
+	repeats int
+}
+
+func (f *fetches) note(first uint64) {
+	if f.repeats++; first != f.first {
+		*f = fetches{first: first}
+	}
+}
+
+// decline is a time in which a replica asks not to be handed the shard.
+type decline struct{ until, length tick }
+
+func (d *decline) renew(now tick) {
+	switch {
+	case now < d.until:
+	case now < d.until+maxDecline:
+		d.length = min(max(2*d.length, minDecline), maxDecline)
+	default:
+		d.length = minDecline
+	}
+	d.until = now + d.length
+}
+
+// strike is for a failure that any cut or pause could explain. Only a second within a minute counts.
+func (d *decline) strike(now tick) {
+	if d.until != 0 && now < d.until+2*minDecline {
+		d.renew(now)
+	} else {
+		*d = decline{until: now}
+	}
+}
+
 // gait is how promptly a leader's entries commit.
 type gait struct {
 	synced  [lateAfter]uint64 // where its own synced log ended, at the last few ticks
@@ -79,6 +128,8 @@ type gait struct {
 	// restUntil spaces the hand-overs out, in case every replica is as slow as this one.
 	restUntil tick
 	backUntil tick // until when it stands back
+	jammed    bool // commits are late, and wait for large appends
+	decline   decline
 }
 
 // watchGait scores the quorum and each follower, at each tick of a leader.
@@ -86,7 +137,14 @@ func (g *group) watchGait(now tick) {
 	slot := &g.gait.synced[now%lateAfter]
 	due := *slot
 	late := g.hard.commit < due && g.inTouch(g.desc, now) && !g.linksPrompt(now, false)
-	g.gait.commits.note(late && !g.store.starved.Load() && !g.linksPrompt(now, true))
+	g.gait.jammed = g.hard.commit < due && (g.gait.jammed || !g.desc.hasQuorum(func(id uint64) bool {
+		return id == g.id || g.peers[id].feed.flying < largePacket
+	}))
+	undelivered := g.undelivered(now)
+	g.gait.commits.note(undelivered || late && !g.store.starved.Load() && !g.linksPrompt(now, true))
+	if undelivered && g.limps(now) {
+		g.gait.decline.renew(now)
+	}
 	if late {
 		g.store.census.late++
 	} else if g.hard.commit > g.commits[1] {
@@ -98,6 +156,25 @@ func (g *group) watchGait(now tick) {
 		} else if g.responsive(id, now) && pr.State == tracker.StateReplicate { // one that is down or away is not slow
 			g.peers[id].lateness.note(pr.Match < due)
 		}
+	})
+}
+
+// undelivered reports whether commits wait for followers that answer, but do not get what they fetch.
+// A starved node's connections break now and then, so with one at either end it takes more to say so.
+func (g *group) undelivered(now tick) bool {
+	return g.hard.commit < g.entries.last && g.inTouch(g.desc, now) && !g.desc.hasQuorum(func(id uint64) bool {
+		if id == g.id {
+			return true
+		}
+		p, enough := g.peers[id], lostFetches
+		if p.starved || g.store.starved.Load() {
+			enough *= 2
+		}
+		if p.feed.fetches.repeats < enough {
+			return g.responsive(id, now)
+		}
+		pr, _ := g.progress(id)
+		return pr.Match >= p.feed.fetches.first
 	})
 }
 
@@ -116,11 +193,14 @@ func (g *group) limps(now tick) bool { return g.gait.commits >= limpAt && now >=
 
 // resetGait runs at every change of leader.
 func (g *group) resetGait(now tick) {
+	if g.gait.jammed {
+		g.gait.decline.strike(now)
+	}
 	rest := g.gait.restUntil
 	if g.limps(now) {
 		rest = now + maxLateness
 	}
-	g.gait = gait{restUntil: rest, backUntil: g.gait.backUntil}
+	g.gait = gait{restUntil: rest, backUntil: g.gait.backUntil, decline: g.gait.decline}
 }
 
 // standBack begins to leave the shard to the others, if they are enough to elect a leader.

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -19,9 +17,8 @@ import (
 )
 
 // One node's link begins to lose its full-sized packets, as when a tunnel's MTU is wrong. An entry that is
-// larger than a follower's window is fetched on the connection for calls, where it never arrives. Heartbeats
-// have a connection of their own, so both followers stay loyal, and the leader does not think that it limps.
-// The shard commits nothing more for as long as the fault lasts, though two of its three replicas are sound.
+// larger than a follower's window is fetched on the connection for calls, where it never arrives, while
+// heartbeats pass on a connection of their own. The two sound replicas must take the shard over.
 func TestBugLargePacketsStallShard(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		var broken [3]atomic.Bool

@@ -794,7 +794,7 @@ type Message struct {
 	RejectHint uint64                 `protobuf:"varint,15,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte                 `protobuf:"bytes,16,opt,name=context,proto3" json:"context,omitempty"`
 	Entries    []*Entry               `protobuf:"bytes,17,rep,name=entries,proto3" json:"entries,omitempty"`
-	// On a hand-over: the sender's commits were slow, so it should not get the shard back soon.
+	// On a hand-over, or an answer to a heartbeat: the sender's commits were slow, so it should not get the shard back soon.
 	Limping bool `protobuf:"varint,18,opt,name=limping,proto3" json:"limping,omitempty"`
 	// On a heartbeat: the leader's tick. The answer repeats it, and so times the link without the disk.
 	Beat int64 `protobuf:"varint,19,opt,name=beat,proto3" json:"beat,omitempty"`
