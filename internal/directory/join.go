@@ -64,6 +64,9 @@ func (d *Directory) tryJoining(peer ident.Node, seen *placement.Table) (*placeme
 // refused keeps the reason for [Directory.Waiting], and logs it if it is new.
 func (d *Directory) refused(err error) {
 	reason := asProblem(err).Detail
+	if transient(err) { // a node that nobody can answer takes the others for dead
+		reason += "; if the cluster is well, check this node's --advertise"
+	}
 	if last := d.refusal.Swap(&reason); last != nil && *last == reason || d.ctx.Err() != nil {
 		return
 	}
