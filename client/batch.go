@@ -34,7 +34,12 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []out
 		cutOffs = max(cutOffs, k.cutOffs)
 	}
 	upload := uploadTime(len(body), cutOffs)
-	answer, advice, err := c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload)
+	var answer []byte
+	var advice advice
+	err := c.hail(n, upload, cutOffs)
+	if err == nil {
+		answer, advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload)
+	}
 	count(0)
 	// A node that has had all of a batch answers 200, whatever becomes of its sends.
 	if since := connected.Load(); err == nil {
@@ -60,6 +65,19 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []out
 		}
 	}
 	return outcomes, advice.waited
+}
+
+// hail fails if an attempt has been made long, and its node does not answer a small request. Silence cuts
+// attempts off as a narrow link does, and they would grow until one outlasted the silence by minutes.
+func (c *Client) hail(n *node, upload time.Duration, cutOffs int) error {
+	if cutOffs == 0 || upload <= longUpload {
+		return nil
+	}
+	_, err := c.standing(n)
+	if _, answered := err.(*api.Error); answered {
+		return nil // it is for the batch to get a verdict
+	}
+	return err
 }
 
 // uncertain reports whether a message may have been applied although its

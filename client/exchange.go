@@ -21,7 +21,9 @@ const (
 	slowestUpload = 2 << 20
 	// Each attempt that is cut off halves that speed for its messages, so many times at most. A
 	// link may be narrow, and is shared. How far a request has come is hidden by buffers on the way.
-	maxCutOffs    = 10
+	maxCutOffs = 10
+	// longUpload is the most that this gives an attempt at a node that may be silent; see [Client.hail].
+	longUpload    = 5 * time.Second
 	maxRetryAfter = 60 // seconds
 )
 

@@ -466,6 +466,13 @@ var safeguards = []safeguard{
 		unseen: "it takes a second cluster",
 	},
 	{
+		name: "no long attempt at a silent node",
+		file: "client/batch.go",
+		find: "cutOffs == 0 || upload <= longUpload", put: "BROKEN || cutOffs == 0 || upload <= longUpload",
+		test:   "TestBugSilencePassesForANarrowLink",
+		unseen: clientManners,
+	},
+	{
 		name: "a client's patience in an overloaded cluster",
 		file: "client/dispatch.go",
 		find: "c.queued.note(waited)", put: "if !BROKEN { c.queued.note(waited) }",

@@ -14,6 +14,7 @@ from typing import Any
 from unittest import mock
 
 import keelhaul
+from keelhaul._exchange import Answer
 
 Step = Callable[[BaseHTTPRequestHandler], object]
 
@@ -341,6 +342,20 @@ class ClientTest(unittest.TestCase):
             clock.monotonic = lambda: now[0]
             actor.send("m", "x" * 10**6)
         self.assertGreater(given[-1], 2 * given[0])
+
+    def test_silence_does_not_make_an_attempt_outlast_it_by_much(self) -> None:
+        now, healed = [0.0], 100
+
+        def fetch(_node: object, _request: object, patience: float) -> Answer:
+            if now[0] >= healed:
+                return Answer({"position": 1, "token": 1, "duplicate": False, "reply": None}, 0, 0)
+            now[0] += patience
+            raise TimeoutError
+
+        with mock.patch("keelhaul._nodes.time") as clock, mock.patch("keelhaul._exchange.Node.fetch", fetch):
+            clock.monotonic = lambda: now[0]
+            keelhaul.Client("http://node", timeout=10**9).actor("t", "k").send("m", "x" * 10**6)
+        self.assertLess(now[0], healed + 7)
 
     def test_mistakes(self) -> None:
         with self.assertRaisesRegex(ValueError, "in the clear"):

@@ -3,7 +3,7 @@
 import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
 import { answerWithin, type Node, Rejected, type Request } from "./exchange.js";
-import type { Host, Routes } from "./routes.js";
+import { type Host, type Routes, standingPath } from "./routes.js";
 
 export const firstPauseMs = 25;
 const longestPauseMs = 1000;
@@ -13,6 +13,9 @@ const maxHandlerFailures = 3; // or a message that always fails would be sent un
 const uploadSpeed = 2 << 10;
 const maxCutOffs = 10;
 const longUploadMs = 250; // from which on it goes alone
+// Silence cuts attempts off too, and they would grow until one outlasted it by minutes. So after silence, a node gets a
+// longer upload than this only if it answers a small request.
+const blindUploadMs = 5000;
 
 /** A request about one actor. */
 export interface ActorRequest extends Request {
@@ -40,6 +43,7 @@ export class Nodes {
   /** Returns the JSON that answers a request. */
   document<T>(request: ActorRequest, { deadline, signal }: Limit): Promise<T> {
     let cutOffs = 0;
+    let silence = false;
     return this.#persist(request, { deadline, signal }, async (host, choose, retry) => {
       const underWay = await host.window.enter(deadline, signal);
       if (underWay === undefined) {
@@ -52,12 +56,20 @@ export class Nodes {
       try {
         signal?.throwIfAborted();
         const node = choose();
+        if (silence && uploadMs > blindUploadMs) {
+          const ms = Math.min(this.attemptTimeoutMs, patience.ms);
+          await node.document({ path: standingPath }, { ms, signal }).catch((error) => {
+            if (!(error instanceof Rejected)) throw error; // it is for the send to get a verdict
+          });
+          patience.ms = Math.min(patience.ms, deadline - performance.now());
+        }
         const answer = await (request.entry && !alone
           ? this.#batcher(host, node, retry).send(request, request.entry, patience)
           : node.document(request, patience));
         waitedMs = answer.waitedMs;
         return answer.body as T;
       } catch (error) {
+        silence = !(error instanceof Rejected);
         // A refusal counts as the longest of waits. Other failures say nothing of the load.
         if (error instanceof Rejected && error.status === 429) waitedMs = Infinity;
         throw error;

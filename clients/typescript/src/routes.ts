@@ -14,7 +14,7 @@ const tableUses = 32;
 const firstProbeGapMs = 500;
 const longestProbeGapMs = 30_000;
 const maxProbes = 8; // at once: behind a load balancer, every one may hang
-const standingPath = "/v1/cluster?brief=true";
+export const standingPath = "/v1/cluster?brief=true";
 
 /** What is bound for one host, by whichever node. Kept apart, a dead host holds up only its own actors. */
 export class Host {

@@ -281,6 +281,20 @@ test("a large send gets longer each time that it is cut off", async (t) => {
   assert.ok(given.at(-1)! > 2 * given[0]!, String(given));
 });
 
+test("silence does not make an attempt outlast it by much", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.method(Math, "random", () => 0);
+  const healed = 27_000;
+  const fetch: Fetch = async (_, { headers }) => {
+    if (now >= healed) return Response.json({ position: 1 });
+    now += Number(headers["Keelhaul-Timeout-Ms"]) / 0.75;
+    throw new Error("silence");
+  };
+  await new Client({ urls: ["http://node"], fetch, timeoutMs: 3600_000 }).actor("t", "k").send("m", "x".repeat(1e6));
+  assert.ok(now < healed + 7000, String(now));
+});
+
 test("mistakes", async () => {
   const urls = ["http://127.0.0.1:1"];
   assert.throws(() => new Client({ urls, token: "secret" }), /in the clear/);

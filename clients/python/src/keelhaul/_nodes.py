@@ -4,13 +4,14 @@ import math
 import random
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from http.client import HTTPConnection, HTTPResponse
 from typing import Any, TypeVar
 
 from ._batcher import Batcher
 from ._errors import Problem, Unavailable
 from ._exchange import ANSWER_WITHIN, BROKEN, Node, Rejected, Request
-from ._routes import Host, Routes
+from ._routes import STANDING, Host, Routes
 
 FIRST_PAUSE, LONGEST_PAUSE = 0.025, 1.0  # seconds
 BATCH_TIME = 0.5  # seconds for which a stuck actor holds up the first attempts in its batch
@@ -18,6 +19,9 @@ MAX_HANDLER_FAILURES = 3  # or a message that always fails would be sent until i
 # A send gets time to upload at this many bytes a second, halved for each of its attempts that ran out of time.
 UPLOAD_SPEED, MAX_CUT_OFFS = 2 << 20, 10
 LONG_UPLOAD = 0.25  # seconds, from which on it goes alone
+# Silence cuts attempts off too, and they would grow until one outlasted it by minutes. So after
+# silence, a node gets an upload of more than so many seconds only if it answers a small request.
+BLIND_UPLOAD = 5.0
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
 
 _T = TypeVar("_T")
@@ -30,6 +34,7 @@ class _Call:
         self._routes, self._slice = routes, request.slice
         self.tried: set[Node] = set()
         self.cut_offs = 0
+        self.silence = False  # is all that the last attempt got
         self.retry = request.uncertain  # an earlier call may have left it in doubt
 
     def host(self) -> Host:
@@ -63,6 +68,10 @@ class Nodes:
             patience = min(self._attempt_timeout + (upload if alone else 0), max(deadline - began, 0.001))
             try:
                 node = call.choose(host)  # only now, as it may have been lost during that wait
+                if call.silence and upload > BLIND_UPLOAD:
+                    with suppress(Rejected):  # it is for the send to get a verdict
+                        node.fetch(Request(STANDING), min(self._attempt_timeout, patience))
+                    patience = min(patience, max(deadline - time.monotonic(), 0.001))
                 if alone:
                     answer = node.fetch(request, patience)
                 else:
@@ -101,9 +110,9 @@ class Nodes:
                 self._routes.answered(call.node)
                 return result
             except Rejected as rejected:
-                failure, asked = rejected.failure, rejected.retry_after
+                failure, asked, call.silence = rejected.failure, rejected.retry_after, False
             except BROKEN as broken:
-                failure, asked = broken, 0
+                failure, asked, call.silence = broken, 0, True
             if isinstance(failure, Problem):
                 handler_failures += failure.code == "handler_failed"
                 if failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:

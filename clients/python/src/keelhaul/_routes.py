@@ -27,7 +27,7 @@ FIRST_PROBE_GAP, LONGEST_PROBE_GAP = 0.5, 30.0  # seconds
 MAX_PROBES = 8  # at once: behind a load balancer, every one may hang
 IDLE_CONNECTIONS = 512  # to share among the hosts, since a process may often open only 1,024 files
 
-_STANDING = "/v1/cluster?brief=true"
+STANDING = "/v1/cluster?brief=true"
 
 
 @dataclass
@@ -117,14 +117,14 @@ class Routes:
 
     def _probe(self, node: Node) -> None:
         with suppress(Exception):  # whatever went wrong, it stays down
-            standing = node.fetch(Request(_STANDING), self._patience).document
+            standing = node.fetch(Request(STANDING), self._patience).document
             if standing["id"] == self._cluster and standing["in_majority"] and not standing.get("waiting"):
                 self.answered(node)
         self._probes.release()
 
     def _fetch(self, node: Node) -> None:
         try:
-            cluster = node.fetch(Request(_STANDING), self._patience).document["id"]
+            cluster = node.fetch(Request(STANDING), self._patience).document["id"]
             table = node.fetch(Request("/v1/cluster/routes"), self._patience).document
             if not node.identity.heard(cluster):  # a proxy may have dropped the header
                 self.lost(node)
