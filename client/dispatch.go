@@ -99,6 +99,9 @@ func (c *Client) request(s *sender, b *batch, n *node) {
 		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:
 			f.worked = true
 			c.succeeded(sh, now)
+		case problem != nil && problem.Code == api.CodeHandlerFailed:
+			// A majority has confirmed that. Behind a breaker, many slow failures would each be tried too seldom to be told.
+			c.succeeded(sh, now)
 		case problem != nil && problem.Code == api.CodeWrongCluster:
 			c.succeeded(sh, now) // so that all who wait for the breaker are told too
 		case problem != nil && problem.Code == api.CodeOverloaded:
