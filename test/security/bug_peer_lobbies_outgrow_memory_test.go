@@ -1,0 +1,58 @@
+//go:build openbugs
+
+package security_test
+
+// Strangers who stop halfway through a handshake fill the lobbies of the two ports between nodes.
+// No share of --memory has room for that, so what they hold must be negligible: less than the smallest share.
+
+import (
+	"io"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/node"
+)
+
+func TestBugPeerLobbiesOutgrowMemory(t *testing.T) {
+	inUse := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc + stats.StackInuse)
+	}
+	// The head of a record of 16 KiB, and as much of it as the ration allows.
+	opening := append([]byte{22, 3, 1, 0x40, 0}, make([]byte, 8000)...)
+	run(t, true, func(w *world) {
+		// The same crowd at a port that keeps only the connections shows what the rig itself takes.
+		const idle = "10.0.0.67:1"
+		sink, err := w.net.Host("10.0.0.67").Listen(idle)
+		w.must(err)
+		defer sink.Close()
+		w.running.Go(func() {
+			for c, err := sink.Accept(); err == nil; c, err = sink.Accept() {
+				_, _ = io.CopyN(io.Discard, c, int64(len(opening)))
+				defer c.Close()
+			}
+		})
+		crowd := func(addrs ...string) int64 {
+			before := inUse()
+			for _, addr := range addrs {
+				for range env.MaxLobby {
+					c, err := w.net.Host(strangerIP).Dial(w.ctx, addr)
+					w.must(err)
+					w.Cleanup(func() { c.Close() })
+					_, _ = c.Write(opening)
+					time.Sleep(100 * time.Microsecond)
+				}
+			}
+			time.Sleep(100 * time.Millisecond)
+			return inUse() - before
+		}
+		rig := crowd(idle, idle)
+		if held := crowd(w.nodes[0].ip+gossipPort, w.nodes[0].ip+transportPort) - rig; held > node.KeptMemory/32 {
+			w.Errorf("strangers hold %d MiB that no share of --memory has", held>>20)
+		}
+	})
+}
