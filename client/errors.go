@@ -9,7 +9,8 @@ import (
 
 var (
 	// ErrUnknown is joined to the error of a message that may be applied all the
-	// same. Sending it again with the same id is safe, and settles the question.
+	// same. Sending it again with the same id is safe. An acknowledgement or a refusal
+	// then settles the question; another error may speak of that repeat alone.
 	ErrUnknown = errors.New("the message may or may not be applied")
 
 	// ErrBacklog is what [Client.Go] returns, rather than block its caller, for an

@@ -10,3 +10,5 @@ Python and TypeScript have no breakers.
 **Test.** `TestBugBreakerStaysOpenForGood`.
 
 **Cost.** A few messages for each failing shard may go beyond that room. The bound of three times `MaxPendingBytes` holds as before.
+
+**Attacked.** The test fails with the fix undone, and the first case holds. Reading found nothing more.

@@ -18,3 +18,5 @@ The page on monitoring also told readers to have their browser trust `ca.crt`, w
 **Tests.** `TestBugCrossSite`, `TestWithoutKeysOnlyBrowsersAreHeldToTheNodesNames`.
 
 **Cost.** A browser, or a program that sends `Accept-Language`, that calls a node without keys by a dotted name needs that name in `--api-hosts`. The 403 says so.
+
+**Attacked.** Chromium, with a name rebound to a real node, was refused on all 18 tries: `fetch` with `Accept-Language` empty or posing as Node.js, `no-cors`, XMLHttpRequest, EventSource, a worker, a frame, and a POST from another site. Python's `urllib` and the two clients were served. No other browser was tried.

@@ -11,3 +11,5 @@ links on which even one page takes too long.
 **Test.** `TestBugHistoryNeverEnds`, and `TestHistoryShortensAPageThatKeepsFailing`.
 
 **Cost.** A few shorter pages after a failover. Python and TypeScript do not shorten theirs: if a single page cannot cross the nodes' link in 1.25 s, they end with `Unavailable`, unless given a longer attempt.
+
+**Attacked.** With the gateway's half undone the test still passed, since the Go client's half is enough for it. `TestAFailureCutsAHistoryShortOnlyAfterLargeTurns` now covers that half.

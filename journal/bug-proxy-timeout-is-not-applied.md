@@ -15,3 +15,5 @@ must have the form of an acknowledgement. Anything else, in a batch's results to
 
 **Not done.** To demand a header that only nodes set would fail behind a proxy that drops headers. And no client can see through a
 proxy that retries a send by itself and reports only its last try; [the API's page](../docs/http-api.md#errors) forbids that.
+
+**Attacked.** A proxy before three real nodes lost, delayed and rejected requests and forged answers, for about 7,000 sends each from Python and TypeScript, with short time-outs, repeats, aborts and `KeyboardInterrupt`. Every acknowledgement and every "not applied" agreed with the histories, and so did the order. The Go test fails with the fix undone.

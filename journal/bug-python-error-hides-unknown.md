@@ -9,3 +9,5 @@ while the line kept the message, and the actor's next send applied it.
 end the program, so they pass as they are, and the README says to take them for `Unknown`.
 
 **Test.** `test_no_exception_hides_a_doubt`. **Cost.** None.
+
+**Attacked.** The [run behind a faulty proxy](bug-proxy-timeout-is-not-applied.md), with 24 threads and interruptions at random, found no wrong answer and no line that stuck. Each thread had its own actor. By reading: an exception from a signal's handler that lands within the few instructions of a clean-up can leave a line or a batch waiting for good. That was not seen, and answers stay true.

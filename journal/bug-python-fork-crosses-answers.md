@@ -12,3 +12,5 @@ its parent's. It keeps only the cluster's id. A watch that finds itself in a chi
 **Test.** `test_a_child_shares_no_connection_line_or_watch`.
 
 **Cost.** A `getpid` for each call, not measured. A child learns the routes again. It is a sender of its own, so its messages are not ordered after those that its parent has in doubt.
+
+**Attacked.** Read, and the first case run again. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `test_threads_take_their_turns_in_the_order_of_their_calls`.
 
 **Cost.** A condition variable for each send, not measured.
+
+**Attacked.** The [run behind a faulty proxy](bug-proxy-timeout-is-not-applied.md), with 24 threads and interruptions at random, found no wrong answer and no line that stuck. Each thread had its own actor.

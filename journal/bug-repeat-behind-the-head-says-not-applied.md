@@ -15,3 +15,5 @@ in the Python and TypeScript suites.
 
 **Cost.** A map entry for each unsettled message; its time was not measured. Of two concurrent calls with one id that are both rejected, the second says
 "unknown" needlessly. A client remembers no doubt about a message that it has stopped sending (`Forget`, `AnyOrder`); an error then speaks of its own call only.
+
+**Attacked.** The test fails with the fix undone, and repeats in the [run behind a faulty proxy](bug-proxy-timeout-is-not-applied.md) got true answers. `ErrUnknown` said that any repeat settles the question, which is untrue after `Forget` or with `AnyOrder`; it now says which answers do.

@@ -20,3 +20,5 @@ seeds have said 421, and its own cluster has been silent for 10 s, calls end wit
 
 **Cost.** One header of under 60 bytes each way; its time was not measured. A new status and code. Programs must make a new client after a restore,
 and after a development cluster is founded anew. A client whose address leads to the wrong cluster from the start still cannot know.
+
+**Attacked.** By reading, every route that reaches a node's data passes the check, and every request of the three clients names the cluster once it is known. Nothing was found.

@@ -12,3 +12,5 @@ up to five minutes after. The token is now checked again at the end of a body.
 **Tests.** `TestBugRevokedWatcher`, `TestASendWhoseBodyEndsAfterItsTokenWasRevokedIsRefused`.
 
 **Cost.** One more hash of the token for each page and each body; not measured.
+
+**Attacked.** The test fails with the fix undone, and the first case holds. Reading found nothing more.

@@ -15,3 +15,5 @@ clients count it as before: the caller gets `handler_failed` with "unknown", and
 
 **Not done.** Longer attempts in the clients. They cannot know `--turn-timeout`, a long attempt holds up the others in its batch and the
 notice of a paused node, and plain HTTP callers would gain nothing.
+
+**Attacked.** Five attempts with one id at once got one stale 500, one turn and its duplicates: a receipt is looked for first. Handlers of 0.7 to 5 s were all told. [Many at once](bug-many-slow-failures-are-never-told.md) were not, which is now fixed.

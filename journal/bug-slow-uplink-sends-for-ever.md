@@ -14,3 +14,5 @@ In Go a batch that is answered resets the count. In Python and TypeScript a send
 first, and twice that each time.
 
 **Not done.** To count the bytes written as progress: the kernel's buffers take a whole batch at once, and the node's time-out would run on regardless.
+
+**Attacked.** The test fails with the fix undone. But the fix [took silence for a narrow link](bug-silence-passes-for-a-narrow-link.md), which is now mended.

@@ -20,3 +20,5 @@ A token could likewise take all of a node's watchers. It now loses its newest to
 **Cost.** Clients keep a sixteenth fewer connections: 1,200 and not 1,280 at the least memory. One too many is now closed after its
 handshake and first request, and not before. Each request hashes its token once more. Neither is measured. When clients have all
 seats, a flood of strangers slows newcomers more than it would, since a stranger has a second's grace and the lobby is then small.
+
+**Attacked.** The first case holds. The tests still pass if the lobby is left one place and not a sixteenth, so they show that a newcomer is heard, and not how soon.

@@ -11,3 +11,5 @@ Python and TypeScript have no breakers.
 
 **Cost.** A search of the shard's waiting lines for each trial. The healthy message still waits for that trial, up to about half a second, and for the stuck ones in its batch:
 the client cannot tell one actor's 503 from a shard's.
+
+**Attacked.** The test fails with the fix undone, and the first case holds. Reading found nothing more.

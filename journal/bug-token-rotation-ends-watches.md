@@ -9,3 +9,5 @@
 **Tests.** `TestBugTokenRotationEndsWatches`, and "a watch outlives its token" in the Python and TypeScript suites.
 
 **Cost.** In Python and TypeScript, one more request before a watch with a revoked token ends.
+
+**Attacked.** The test fails with the fix undone, and the first case holds. Reading found nothing more.

@@ -10,3 +10,5 @@ It writes a `Map` or a `Set` as `{}`.
 **Test.** "a body that JSON would change is refused".
 
 **Cost.** A call of a function for each value in a body, not measured.
+
+**Attacked.** Read against escapes, digits in strings, boxed values and `toJSON`. Nothing was found.

@@ -11,3 +11,5 @@ run of 16 digits goes straight to `JSON.parse`.
 
 **Cost.** One search through each answer, and a slower parse of those with such numbers; not measured. A field that grows so large changes its type,
 so arithmetic that mixes it with numbers throws, where it used to be wrong. That goes for a whole float between 2^53 and 10^21 too, since JSON does not tell them apart.
+
+**Attacked.** Read against escapes, digits in strings, boxed values and `toJSON`. Nothing was found. A `number` beyond 2^53 in a body is still sent as JavaScript prints it; use a `bigint`.

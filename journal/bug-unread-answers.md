@@ -12,3 +12,5 @@ reports, or get 429. That is apart from the budget for requests and shared among
 **Test.** `TestBugUnreadAnswers`.
 
 **Cost.** The new budget is 3/256 of `--memory`, on top of the shares. It fills only if answers are left unread.
+
+**Attacked.** The test fails with the fix undone. [Bodies that never end](bug-slow-bodies-keep-out-batches.md) still keep out other tokens' large batches.

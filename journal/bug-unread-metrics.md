@@ -9,3 +9,5 @@
 **Fix.** The answer is made in memory, one at a time for each token, and then sent like [any other report](bug-unread-answers.md): charged to its token, and given up after 30 s.
 
 **Test.** `TestUnreadMetricsAreBoundedAndCrowdOutNoSend`. **Cost.** Scrapes with one token take turns.
+
+**Attacked.** The test fails with the fix undone, and the first case holds. Reading found nothing more.
