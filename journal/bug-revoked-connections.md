@@ -11,3 +11,5 @@ revoked or has expired, the connection is the first to go when a seat is needed,
 So a client that rotates its token keeps its connections.
 
 **Test.** `TestBugRevokedConnections`. **Cost.** See the seats.
+
+**Attacked.** The first case holds. The test still passes if a revoked token's seats are not the first to go, since the other two rules free them too.

@@ -21,4 +21,4 @@ A token could likewise take all of a node's watchers. It now loses its newest to
 handshake and first request, and not before. Each request hashes its token once more. Neither is measured. When clients have all
 seats, a flood of strangers slows newcomers more than it would, since a stranger has a second's grace and the lobby is then small.
 
-**Attacked.** The first case holds. The tests still pass if the lobby is left one place and not a sixteenth, so they show that a newcomer is heard, and not how soon.
+**Attacked.** The first case holds. But no test failed if the lobby lost its sixteenth, or did not shrink as seats were taken. `TestStrangersGetASixteenthOfThePlacesWhenClientsHaveTheRest` now does.
