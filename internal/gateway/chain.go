@@ -112,17 +112,18 @@ func (c *chains) widen(i int, s api.Send) (_ *api.Send, bytes int, _ *api.Error)
 // ahead lists what the ith send comes after, nearest first. The first time, it stops at a send that
 // was itself handed on again, since the host found that one new. After that it names everything.
 func (c *chains) ahead(i int) (ahead []api.Predecessor) {
-	// An entry that comes after this send is not followed. In the chain A, B, C, A
-	// of which the batch has the last three, B comes after the first copy of A.
-	self, passed := &c.entries[i], c.behind(i)
+	// In the chain A, B, C, A of which the batch has the last three, B comes after the first copy of A.
+	// Only the order of the entries says where such a circle begins, so it is cut where it leads to a later one.
+	self, behind, passed := &c.entries[i], c.behind(i), make([]bool, len(c.entries))
+	passed[i] = true
 	named := map[api.Predecessor]bool{}
 	for queue := []int{i}; len(queue) > 0 && len(ahead) <= maxNamed; queue = queue[1:] {
 		at := &c.entries[queue[0]]
 		for n, k := range at.before {
 			p := api.Predecessor{ID: at.after[n]}
 			switch {
-			case k < 0 || passed[k]:
-			case self.tries == 1 && c.entries[k].tries > 0:
+			case k < 0 || passed[k] || behind[k] && k > queue[0]:
+			case self.tries == 1 && c.entries[k].tries > 0 && p.ID != self.id: // its own id is not named, so cannot stand for the rest
 				p.Request = c.entries[k].request
 			default:
 				passed[k], queue = true, append(queue, k)

@@ -178,10 +178,16 @@ func TestARepeatDoesNotHoldUpItsOwnPredecessors(t *testing.T) {
 					link := [][2]string{{"B", "A"}, {"C", "B"}, {"A", "C"}}[k]
 					steps, entries = append(steps, func() { c.send(200, link[0], link[1]) }), append(entries, c.entry(link[0], link[1]))
 				}
-				if route == "batch" {
-					c.mustBatch(entries...)
-				} else {
+				if route == "single" {
 					staggered(steps...)
+				} else if slices.Index(order, 0) < slices.Index(order, 2) {
+					c.mustBatch(entries...)
+				} else { // B is listed after the repeat, and may be meant to follow it and a first copy of C
+					repeat := slices.Index(order, 2)
+					if statuses := c.batch(entries...); statuses[repeat] != http.StatusOK {
+						t.Errorf("%s: a batch got %v", c.key, statuses)
+					}
+					c.mustBatch(slices.Delete(entries, repeat, repeat+1)...)
 				}
 				c.want("A", "B", "C")
 			}
