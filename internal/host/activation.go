@@ -28,8 +28,9 @@ type activation struct {
 	running    bool
 	mailbox    []*job
 	postponed  map[string][]*wait // by the id that they wait for
+	copies     map[string][]*wait // the same, by their jobs' own ids
 	links      map[string][]*link // by the id that was repeated
-	nPostponed int                // of both
+	nPostponed int                // of waits and links
 
 	unsaved int     // turns appended and not yet settled
 	last    *flight // the latest of them
@@ -84,6 +85,7 @@ func (a *activation) takeOff(id string) *flight {
 	a.last = f
 	a.shard.appends.unsaved.Add(1)
 	a.unsaved++
+	a.recallCopies(id)
 	a.recall(id)
 	return f
 }

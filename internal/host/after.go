@@ -37,9 +37,10 @@ func (a *activation) postpone(w *wait) error {
 	if err := a.roomToWait(j); err != nil {
 		return err
 	} else if a.postponed == nil {
-		a.postponed = map[string][]*wait{}
+		a.postponed, a.copies = map[string][]*wait{}, map[string][]*wait{}
 	}
 	a.postponed[w.id] = append(a.postponed[w.id], w)
+	a.copies[j.id] = append(a.copies[j.id], w)
 	a.nPostponed++
 	a.setAside(j, +1)
 	a.awaitPredecessor(w, time.Now(), shortWait)
@@ -157,7 +158,19 @@ func (a *activation) recall(id string) {
 	}
 }
 
+// recallCopies returns the jobs that have id themselves, and are repeats from now on.
+// They go first, to leave their links before anything that comes after id is screened.
+func (a *activation) recallCopies(id string) {
+	var jobs []*job
+	for _, w := range slices.Clone(a.copies[id]) {
+		a.stopWaiting(w)
+		jobs = append(jobs, w.job)
+	}
+	a.mailbox = slices.Insert(a.mailbox, 0, jobs...)
+}
+
 func (a *activation) forget(w *wait) {
+	remove(a.copies, w.job.id, w)
 	w.expiry.Stop()
 	a.setAside(w.job, -1)
 	a.endWait()
@@ -165,7 +178,7 @@ func (a *activation) forget(w *wait) {
 
 func (a *activation) endWait() {
 	if a.nPostponed--; a.nPostponed == 0 {
-		a.postponed, a.links = nil, nil
+		a.postponed, a.copies, a.links = nil, nil, nil
 	}
 }
 
