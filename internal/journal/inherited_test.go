@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -126,5 +127,26 @@ func TestErasureRedactsInheritedIdsAndKeepsThem(t *testing.T) {
 		if left := w.secretsInRows(w.Nodes[0]); len(left) > 0 {
 			t.Errorf("the rows still have %v", left)
 		}
+	})
+}
+
+func TestInheritedIdsOutlastASnapshot(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		shortLog := func(c *replication.Config) { c.LogBytes = 4 << 10 }
+		w := world{rig.New(t, rig.Config{Nodes: 3, Replicas: 3, Machine: journal.Machine{}, Tune: shortLog}), t}
+		behind := w.Nodes[2]
+		w.Prefer(behind, rig.Shard)
+		w.Prefer(w.Nodes[0], rig.Shard)
+		behind.Crash()
+		w.bequeath(box)
+		s, _ := w.host(w.Nodes[1], sevenEras)
+		w.wantInherited(s, box)
+		behind.Restart()
+		s, _ = w.host(behind, sevenEras)
+		if behind.Metric("keelhaul_replication_snapshots_installed_total") == 0 {
+			t.Fatal("the replica caught up without a snapshot")
+		}
+		w.wantInherited(s, box)
 	})
 }
