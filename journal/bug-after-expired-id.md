@@ -14,3 +14,5 @@ stop naming one that has. Our Go client names only messages that it has had no a
 **Cost.** None of its own.
 
 **Not taken.** Letting a message through when its actor has had an id expire would break the order for a predecessor that is merely late.
+
+**Attacked.** An independent reviewer found that the test still passed if ids expired again, since it looked only for the old words. It now requires the 200.

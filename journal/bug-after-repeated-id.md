@@ -34,3 +34,7 @@ If the repeat's predecessor never comes, what names the repeat gets 425 until th
 - Naming the whole chain in each send of a batch takes half a million ids for a thousand sends.
 - Holding the repeat's answer until Z comes does not stop B, which looks only for A's id.
 - A link on the disk would block A's successors for good if Z were given up.
+
+**Attacked.** An independent reviewer sent 36,000 random chains with repeats, in batches that raced each other, and 200 whose host was killed meanwhile. That found [two faults in a batch](bug-batch-with-an-id-twice.md),
+and reading found [one at the host](bug-waiting-copy-is-overtaken.md); they are fixed. What a host cannot do is [an open bug](bug-successor-of-repeat-overtakes.md).
+The recorded run with real nodes that had shown the bug (`-seed 31 -odd`) has no violation now.

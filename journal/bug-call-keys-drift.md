@@ -16,3 +16,6 @@ Messages of one name to one actor are matched by their rank, so they may get new
 **Tests.** `TestBugCallKeysDrift`, `TestBugMailThatComesAgainKeepsItsKey`.
 
 **Cost.** A turn with mail or timers sorts them, with two small allocations for each kind, and a client's takes four more SHA-256 blocks or so and hashes its body again. Not measured. No format changes.
+
+**Attacked.** An independent reviewer ran what is left, and a restored timer that counts its beats. Each pays twice or not at all, and they are [an open bug](bug-restore-mismatches-calls.md).
+Reading found no way for two calls to share a key without a restore or a recovery. The tests fail with any of the four fixes undone.

@@ -40,3 +40,5 @@ Cluster version 3 has two more fields and three more kinds of row; a snapshot ha
 
 **Not taken.** Keeping only a hash of the id, or dropping the reply after the retention, would save perhaps half. But a repeat is owed its first answer, and the filter's ranges need ids in their order.
 Moving the old rows at the upgrade would have rewritten a week of ids through the log.
+
+**Attacked.** An independent reviewer took old ids through a snapshot, with two turns of every ring before and after it (`TestInheritedIdsOutlastASnapshot`), and they held. The tests fail with the fix undone.

@@ -13,3 +13,5 @@ as an `id` or in `after`, and the Go client refuses it before sending. The Pytho
 another one: such a sender must not trim and resend what was acknowledged before the upgrade. [Upgrading](../docs/upgrading.md) says so.
 
 **Not taken.** Trimming ids in a batch would have made `"a"` and `"a "` one id in silence, and would have applied again every padded id that was saved before.
+
+**Attacked.** An independent reviewer found that the test fails with the fix undone, and that the ids saved before it are [an open bug](bug-old-padded-id-applies-twice.md).

@@ -15,3 +15,5 @@ A parked message's id has 32 digits, of which the old id is the first 16. A row 
 **Cost.** Nine bytes in each id's row. Parking a message, or ending a parked one, reads its row once more. No more hashing is done.
 
 **Not taken.** 64 bits with a secret salt would save those bytes, but the answer would then rest on the quality and secrecy of a node's random numbers.
+
+**Attacked.** An independent reviewer found that each test fails with its hash cut short. The quarantine still knows a call by 64 bits of a fast hash.

@@ -12,3 +12,5 @@ its one probe was already there, and a node holds a probe for 2 s unless it has 
 **Test.** `TestBugTimeOutStallsSoundShard`.
 
 **Cost.** Callers who allow less than a dial takes may be sent to a dead host until the probe that is under way has failed, which is at most 7 s. Not measured.
+
+**Attacked.** An independent reviewer found that the test fails with the fix undone, and that those for a dead host still pass. Reading found no way for a host's word to outlast its probe.
