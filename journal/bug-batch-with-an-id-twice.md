@@ -14,3 +14,6 @@ Random chains found both. With the first mended, 1,266 of 36,000 chains that wer
 **Cost.** Time, for a batch that has a circle and is not listed in its chain's order. "A after C, B after A, C after B", with A a repeat, may be the chain C, A, B, C whose first C is late, or
 A, B, C, A in a shuffled batch. We take it for the first, and so in the second case B and C get 425. The repeats are answered, and a retry without them goes through.
 `TestARepeatDoesNotHoldUpItsOwnPredecessors` now allows three of its six batches that one retry.
+
+**Attacked.** A second reviewer found that both tests fail with the fix undone. By reading, the new cut touches only entries on a circle, so a shuffled batch without one is as it was.
+The 425 is right: the two chains are the same bytes, and it is the only answer that is true of both.

@@ -12,3 +12,5 @@ And if Z never came, the second copy got 425, "not applied", for a message that 
 **Test.** `TestBugWaitingCopyIsOvertaken`.
 
 **Cost.** An entry in a second map for each message that waits. Not measured.
+
+**Attacked.** A second reviewer had three copies wait for different ids, one with another body (`TestEveryWaitingCopyKeepsItsSuccessorBehind`), and the order held. The test fails with the fix undone.

@@ -26,3 +26,25 @@ func TestBugWaitingCopyIsOvertaken(t *testing.T) {
 		}
 	})
 }
+
+// Several copies wait, for different ids, and one of them is another message under the same id.
+func TestEveryWaitingCopyKeepsItsSuccessorBehind(t *testing.T) {
+	inChains(t, func(c chained) {
+		other := c.entry("A", "W")
+		other["body"] = chainLine{"other"}
+		staggered(
+			func() { c.send(200, "A", "X", "Z") },
+			func() {
+				if status := c.batch(other)[0]; status != 409 {
+					t.Errorf("another message under the id got %d", status)
+				}
+			},
+			func() { c.send(200, "A", "X") },
+			func() { c.send(200, "B", "X", "A") },
+			func() { c.send(200, "X") },
+			func() { c.send(200, "Z") },
+			func() { c.send(200, "W") },
+		)
+		c.want("X", "A", "Z", "W", "B")
+	})
+}
