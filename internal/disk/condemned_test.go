@@ -239,7 +239,7 @@ func TestStoreWithoutItsManifestIsCondemnedWithAllItsTables(t *testing.T) {
 		must(t, mustOpen(t, files).Close()) // so that the log holds no sync to miss the others
 		tables := contents(t, files, testStore, ".sst")
 		for name := range contents(t, files, testStore, "") {
-			if strings.HasPrefix(name, "marker.manifest") {
+			if strings.HasPrefix(name, "marker.manifest") || strings.HasPrefix(name, "MANIFEST-") {
 				must(t, files.Remove(testStore+name))
 			}
 		}
