@@ -14,3 +14,7 @@ stay as they are, for a device that has failed should not be written to.
 **Tests.** `TestBugFullDiskEatsTheRoomThatIsMade`, and `TestStartThatFindsNoRoomIsTakenBackSafely`, which cuts the power at each removal.
 
 **Cost.** One more listing of the store at each start. A start that is killed still keeps what it wrote, until one succeeds.
+
+**Attacked.** `TestFirstStartSurvivesAFullDiskAndAPowerCut` fills the disk at each create, write and fsync of a first start, and cuts the
+power there and at each removal after it. It does so on an empty folder, on one of format 2, and on one of those that has lost its marker.
+No row was lost. Since a store [may now do without its marker](bug-manifest-forfeits-disk.md), the new manifest is removed before its tables.

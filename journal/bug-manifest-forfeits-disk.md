@@ -15,4 +15,8 @@ it is sound, and the rest from the manifest, so damage to either alone costs not
 **Cost.** One more fsync for each flush, compaction and ingestion, and none for a commit. A manifest is renewed from 4 MiB on instead of
 128, since both files are read whole. Speed was not measured. A store of 4401034 gets its copy at its first start.
 
-**What is left.** Damage to both files, or the loss of the empty `marker.manifest` file whose name says which manifest counts, still makes the store unreadable.
+**Attacked.** The loss of the empty `marker.manifest` file, whose name says which manifest counts, still made the store unreadable, and
+a careless copy leaves out empty files. An enrolled store without it now takes its newest manifest that holds anything, and likewise does
+without `marker.format-version`. See `internal/disk/markers.go` and `TestLossOfTheEmptyMarkersCostsNothing`. It costs nothing.
+
+**What is left.** Damage to both the manifest and its copy makes the store unreadable, as damage to a table does its rows.

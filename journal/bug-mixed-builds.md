@@ -27,3 +27,6 @@ A gossip packet is one byte longer. Speed was not measured.
 
 **Not done.** To speak both wire versions would have kept the rolling upgrade. But builds that call themselves version 1 differ
 among themselves, and nothing in their handshake tells them apart.
+
+**Attacked.** A power cut or a full disk at any step of the first start on a folder of format 2 loses no row:
+`TestFirstStartSurvivesAFullDiskAndAPowerCut`.

@@ -48,18 +48,20 @@ func (r *retainer) undo(f *folder) error {
 	if slices.ContainsFunc(r.found, func(name string) bool { return holdsData(name) && !slices.Contains(names, name) }) {
 		return nil // a segment was recycled, so there is no way back
 	}
-	var markers, others []string
+	var markers, manifests, others []string
 	for _, name := range names {
 		switch {
 		case !holdsData(name) || slices.Contains(r.found, name):
 		case strings.HasPrefix(name, manifestMarker):
 			markers = append(markers, name)
+		case strings.HasPrefix(name, "MANIFEST-"):
+			manifests = append(manifests, name)
 		default:
 			others = append(others, name)
 		}
 	}
-	// No crash may leave a marker without its manifest and tables.
-	for _, batch := range [][]string{markers, others} {
+	// No crash may leave a marker without its manifest, nor a manifest without its tables: see [withMarkers].
+	for _, batch := range [][]string{markers, manifests, others} {
 		for _, name := range batch {
 			if err := r.FS.Remove(r.PathJoin(f.store, name)); err != nil {
 				return err
