@@ -16,5 +16,10 @@ acknowledged payments, and said nothing.
 
 **Cost.** One empty file and one fsync of the folder at each stop. The size takes unused bits of the header.
 
-**What is left.** After a crash, sectors at the end of the log that read as blank look exactly like a write that never happened,
-and so does a cut inside a segment's first frame. Only peers or [the page](bug-most-disks-old.md) can show those. Logs that 4401034 wrote have neither proof.
+**Attacked.** A cluster of one lost power, and the last sectors of its log then read as blank. That looked like a write that never
+happened, and it served 4 of 5 acknowledged payments. Now a node that is the whole cluster records the end of *every* frame in that
+file's name, before it answers. The test is `TestLoneNodeMissesABlankTailAfterAPowerCut`. It costs such a node a rename and a second
+fsync for each commit: a synced write of 1 KiB on ext4 took 0.51 to 0.54 ms, against 0.17 to 0.20. Larger clusters pay nothing.
+
+**What is left.** In a larger cluster a blank tail after a crash is an old disk, which peers or [the page](bug-most-disks-old.md) show.
+Logs that 4401034 wrote have none of these proofs.

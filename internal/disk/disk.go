@@ -169,6 +169,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		return nil, err
 	}
 	files.release()
+	d.DB.log.RecordEveryEnd(folder.alone.Load())
 	d.metrics = newMetrics(d, syncs)
 	d.stopped.Go(d.saveMarks)
 	d.stopped.Go(d.saveClaims)
@@ -302,7 +303,11 @@ func (d *Disk) Trusted() bool { return d.trusted.Load() }
 
 // SetAlone records whether this node is the whole cluster. Only an operator
 // sets the disk of such a node aside, because there is nothing to rebuild it from.
-func (d *Disk) SetAlone(alone bool) { d.Fail(d.folder.setAlone(alone)) }
+// Nor can a peer show that its log has lost its tail, so the log records each end.
+func (d *Disk) SetAlone(alone bool) {
+	d.DB.log.RecordEveryEnd(alone)
+	d.Fail(d.folder.setAlone(alone))
+}
 
 // Stalled reports whether a write has been stuck for two seconds or so, or reads hang.
 func (d *Disk) Stalled() bool { return d.guard.stalled() || d.guard.reads.stalled() }

@@ -44,6 +44,21 @@ func (f Folder) recordClose(end Position) error {
 	return errors.Join(file.Close(), f.syncDir())
 }
 
+// RecordEveryEnd has the end of each frame recorded as a close would, before anybody hears that it is
+// durable. Damage to the last frames then cannot pass for a crash. It takes a second fsync.
+func (l *Log) RecordEveryEnd(on bool) { l.everyEnd.Store(on) }
+
+func (l *Log) recordEnd(end Position) error {
+	f, last := l.ring.Folder, l.recorded
+	if l.recorded = end; last.Segment == 0 {
+		return f.recordClose(end)
+	}
+	if err := f.FS.Rename(f.FS.PathJoin(f.Dir, closedName(last)), f.FS.PathJoin(f.Dir, closedName(end))); err != nil {
+		return err
+	}
+	return f.syncDir()
+}
+
 func (f Folder) syncDir() error {
 	dir, err := f.FS.OpenDir(f.Dir)
 	if err != nil {

@@ -30,7 +30,7 @@ type Record struct {
 //
 // The log ends at its first bad frame. If that is the last that was written, a crash may have
 // torn it, and nobody was told that it was durable. Otherwise the error is [ErrDamaged].
-// Damage to the very last frame cannot be told from a crash, unless the log was closed.
+// Damage to the very last frame cannot be told from a crash, unless its end was recorded: see closed.go.
 func Replay(f Folder, from Position, visit func(Record) bool) error {
 	r := replayer{Folder: f, signer: newSigner(f.Secret), at: from}
 	for {
@@ -150,7 +150,7 @@ func (r *replayer) checkEnd() error {
 		return err
 	}
 	if i := slices.IndexFunc(ends, r.at.Before); i >= 0 {
-		return r.damaged(r.at.Segment, "cannot be read from byte %d, though the log was closed at byte %d of segment %d", r.at.Offset, ends[i].Offset, ends[i].Segment)
+		return r.damaged(r.at.Segment, "cannot be read from byte %d, though the log had reached byte %d of segment %d", r.at.Offset, ends[i].Offset, ends[i].Segment)
 	}
 	numbers, err := r.segments()
 	if err != nil {

@@ -20,6 +20,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/disk/files"
 	"github.com/keelhaul/keelhaul/internal/wake"
@@ -71,6 +72,9 @@ type Log struct {
 	Options
 	signer signer
 	ring   *ring
+
+	everyEnd atomic.Bool // see [Log.RecordEveryEnd]
+	recorded Position    // the last such end; belongs to whoever is writing
 
 	mu      sync.Mutex
 	synced  sync.Cond // a frame has been written, or has failed
@@ -160,6 +164,7 @@ func (l *Log) writeFrame() {
 		l.segment, l.start = next, Position{Segment: next.number}
 	}
 	l.writing = true
+	end := l.start
 	l.mu.Unlock()
 
 	if err == nil {
@@ -168,6 +173,9 @@ func (l *Log) writeFrame() {
 	}
 	if next != nil {
 		err = errors.Join(err, seg.file.Close())
+	}
+	if err == nil && l.everyEnd.Load() {
+		err = l.recordEnd(end)
 	}
 
 	l.mu.Lock()
