@@ -28,9 +28,20 @@ virtual time on three nodes. A handshake has 8 more bytes, a profile up to about
 **Tried.** To wait for memberlist's verdict alone took 1.5 to 1.8 s, and failed `TestARestartedNodeIsSoonBack`. To keep to the living
 process, with no evidence, lets a copy in whenever its original restarts.
 
+**Attacked.** Four holes were found, and closed.
+
+- A copy that had moved more than six times had forgotten the evidence, and the original's clients read its history. A disk now
+  remembers when it last left each of up to 4,096 places. A process whose profile does not show that is asked, and counts as a copy until
+  it answers (`inquiry.go`), which costs a round trip. Tests: `TestCopyThatHasMovedOftenIsStillACopy`, `TestNodeThatMissedManyMovesFollowsThem`.
+- A copy of an idle node took its place while it was down, refused the cluster, and so kept the original out for good. A refusal no longer
+  counts as the answer to a challenge. Test: `TestIdleNodeGetsItsSeatBackFromACopy`.
+- Only handshakes were checked, so a paused node whose copy had taken its place could still vote on its old connections. Now each frame
+  is checked, for one atomic load. Test: `TestDisplacedProcessIsNotHeardOnItsOldConnections`.
+- A power cut could take the record of a move that peers had seen, and the disk then looked like a copy. A start at a new address now
+  fsyncs it. Test: `TestPowerCutTakesNoMoveBack`.
+
 **What is left.**
 
-- A copy that has moved more than six times has forgotten the evidence. It is kept out only while its original answers, or by its own refusal of us.
 - Copies at the very addresses of their originals, on a network that is later swapped in, are old disks and no twins.
 - With host names in the roster, a peer that was away while others cleared an old copy at a new address goes on refusing it, and logs
   that. Rebuild either of the two. With IP addresses it follows the roster.

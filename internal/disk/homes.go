@@ -9,8 +9,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-// keptMoves is how many of its latest moves a disk remembers.
-const keptMoves = 6
+// keptMoves is for how many places a disk remembers its last departure. To a peer that
+// knows it at an earlier one it looks like a copy.
+const keptMoves = 4096
 
 // homes holds where this disk has run, and where each peer's does. By these, package
 // membership tells a node that has moved from a copy of it.
@@ -49,14 +50,15 @@ func (h *homes) decodePlaces(row []byte) error {
 }
 
 // Arrive records where the disk runs in this life, and returns its latest moves, oldest first.
-// It is called once, before [Disk.Trust]. It does not wait for a sync: a crash that takes the
-// record takes every later write too, and the next start then makes the same one.
+// It is called once, before [Disk.Trust]. It waits for a sync: once peers have heard from this
+// place, a disk that had no record of it would look to them like a copy.
 func (d *Disk) Arrive(at ident.Place) []ident.Move {
 	h := &d.homes
 	if h.place == at {
 		return h.moves
 	}
 	if h.place != 0 && d.Cluster() != 0 {
+		h.moves = slices.DeleteFunc(h.moves, func(m ident.Move) bool { return m.From == h.place })
 		h.moves = append(h.moves[max(0, len(h.moves)+1-keptMoves):], ident.Move{From: h.place, Syncs: d.Syncs()})
 	}
 	h.place = at
@@ -66,7 +68,7 @@ func (d *Disk) Arrive(at ident.Place) []ident.Move {
 	}
 	b := d.DB.NewBatch()
 	b.Set(placesKey, row)
-	d.Fail(errors.Join(b.Commit(), b.Close()))
+	d.Fail(errors.Join(d.sync(b, false), b.Close()))
 	return h.moves
 }
 

@@ -195,6 +195,7 @@ func (m *Membership) refresh() {
 	m.mu.Unlock()
 
 	m.askChallenged()
+	m.askInquiries()
 
 	// Comparing, rather than remembering an edit, also repeats an update that
 	// memberlist dropped because it raced with a refutation.

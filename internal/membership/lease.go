@@ -175,7 +175,12 @@ func (m *Membership) receive(packet []byte) {
 	}
 	now := m.clock.now()
 	sender := process{from, ident.PlaceOf(addr)}
-	if m.twins.heardAt(sender) {
+	if b.AskLeft != 0 || b.Left != nil {
+		m.mu.Unlock()
+		m.receiveInquiry(&b, addr)
+		return
+	}
+	if b.Refusal == "" && m.twins.heardAt(sender) { // one that refuses us must not keep out one that would not
 		m.census.dirty = true
 	}
 	if b.Refusal != "" || !m.twins.accepts(from, sender.place) {

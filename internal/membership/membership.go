@@ -141,7 +141,8 @@ func Start(cfg Config) (*Membership, error) {
 	if cfg.Homes == nil {
 		cfg.Homes = forgetful{}
 	}
-	self.setMoves(cfg.Homes.Arrive(ident.PlaceOf(addr)))
+	moves := cfg.Homes.Arrive(ident.PlaceOf(addr))
+	self.setMoves(moves)
 
 	ctx, stop := context.WithCancel(context.Background())
 	m := &Membership{
@@ -159,7 +160,7 @@ func Start(cfg Config) (*Membership, error) {
 		reconcile: make(chan netip.AddrPort),
 		stop:      stop,
 	}
-	m.twins = twins{homes: cfg.Homes, join: cfg.Join, contacts: &m.contacts, log: m.log}
+	m.twins = twins{homes: cfg.Homes, moves: moves, join: cfg.Join, contacts: &m.contacts, log: m.log}
 	m.metrics = newMetrics(m)
 	m.changed.Store(new(make(chan struct{})))
 	m.view.Store(newView([]Member{cfg.Self}))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -19,7 +20,7 @@ import (
 //
 //   - The one at the home is dead by gossip or fails a challenge (challenge.go), or the roster gives the new address.
 //   - The newcomer's disk is not shown to be an old copy. It says at which sync number it left each of
-//     its last places. If we heard a higher one from the home, the disk there went on without it.
+//     its places (inquiry.go). If we heard a higher one from the home, the disk there went on without it.
 //
 // The second is the test of package witness, which a starting node makes of itself. But it can be made
 // at any later time, by a peer that was never asked, and no number of later syncs gets the copy past it.
@@ -52,9 +53,12 @@ type life struct {
 // twins chooses among the lives of each node. It is guarded by the membership's lock.
 type twins struct {
 	homes    Homes
+	moves    []ident.Move // our own disk's; they never change
 	join     []string
 	contacts *contacts
 	log      *logger
+
+	choices atomic.Uint64
 
 	// As of the last choice.
 	refused  map[process]string  // and why
@@ -62,6 +66,7 @@ type twins struct {
 	suspects map[process]bool    // old copies that have yet to check themselves
 
 	challenges map[gossipName]*challenge
+	inquiries  map[gossipName]*inquiry
 
 	told   string // the last refusal of this node by another
 	toldAt time.Time
@@ -90,20 +95,21 @@ func (t *twins) outrun(l life) bool {
 	if home.Place == 0 || home.Place == ident.PlaceOf(l.addr) {
 		return false
 	}
-	for _, m := range slices.Backward(l.moves[:]) {
-		if m.From == home.Place && m.Syncs >= mark {
-			return false
-		}
+	left, shown := departure(l.moves[:], home.Place)
+	if q := t.inquiries[l.gossipName]; !shown && q != nil && q.left.From == home.Place {
+		left = q.left
 	}
-	// It never was at the home, or left too early, or has since made more moves than it remembers.
-	// And if the home has never raised the mark, that is no witness of anything.
-	return l.moves[0].Syncs < mark && home.Since < mark
+	// It never was at the home, or left too early, or has yet to say. But
+	// if the home has never raised the mark, that is no witness of anything.
+	return left.Syncs < mark && home.Since < mark
 }
 
 // choose returns the life that counts for each node, if any does, and moves the homes to those.
 func (t *twins) choose(lives map[ident.Node][]life) map[ident.Node]life {
+	t.choices.Add(1)
 	before, challenged := t.refused, t.challenges
 	t.challenges = map[gossipName]*challenge{}
+	t.inquire(lives)
 	t.refused, t.shunned, t.suspects = map[process]string{}, map[ident.Node]bool{}, map[process]bool{}
 	chosen := make(map[ident.Node]life, len(lives))
 	copyServes := false
@@ -207,6 +213,9 @@ func (m *Membership) Accepts(id ident.Node, place ident.Place) bool {
 	defer m.mu.Unlock()
 	return m.twins.accepts(id, place)
 }
+
+// Choices is above zero, and rises whenever [Membership.Accepts] may have changed. It takes no lock.
+func (m *Membership) Choices() uint64 { return m.twins.choices.Load() + 1 }
 
 // Refusal says why peers take this process for a copy, if one has lately said so.
 func (m *Membership) Refusal() string {

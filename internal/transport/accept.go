@@ -56,6 +56,7 @@ func (t *Transport) serve(c *conn) {
 		t.reject(c, err)
 		return
 	}
+	c.peer = h
 	t.greeted(h.from)
 	if h.purpose == forStream {
 		t.onStream[h.kind](h.from, newStream(c))

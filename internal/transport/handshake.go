@@ -136,25 +136,25 @@ func readHello(r io.Reader) (hello, error) {
 }
 
 // greet is the dialler's half of the handshake.
-func (t *Transport) greet(c io.ReadWriter, to ident.Node, p purpose, k Kind) error {
+func (t *Transport) greet(c io.ReadWriter, to ident.Node, p purpose, k Kind) (hello, error) {
 	h := hello{version: version, purpose: p, kind: k, cluster: t.cfg.Cluster(), from: t.cfg.Self, to: to, place: t.place()}
 	if _, err := c.Write(h.encode()); err != nil {
-		return err
+		return hello{}, err
 	}
 	reply, err := readHello(c)
 	switch {
 	case err != nil:
-		return err
+		return hello{}, err
 	case reply.verdict != welcome:
-		return reply.verdict
+		return reply, reply.verdict
 	case reply.version != version:
-		return otherVersion
+		return reply, otherVersion
 	case reply.from != to:
-		return otherNode
+		return reply, otherNode
 	case t.misplaced(reply):
-		return otherPlace
+		return reply, otherPlace
 	}
-	return nil
+	return reply, nil
 }
 
 // admit is the listener's half of the handshake.
@@ -199,6 +199,8 @@ type Places interface {
 	Place() ident.Place
 	// Accepts reports whether the process at that place counts as that node.
 	Accepts(ident.Node, ident.Place) bool
+	// Choices is above zero, and rises whenever Accepts may have changed. It is called for every frame.
+	Choices() uint64
 }
 
 func (t *Transport) place() ident.Place {
@@ -212,5 +214,17 @@ func (t *Transport) misplaced(h hello) bool {
 	return t.places != nil && !t.places.Accepts(h.from, h.place)
 }
 
-// CheckPlaces has every handshake ask p. It is called before [Transport.Start].
+// displaced reports whether another process has come to count in place of the one at the other end.
+// A node that was only paused still has its connections, and would vote on them beside its copy.
+// Only the connection's reader calls it.
+func (t *Transport) displaced(c *conn) bool {
+	if t.places == nil {
+		return false
+	}
+	checked := c.checked
+	c.checked = t.places.Choices()
+	return c.checked != checked && t.misplaced(c.peer)
+}
+
+// CheckPlaces has every connection ask p. It is called before [Transport.Start].
 func (t *Transport) CheckPlaces(p Places) { t.places = p }

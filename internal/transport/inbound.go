@@ -65,6 +65,9 @@ func (in *inbound) read() error {
 		if in.t.foreign(f.cluster) {
 			return otherCluster
 		}
+		if in.t.displaced(in.conn) {
+			return otherPlace
+		}
 		switch f.typ {
 		case framePing:
 			in.send(frame{typ: framePong})

@@ -291,6 +291,9 @@ func (l *lane) read(c *conn) error {
 		if err != nil {
 			return err
 		}
+		if l.t.displaced(c) {
+			return otherPlace
+		}
 		l.posting.Store(f.typ == framePost)
 		switch f.typ {
 		case framePong:

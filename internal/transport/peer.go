@@ -52,7 +52,10 @@ func (t *Transport) greeted(id ident.Node) {
 func (t *Transport) connect(ctx context.Context, p *peer, purpose purpose, k Kind) (*conn, error) {
 	c, err := t.dial(ctx, p.id)
 	if err == nil {
-		err = t.greetings.attend(ctx, c, func() error { return t.greet(c, p.id, purpose, k) })
+		err = t.greetings.attend(ctx, c, func() (err error) {
+			c.peer, err = t.greet(c, p.id, purpose, k)
+			return err
+		})
 		if err != nil {
 			c.Close()
 		}
@@ -105,11 +108,14 @@ type conn struct {
 	net.Conn
 	metrics *metrics
 	disown  func() bool
+
+	peer    hello  // what the other end said of itself
+	checked uint64 // see [Transport.displaced]
 }
 
 func (t *Transport) adopt(c net.Conn) *conn {
 	t.metrics.connections.Inc()
-	return &conn{c, t.metrics, context.AfterFunc(t.ctx, func() { c.Close() })}
+	return &conn{Conn: c, metrics: t.metrics, disown: context.AfterFunc(t.ctx, func() { c.Close() })}
 }
 
 func (c *conn) Close() error {

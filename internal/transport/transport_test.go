@@ -55,7 +55,7 @@ func (n *testNode) logged() string {
 // ipOf gives nodes 2 and 102 the same address.
 func ipOf(id ident.Node) string { return fmt.Sprintf("10.0.0.%d", id%100) }
 
-func startNode(t *testing.T, network *memnet.Net, id ident.Node) *testNode {
+func startNode(t *testing.T, network *memnet.Net, id ident.Node, prepare ...func(*Transport)) *testNode {
 	n := &testNode{ip: ipOf(id), posts: make(chan []byte, 10_000)}
 	n.Transport = must(New(Config{
 		Env: env.Env{
@@ -72,6 +72,9 @@ func startNode(t *testing.T, network *memnet.Net, id ident.Node) *testNode {
 	n.HandleCall(kindEcho, func(_ ident.Node, payload []byte, answer func([]byte)) { answer(payload) })
 	n.HandleCall(kindIgnore, func(ident.Node, []byte, func([]byte)) {})
 	n.HandleStream(kindEcho, func(_ ident.Node, c net.Conn) { io.Copy(c, c) })
+	for _, p := range prepare {
+		p(n.Transport)
+	}
 	n.Start()
 	t.Cleanup(n.Close)
 	return n

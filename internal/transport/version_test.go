@@ -17,7 +17,7 @@ func TestTheFirstWireVersionIsRefusedInBothDirections(t *testing.T) {
 		io.Reader
 		io.Writer
 	}
-	if err := tr.greet(conn{bytes.NewReader(old), io.Discard}, 2, forPosts, 0); !errors.Is(err, otherVersion) {
+	if _, err := tr.greet(conn{bytes.NewReader(old), io.Discard}, 2, forPosts, 0); !errors.Is(err, otherVersion) {
 		t.Errorf("calling it: %v", err)
 	}
 	var said bytes.Buffer

@@ -146,7 +146,7 @@ func TestNodesThatMoveAreNoTwins(t *testing.T) {
 	memcluster.Run(t, twinsTypes, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 1`)
 		nodes, ours := slices.Clone(c.Nodes), &twinsLedger{t, c, "cluster", 0}
-		for range 8 { // more moves than a disk remembers
+		for range 8 { // more moves than a profile holds
 			ours.check("before a move", nodes...)
 			nodes[2].Kill()
 			nodes[2] = twinsOf(c, nodes[2])[0]

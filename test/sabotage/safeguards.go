@@ -1317,7 +1317,7 @@ var safeguards = []safeguard{
 	{
 		name: "twins: a copy that its original has outrun",
 		file: "internal/membership/twins.go",
-		find: "return l.moves[0].Syncs < mark &&", put: "return !BROKEN && l.moves[0].Syncs < mark &&",
+		find: "return left.Syncs < mark &&", put: "return !BROKEN && left.Syncs < mark &&",
 		test:   "TestClusterAndItsCopyStayApartThroughRestarts",
 		unseen: "it runs no copy beside its original",
 	},

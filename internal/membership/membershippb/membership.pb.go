@@ -260,7 +260,11 @@ type Beat struct {
 	// A note for the layer above. It comes on a beat that asks for nothing.
 	Note []byte `protobuf:"bytes,11,opt,name=note,proto3" json:"note,omitempty"`
 	// Why the sender does not take the receiver for the node that it claims to be. Nothing else counts then.
-	Refusal       string `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,20,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// A question, on a beat of its own: when did the receiver's disk last leave this place?
+	AskLeft uint32 `protobuf:"fixed32,21,opt,name=ask_left,json=askLeft,proto3" json:"ask_left,omitempty"`
+	// The answer, likewise. Its number is zero if the disk never was there.
+	Left          *Move `protobuf:"bytes,22,opt,name=left,proto3" json:"left,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +397,20 @@ func (x *Beat) GetRefusal() string {
 	return ""
 }
 
+func (x *Beat) GetAskLeft() uint32 {
+	if x != nil {
+		return x.AskLeft
+	}
+	return 0
+}
+
+func (x *Beat) GetLeft() *Move {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
 var File_internal_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
@@ -416,7 +434,7 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xb8\x02\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x82\x03\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -432,7 +450,9 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x05syncs\x18\n" +
 	" \x01(\x04R\x05syncs\x12\x12\n" +
 	"\x04note\x18\v \x01(\fR\x04note\x12\x18\n" +
-	"\arefusal\x18\x14 \x01(\tR\arefusalB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
+	"\arefusal\x18\x14 \x01(\tR\arefusal\x12\x19\n" +
+	"\bask_left\x18\x15 \x01(\aR\aaskLeft\x12-\n" +
+	"\x04left\x18\x16 \x01(\v2\x19.keelhaul.membership.MoveR\x04leftB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_membership_membershippb_membership_proto_rawDescOnce sync.Once
@@ -454,11 +474,12 @@ var file_internal_membership_membershippb_membership_proto_goTypes = []any{
 }
 var file_internal_membership_membershippb_membership_proto_depIdxs = []int32{
 	1, // 0: keelhaul.membership.Profile.moves:type_name -> keelhaul.membership.Move
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: keelhaul.membership.Beat.left:type_name -> keelhaul.membership.Move
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_membership_membershippb_membership_proto_init() }
