@@ -72,7 +72,7 @@ runs that it does not draw, so only their own tests catch those.
 
 ## What is left
 
-[Later work](bug-old-copy-and-old-peer.md) narrowed the window below, and a restore of most disks [now waits for an operator](bug-most-disks-old.md).
+[Later work](bug-old-copy-and-old-peer.md) closed the window below by giving up the designated peer, and a restore of most disks [now waits for an operator](bug-most-disks-old.md).
 
 Three cases wait while a node is down: an unplanned reboot; a planned one that began while both peers were up; and
 a start without the designated peer.

@@ -1,13 +1,19 @@
 # On three nodes, an old copy passed on the word of a peer that had gone back too
 
-`old_copy_and_old_peer`. After a planned reboot, the designated peer lets a disk go on from its number once. A peer that was itself
-still starting saved that grant in a sync without a number, so its page did not notice if the disk lost it. With both disks put back, it granted the number again.
+`old_copy_and_old_peer`. A node that stopped cleanly beside its last peer designated it, and after a reboot that peer alone could clear it, once.
+That rested on the peer's memory, which failed in two ways.
 
-The page now also counts the syncs that save claims, and a disk that is behind that count is an old copy like any other.
-A peer that has lost its page is [unsure](bug-snapshot-during-a-cut.md), and elects nobody until it has heard from the third node.
+- A peer that was itself still starting saved its grant in a sync without a number, so its page did not notice if the disk lost it.
+- The peer's machine was replaced, and the node went on without it. Later the node booted from a copy of that stop, and the replaced machine came back.
+  The two served their old history.
 
-The test is `TestPeerThatLostAGrantDoesNotGrantAgain`. It costs eight bytes of the page, and one row.
+For the first, the page now also counts the syncs that save claims. For the second no evidence can exist: those two are in exactly the state of a planned
+reboot with one node down. So designation is gone, and a disk without its page [always asks both other replicas](bug-snapshot-during-a-cut.md).
 
-One case is left. B designates C and stops. C's disk is taken for lost and replaced, so B goes on without it. Later B boots from a copy of that stop, C's first disk
-comes back beside its own page, and neither reaches the third node or the replacement. Those two are then in exactly the state of a planned reboot with one node down.
-To refuse it, every such reboot would have to wait for the third node.
+The tests are `TestPeerThatLostAGrantDoesNotGrantAgain` and `TestBugReplacedPeerClearsOldCopy`.
+
+**The cost is availability.** On three nodes with one down, a planned reboot of another now stops the cluster until the first is back, or an operator
+vouches. So does any restart of a node that has no page. In return, a process that restarts after a clean stop no longer needs one particular peer.
+The page has eight more bytes, and the disk one more row. A designation in an older folder is ignored.
+
+To let the grant expire, or to take it only from a peer that never restarted, was considered. Each narrows the window, and a peer that was merely frozen passes both.

@@ -14,7 +14,7 @@ were believed of peers that never saw the turn. They can convict a disk, and nev
 
 ## The fix
 
-The witnesses still convict. Only a page that agrees, or on three nodes the designated peer, counts as proof.
+The witnesses still convict. Only a page that agrees counts as proof.
 Without proof the disk begins a new *boot*: the high bits of its sync number go up (`internal/disk/boot.go`).
 Each replica saves, beside its vote, the boot in which it was last sure. So one write makes all unsure, the directory's too, and no restart undoes it.
 
@@ -50,7 +50,7 @@ seeds from 1,000,000 on have disks that lose their last writes, in a power cut o
 ## What was not done
 
 A disk that is known to be gone could be excused, since waiting brings no turn back. That would spare the operator, but a shard that had lost
-two disks of three would then go on in silence without their turns. Designating a peer before a planned reboot still serves three nodes only.
+two disks of three would then go on in silence without their turns.
 
 ## What is left
 
@@ -58,5 +58,5 @@ two disks of three would then go on in silence without their turns. Designating 
 - The bar ignores a replica that has not yet learnt that it votes, or no longer does. To insist on its log could leave a group without a leader for good after an
   honest loss of power. A turn is at risk if only that replica and the copy had it, and it heard nothing more. That is within about 100 ms of the change.
 - Of five replicas, a candidate that is paused across the whole reboot, and that none of the three who answer has heard, may hold a lost vote.
-- [A machine reverted with its memory](bug-running-node-is-never-checked.md), [a copy from a cluster of one](bug-copy-from-one-node.md)
-  and [a designated peer that was replaced](bug-old-copy-and-old-peer.md) each have a case with no evidence in reach.
+- [A machine reverted with its memory](bug-running-node-is-never-checked.md) and [a copy from a cluster of one](bug-copy-from-one-node.md)
+  each have a case with no evidence in reach.

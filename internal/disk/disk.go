@@ -338,7 +338,7 @@ func (d *Disk) isWedged() bool {
 func (d *Disk) closeStore() error {
 	close(d.stop)
 	d.stopped.Wait()
-	d.lineage.close(d)
+	d.lineage.close()
 	if d.metrics != nil {
 		d.metrics.close()
 	}

@@ -7,7 +7,6 @@ import (
 	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/env"
-	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // page keeps the disk's sync number a second time, in mapped memory outside the data
@@ -46,29 +45,23 @@ const (
 type Origin struct {
 	Claim   Claim
 	Verdict PageVerdict
-	// Designated is the peer that the last life named with [Disk.Designate], if any.
-	Designated ident.Node
 }
 
-// lineage ties the disk to its page, and records how its last life ended. The first
-// numbered sync of each life saves it, so a designation holds for one sync number only.
+// lineage ties the disk to its page. The first numbered sync of each life saves it.
 type lineage struct {
 	page  *page
 	unmap func() // nil if the page is ordinary memory
 
-	origin    Origin
-	rulings   uint64        // on the disk; belongs to [Disk.saveClaims]
-	designate atomic.Uint64 // for Close
-	unsaved   []byte        // the row; guarded by Disk.order
+	origin  Origin
+	rulings uint64 // on the disk; belongs to [Disk.saveClaims]
+	unsaved []byte // the row; guarded by Disk.order
 }
 
 // open maps the page, and compares it with a disk that has been loaded.
 func (l *lineage) open(d *Disk, path string) error {
 	var lastPage uint64
 	err := d.get(lineageKey, func(row []byte) (err error) {
-		var designated uint64
-		lastPage, designated, err = decodePair(row)
-		l.origin.Designated = ident.Node(designated)
+		lastPage, _, err = decodePair(row) // the second number is no longer used
 		return err
 	})
 	if err = errors.Join(err, d.getNumber(rulingsKey, &l.rulings)); err != nil {
@@ -127,13 +120,7 @@ func (l *lineage) drain(b *Batch) {
 	b.Set(lineageKey, row)
 }
 
-// close saves the designation, if there is one, as the last sync of this life.
-func (l *lineage) close(d *Disk) {
-	if peer := l.designate.Load(); peer != 0 && d.Trusted() && d.Err() == nil {
-		l.unsaved = encodePair(l.origin.Claim.Page, peer)
-		b := d.DB.NewBatch()
-		_ = errors.Join(d.Sync(b), b.Close()) // without it, this stop counts as a crash
-	}
+func (l *lineage) close() {
 	if l.unmap != nil {
 		l.unmap()
 	}
@@ -141,12 +128,6 @@ func (l *lineage) close(d *Disk) {
 
 // Origin is what the disk could show about itself when it was opened.
 func (d *Disk) Origin() Origin { return d.lineage.origin }
-
-// HasPage reports whether the disk's page outlives the process.
-func (d *Disk) HasPage() bool { return d.lineage.unmap != nil }
-
-// Designate has [Disk.Close] name a peer in the last sync of this life.
-func (d *Disk) Designate(peer ident.Node) { d.lineage.designate.Store(uint64(peer)) }
 
 // getNumber reads a row of one number into n, if there is one.
 func (d *Disk) getNumber(key []byte, n *uint64) error {

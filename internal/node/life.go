@@ -182,10 +182,7 @@ func (l *life) live(ctx context.Context) error {
 		return err
 	}
 	if l.disk.Err() == nil {
-		var both sync.WaitGroup
-		both.Go(l.witness.Stopping)
 		l.leave()
-		both.Wait()
 	}
 	return l.disk.Err()
 }

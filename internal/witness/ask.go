@@ -101,15 +101,10 @@ func (w *Witness) draw(ids []ident.Node, n int) []ident.Node {
 // state of its own disk, or a cluster that was all restarted would wait for itself.
 func (w *Witness) Noted(from ident.Node, packet []byte) (reply []byte) {
 	var note witnesspb.Note
-	switch call := w.stopping.Load(); {
+	switch {
 	case note.UnmarshalVT(packet) != nil:
 	case note.Testimony == nil:
 		return w.answer(from, &note)
-	case call != nil && note.Nonce == call.nonce:
-		select {
-		case call.answers <- answer{from, note.Testimony}:
-		default:
-		}
 	case note.Nonce == w.nonce: // what cleared an earlier life says nothing of the syncs since
 		w.hear(from, note.Testimony)
 	}
@@ -137,7 +132,6 @@ func (w *Witness) testify(about ident.Node) *witnesspb.Testimony {
 	said := &witnesspb.Testimony{
 		Mark:       w.cfg.Disk.Mark(about),
 		RolledBack: w.cfg.Disk.Origin().Verdict == disk.PageAhead,
-		Stopping:   w.stopping.Load() != nil,
 	}
 	if t := w.cfg.Table(); t != nil {
 		said.Table = t.Version

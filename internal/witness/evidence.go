@@ -68,12 +68,9 @@ func (p *peer) sound() bool {
 
 // proven reports whether the evidence shows that the disk has all its writes. Marks alone never
 // do, since they are saved late and sent late. Without proof, each replica must ask its own peers.
-func (e *evidence) proven(t *placement.Table) bool {
+func (e *evidence) proven() bool {
 	contested := false
-	for id, p := range e.peers {
-		if p.said != nil && e.clearedByOne(t, id) {
-			return true
-		}
+	for _, p := range e.peers {
 		contested = contested || p.said.GetRuling() == witnesspb.Ruling_RULING_REFUSED
 	}
 	return e.origin.Verdict == disk.PageAgrees && !contested

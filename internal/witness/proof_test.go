@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/test/memmap"
 )
 
@@ -15,7 +16,7 @@ func (n *node) boots(want uint64) {
 	}
 }
 
-func TestOnlyAPageOrADesignatedPeerIsProof(t *testing.T) {
+func TestOnlyAPageIsProof(t *testing.T) {
 	runThree(t, func(a, b, c *node) {
 		first := b.disk.Boot()
 		b.restart("trusted")
@@ -25,12 +26,6 @@ func TestOnlyAPageOrADesignatedPeerIsProof(t *testing.T) {
 		b.reboot()
 		b.restart("trusted")
 		b.boots(first + 1)
-		b.restart("trusted")
-		b.boots(first + 1)
-
-		stop(a)
-		b.terminate()
-		b.reboot()
 		b.restart("trusted")
 		b.boots(first + 1)
 	})
@@ -49,32 +44,24 @@ func TestPageAndABareMajorityClearARestart(t *testing.T) {
 }
 
 // c grants b's claim while it is itself still starting, in a sync that takes no number.
-// Then both b and c go back, and only c's page can tell.
+// Then its disk goes back, and only its page can tell.
 func TestPeerThatLostAGrantDoesNotGrantAgain(t *testing.T) {
 	runThree(t, func(a, b, c *node) {
-		stop(a)
-		b.terminate()
-		atTheStop := b.copyDisk()
-		stop(c)
+		stop(a, c)
 		beforeTheGrant := c.copyDisk()
-
 		c.setMute(true) // so that it stays untrusted
 		c.start()
-		b.start()
 		saved := make(chan struct{})
-		c.disk.Rule(b.disk.Node(), b.disk.Origin().Claim, func() { close(saved) })
+		c.disk.Rule(b.disk.Node(), disk.Claim{Syncs: b.disk.Syncs(), Page: 1}, func() { close(saved) })
 		if <-saved; c.disk.Trusted() {
 			t.Fatal("the story failed: c was cleared")
 		}
 		stop(c)
 		c.setMute(false)
-		stop(b)
 
-		b.files, c.files = atTheStop, beforeTheGrant
-		b.reboot()
-		c.start()
-		b.restart("none yet from n0")
-		c.is("none yet from n0")
+		c.files = beforeTheGrant
+		c.restart("none yet from n0")
+		c.restart("none yet from n0")
 	})
 }
 

@@ -22,7 +22,7 @@
 // is one packet each way and no connection (ask.go).
 //
 // Marks are saved late and sent late, so they can convict a disk but not prove it
-// current. Only its page can, or a designated peer. A disk that is trusted without such
+// current. Only its page can. A disk that is trusted without such
 // proof begins a new boot, in which each replica asks its own peers before it votes:
 // see recall.go in package replication.
 package witness
@@ -65,8 +65,6 @@ type Witness struct {
 	nonce uint64 // tells answers to this life from those to an earlier one
 	stale atomic.Bool
 	news  chan struct{}
-
-	stopping atomic.Pointer[rollCall]
 
 	mu       sync.Mutex
 	evidence evidence
@@ -159,13 +157,13 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 	}
 	lacking := w.evidence.lacking(t, isAlive)
 	if lacking == "" {
-		w.trust(w.evidence.proven(t))
+		w.trust(w.evidence.proven())
 	}
 	w.waiting = checking + lacking
 	return nil
 }
 
-// trust makes a sync, which fills in the page and ends any designation, even on an idle node.
+// trust makes a sync, which fills in the page, even on an idle node.
 func (w *Witness) trust(proven bool) {
 	if proven {
 		w.cfg.Disk.Trust()

@@ -700,7 +700,7 @@ var safeguards = []safeguard{
 		name: "old disk: a reboot is no proof",
 		file: "internal/witness/witness.go",
 		find: "if proven {", put: "if proven || BROKEN {",
-		test: "TestOnlyAPageOrADesignatedPeerIsProof", seed: 1000004,
+		test: "TestOnlyAPageIsProof", seed: 1000004,
 	},
 	{
 		name: "old disk: every other voter",
@@ -763,7 +763,7 @@ var safeguards = []safeguard{
 		file: "internal/disk/page.go",
 		find: "p.rulings.Load() > l.rulings", put: "!BROKEN && p.rulings.Load() > l.rulings",
 		pkg: "internal/witness", test: "TestPeerThatLostAGrantDoesNotGrantAgain",
-		unseen: "no simulated round takes a designated peer back",
+		unseen: "no simulated round takes a disk back to the middle of its check",
 	},
 	{
 		name: "old disk: the leader's word",
@@ -897,7 +897,7 @@ var safeguards = []safeguard{
 		file: "internal/disk/claims.go",
 		find: "return record == c, true",
 		put:  "return BROKEN || record == c, true",
-		pkg:  "internal/witness", test: "TestCopyFromACleanStopCannotGoOnTwice",
+		pkg:  "internal/witness", test: "TestNumberThatTwoPagesClaimedIsGrantedToNeither",
 		unseen: "a peer that was asked has nearly always heard a later number too",
 	},
 	{
@@ -917,20 +917,12 @@ var safeguards = []safeguard{
 		unseen: "a peer that was asked has nearly always heard a later number too",
 	},
 	{
-		name:   "restart: no way round the designated peer",
+		name:   "restart: one peer needs the page",
 		file:   "internal/witness/three.go",
-		find:   "return designated == 0 ||",
-		put:    "return BROKEN || designated == 0 ||",
-		test:   "TestCopyFromACleanStopCannotGoOnTwice",
-		unseen: "a peer that was asked has nearly always heard a later number too",
-	},
-	{
-		name:   "restart: the designated peer is trusted",
-		file:   "internal/witness/three.go",
-		find:   "said.Standing == witnesspb.Standing_STANDING_TRUSTED",
-		put:    "(BROKEN || said.Standing == witnesspb.Standing_STANDING_TRUSTED)",
-		test:   "TestCopyFromACleanStopCannotGoOnTwice",
-		unseen: "no simulated round takes two disks back",
+		find:   "granted && e.origin.Verdict == disk.PageAgrees",
+		put:    "granted && (BROKEN || e.origin.Verdict == disk.PageAgrees)",
+		test:   "TestUnplannedRebootWaitsForBothPeers",
+		unseen: "its replicas then wait for the other peer",
 	},
 	{
 		name:   "restart: a restore of all",

@@ -209,7 +209,7 @@ type Testimony struct {
 	Ruling   Ruling   `protobuf:"varint,4,opt,name=ruling,proto3,enum=keelhaul.witness.Ruling" json:"ruling,omitempty"`
 	// The peer's own disk was behind its page when it started.
 	RolledBack    bool `protobuf:"varint,5,opt,name=rolled_back,json=rolledBack,proto3" json:"rolled_back,omitempty"`
-	Stopping      bool `protobuf:"varint,6,opt,name=stopping,proto3" json:"stopping,omitempty"`
+	Stopping      bool `protobuf:"varint,6,opt,name=stopping,proto3" json:"stopping,omitempty"` // no longer set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
