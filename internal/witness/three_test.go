@@ -26,11 +26,6 @@ func runThree(t *testing.T, story func(a, b, c *node)) {
 	})
 }
 
-func (n *node) terminate() {
-	n.witness.Stopping()
-	n.stop()
-}
-
 func (n *node) reboot() { n.memory.PowerOff() }
 
 func (n *node) copyDisk() *vfs.MemFS { return n.files.CrashClone(vfs.CrashCloneCfg{}) }
@@ -57,19 +52,13 @@ func TestPageAndOnePeerClearARestart(t *testing.T) {
 }
 
 func TestTwoDisksOutliveTheThirdAndAStopOfAll(t *testing.T) {
-	for name, end := range map[string]func(*node){"kill": func(n *node) { n.stop() }, "terminate": (*node).terminate} {
-		t.Run(name, func(t *testing.T) {
-			runThree(t, func(a, b, c *node) {
-				end(a)
-				end(b) // which designates c, if it has the time
-				end(c)
-				c.wipe()
-				a.start()
-				b.restart("trusted")
-				a.is("trusted")
-			})
-		})
-	}
+	runThree(t, func(a, b, c *node) {
+		stop(a, b, c)
+		c.wipe()
+		a.start()
+		b.restart("trusted")
+		a.is("trusted")
+	})
 }
 
 func TestUnplannedRebootWaitsForBothPeers(t *testing.T) {
@@ -203,47 +192,10 @@ func TestNumberThatTwoPagesClaimedIsGrantedToNeither(t *testing.T) {
 	})
 }
 
-func TestPlannedRebootNeedsOnlyTheDesignatedPeer(t *testing.T) {
-	runThree(t, func(a, b, c *node) {
-		stop(a)
-		for range 2 {
-			b.terminate()
-			b.reboot()
-			b.restart("trusted")
-			c.terminate()
-			c.reboot()
-			c.restart("trusted")
-		}
-	})
-}
-
-func TestPeerThatFailedAMomentAgoIsNotCountedOn(t *testing.T) {
-	runThree(t, func(a, b, c *node) {
-		a.setMute(true)
-		b.terminate()
-		stop(a)
-		b.reboot()
-		b.restart("trusted")
-	})
-}
-
-func TestDesignatedPeerMayCrashMeanwhile(t *testing.T) {
-	runThree(t, func(a, b, c *node) {
-		stop(a)
-		b.terminate()
-		b.reboot()
-		stop(c)
-		b.restart("none yet from n0, n2; the word of n2 alone may do")
-		c.restart("trusted")
-		b.is("trusted")
-	})
-}
-
 func TestStopBesideBothPeersDependsOnNeither(t *testing.T) {
 	runThree(t, func(a, b, c *node) {
 		for _, lost := range []*node{a, c} {
-			b.terminate()
-			stop(lost)
+			stop(b, lost)
 			b.restart("trusted")
 			lost.restart("trusted")
 		}
@@ -251,32 +203,31 @@ func TestStopBesideBothPeersDependsOnNeither(t *testing.T) {
 }
 
 // In each story b goes on from a clean stop, and only a hears of it. Then a copy from
-// that stop comes back after a reboot, beside the designated peer.
+// that stop comes back after a reboot, beside the peer that saw it stop.
 func TestCopyFromACleanStopCannotGoOnTwice(t *testing.T) {
 	stories := map[string]func(a, b, c *node){
-		"cleared by the designated peer": func(a, b, c *node) {
+		"cleared by both": func(a, b, c *node) {
 			b.reboot()
-			b.restart("trusted")
+			b.restart("none yet from n0")
 			a.restart("trusted")
+			b.is("trusted")
 		},
-		"which then crashes": func(a, b, c *node) {
+		"and the peer then crashes": func(a, b, c *node) {
 			b.reboot()
+			a.start()
 			b.restart("trusted")
-			a.restart("trusted")
 			c.restart("trusted")
 		},
 		"cleared by its page": func(a, b, c *node) {
 			stop(c)
 			a.start()
-			b.restart("none yet from n2") // or c would not know
-			c.start()
-			b.is("trusted")
+			b.restart("trusted")
 		},
 		"and the peer's disk goes back too": func(a, b, c *node) {
 			before := c.copyDisk()
 			b.reboot()
+			a.start()
 			b.restart("trusted")
-			a.restart("trusted")
 			stop(c)
 			c.files = before
 		},
@@ -285,7 +236,7 @@ func TestCopyFromACleanStopCannotGoOnTwice(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runThree(t, func(a, b, c *node) {
 				stop(a)
-				b.terminate()
+				stop(b)
 				atTheStop := b.copyDisk()
 				goOn(a, b, c)
 				b.write(a)

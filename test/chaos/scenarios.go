@@ -139,8 +139,8 @@ func killAll(s *stage) {
 	f.end()
 }
 
-// restartWithOneDown takes a second node away in each of the ways that it must come back
-// from without the first: a crash, a clean stop, and a planned reboot.
+// restartWithOneDown takes a second node away in three ways. From a crash and a clean stop it must
+// come back without the first. After a planned reboot it must wait for it, unless there are five replicas.
 func restartWithOneDown(s *stage) {
 	down := s.kill(s.host())
 	for _, i := range s.rand.Perm(3) {
@@ -163,9 +163,8 @@ func restartWithOneDown(s *stage) {
 	down.end()
 }
 
-// rebootNeedsBothReplicas reports whether a replica that reboots has neither a designated peer
-// to clear it, as on three nodes, nor a majority without the one that is away, as among five.
-func (s *stage) rebootNeedsBothReplicas() bool { return len(s.Nodes) > 3 && s.replicas < 5 }
+// rebootNeedsBothReplicas reports whether a replica that reboots has no majority without the one that is away.
+func (s *stage) rebootNeedsBothReplicas() bool { return s.replicas < 5 }
 
 // waitsFor checks that a node which has rebooted waits for one that is away, and says so. It then ends that absence.
 func (s *stage) waitsFor(n *cluster.Node, away *fault) {

@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/checker"
@@ -23,7 +26,7 @@ var restarts = []struct {
 }{
 	{"crash with one down", withOneDown(kindNamed("kill"))},
 	{"clean stop with one down", withOneDown(kindNamed("graceful stop"))},
-	{"planned reboot with one down", withOneDown(plannedReboot)},
+	{"planned reboot with one down", rebootWithOneDown},
 	{"kill all and wipe one", alone(&Kind{name: "kill all, wipe one", exclusive: true, losesDisk: true, do: killAllAndWipeOne})},
 	{"old copy beside its page", besideLaggard(&Kind{name: "old disk, same boot", exclusive: true, losesDisk: true, do: restoreAfter((*machine).kill)})},
 	{"old copy after a reboot", besideLaggard(&Kind{name: "old disk, new boot", exclusive: true, losesDisk: true, do: restoreAfter((*machine).powerOff)})},
@@ -60,6 +63,23 @@ func withOneDown(strike *Kind) plot {
 			faultAt(r, strike, between(r, time.Second+time.Millisecond, latest), between(r, 0, time.Second), b),
 		}}
 	}
+}
+
+// rebootWithOneDown leaves one disk that is known to be current, so the actors must wait until a is back.
+func rebootWithOneDown(s *Scenario, r *rand.Rand, a, b, c int) Round {
+	round := withOneDown(plannedReboot)(s, r, a, b, c)
+	reboot, waiting := round.Faults[1], *plannedReboot
+	waiting.do = func(k *strike) {
+		plannedReboot.do(k)
+		time.Sleep(5 * time.Second)
+		err := k.request(http.MethodGet, k.machines[0].url()+"/readyz", time.Second, nil, nil)
+		if err == nil || !strings.Contains(err.Error(), "none yet from "+nodeName(a)) {
+			k.fail(fmt.Errorf("%s should be waiting for %s, and says: %v", nodeName(b), nodeName(a), err))
+		}
+	}
+	reboot.Kind = &waiting
+	round.Faults[0].For = reboot.At + 9*time.Second
+	return Round{Storm: true, Faults: []Fault{round.Faults[0], reboot}}
 }
 
 func alone(k *Kind) plot {

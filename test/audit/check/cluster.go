@@ -59,7 +59,7 @@ func truth(j *judge) {
 			case e.Start < fault.Start+stopWithin || e.End > fault.End || slices.Contains(f.Down, e.Node):
 			case slices.Contains(f.Cut, e.Node):
 				j.that(e.Status == http.StatusServiceUnavailable && e.View != nil && !e.View.InMajority, "a minority is ready, claims a majority, or is mute", e)
-			case f.Name == "kill-then-restart" && f.Blocks: // on three nodes, the restarted one waits
+			case f.Name == "kill-then-reboot" && strings.Contains(e.Detail, "none yet from "+f.Down[0]): // the rebooted one waits, and says for whom
 			case e.Start > fault.Start+resumeWithin && len(away) > 0:
 				j.that(e.OK() && e.View != nil && j.describes(e.View, away, f.Blocks), "the majority's view is wrong", e)
 			}

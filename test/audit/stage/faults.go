@@ -33,7 +33,7 @@ var deck = map[string]func(*fault){
 	"kill-two":          (*fault).killTwo,
 	"kill-then-restart": func(f *fault) { f.killThenRestart((*node).kill) },
 	"kill-then-term":    func(f *fault) { f.killThenRestart((*node).terminate) },
-	"kill-then-reboot":  func(f *fault) { f.killThenRestart(func(n *node) { n.terminate(); n.reboot() }) },
+	"kill-then-reboot":  func(f *fault) { f.killThenReboot() },
 	"restart":           (*fault).crashLoop,
 	"stay-away":         (*fault).stayAway,
 	"term":              func(f *fault) { f.stopFor(1, (*node).terminate, f.victim) },
@@ -186,6 +186,23 @@ func (f *fault) killThenRestart(stop func(*node)) {
 	stop(second)
 	f.restart(second)
 	f.hold(long, []*node{f.victim}, nil)
+	f.restart(f.victim)
+}
+
+// killThenReboot reboots a machine while another node is down. It must wait for that one, and no longer.
+func (f *fault) killThenReboot() {
+	f.victim.kill()
+	f.victim.shunned.Store(true)
+	sleep(2)
+	second := f.others(f.victim)[0]
+	second.terminate()
+	second.reboot()
+	f.restart(second)
+	f.blocking().during([]*node{f.victim}, nil, func() {
+		sleep(long)
+		e := f.status(second)
+		f.expect("disks", second.name+" trusts its disk on one witness", false, e.OK())
+	})
 	f.restart(f.victim)
 }
 
