@@ -9,4 +9,5 @@ time for beats from any node that has it in its roster, or 2.4 s if `--join` nam
 The tests are `TestBugCopyFromOneNode` and `TestCopyFromOneNodeAfterAReboot`. The cost is that wait, at each reboot of a cluster of one.
 
 If the machine has rebooted and no other node is in reach, the copy still passes. It then looks exactly like a cluster of one whose `--join` names nodes that were
-never started, and that must come back from a power cut with no operator.
+never started, and that must come back from a power cut with no operator. To wait for the `--join` addresses would break that, and would not help a node that has none.
+This stays open as `copy_from_one_node_alone`.

@@ -13,3 +13,4 @@ The tests are `TestBugRunningNodeIsNeverChecked` and `TestRevertedNodeIsToldBefo
 It costs up to 9 bytes and three map reads for each message; the time was not measured. After a reconnection a few queued messages may be dropped, which Raft repeats.
 
 If every replica that it reaches has missed all its later writes, a reverted machine still votes. It is then exactly like one that was paused, and that must go on.
+To treat each pause or cut as a reboot would stop a shard whenever one replica is down and another stutters. This stays open as `reverted_without_a_witness`.
