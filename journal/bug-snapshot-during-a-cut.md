@@ -43,7 +43,8 @@ seeds from 1,000,000 on have disks that lose their last writes, in a power cut o
 - **Availability.** After a reboot, a shard of three waits while another replica is down. If that one's disk is lost, or is convicted as an old copy,
   it waits for an operator; so after a loss of all power, each lost disk means a `vouch` for the nodes that shared a shard with it.
   Before, five nodes came through that by themselves. In the simulator it happens in about one run in twelve. A node without a page pays this at every restart.
-- **Time.** A tick, a round trip and a sync for each reboot.
+- **Time.** A tick, a round trip and a sync for each reboot. From the start of all processes without their pages until 32 actors had answered, the median of five runs
+  on a busy machine rose from 0.34 s (0.24-0.40) to 0.54 s (0.47-0.57) on three nodes, and from 0.46 s (0.44-1.19) to 0.53 s (0.51-0.66) on seven.
 - **Bytes.** Up to 14 more on each Raft message, for a longer sync number and the receiver's, and about 25 on each replica's row. Throughput was not measured.
 - **Formats.** New fields in the hard state and in messages, and two new rows of the disk's own. Older folders read as boot zero, in which all are sure.
 
