@@ -1,18 +1,22 @@
-# After a restore, a beat or a message can be matched to the wrong old call
+# After a restore, a beat or one of several like messages paid twice
 
-`restore_mismatches_calls`. **Open.** It is what [making keys from causes](bug-call-keys-drift.md) leaves, for requests that come out the same. `TestBugRestoreMismatchesCalls` has four stories.
+`restore_mismatches_calls`. These are three gaps that [making keys from causes](bug-call-keys-drift.md) left, for requests that come out the same.
 
-| How it shows | The cause |
+| How it showed | The cause |
 | --- | --- |
-| A message that starts a rent for each minute comes again. Three more rents are booked, and none is paid. A poll would get old answers. | The new timer's first beats have the keys of the old one's. |
-| A restored timer collects three instalments, and five are paid. | It has missed beats, so all but its first have new keys. |
-| A turn sent two messages of one name to one actor, and now sends only the second. That is paid twice. | Such messages are known by their rank. |
-| Their bodies begin with a random number, and now sort otherwise. Both are paid twice. | The rank is by the bodies. |
+| A restored timer collected three instalments, and five were paid. | A beat's cause held the number of beats missed, so all but its first had new keys. |
+| A turn had sent two messages of one name to one actor, and now sent only the second. That was paid twice. | Such messages were known by their rank. |
+| Their bodies began with a random number, and now sorted otherwise. Both were paid twice. | The rank is by the bodies. |
 
-**Why no choice of key mends them all.** The runtime sees the same rows whether a beat means "the second instalment" or "March". Keys by the count of beats are right for the first
-and lose the second's payments; keys by due time pay the first twice. Likewise the order of sending fails for a range over a map, and the bodies fail if they hold the time or a random number.
-Due times and the order of sending were the first design, and [went wrong](bug-call-keys-drift.md) in just those ways.
+**The fix for beats.** A beat's cause is made from that of the beat before, and from no time. So the nth beat after the backup has the key of the old cluster's nth, and the
+service's books come to agree with the actor's, as if the cluster had been down since the backup. What that cannot serve is [an open bug](bug-restore-repeats-beats.md).
 
-**Left to try.** Let a handler say what a call is for, and make the key from that alone.
+**The fix for like messages.** The order of sending fails for a range over a map, and the bodies fail if they hold the time or a random number. So keys now use neither. Such messages are *siblings*, as are
+a turn's questions with one sequel and its equal calls. They and all that comes of them carry a second cause, which they have in common, and a call's key is made from that and its request.
+Where that is the same for several calls, the actor that makes them numbers them as they come, in rows of its own (`callKey` in `internal/journal/timers.go`). The service cannot tell those calls apart, so any order is right.
 
-**To avoid it,** put the period into the request of a rent or a poll, keep random numbers out of mail that leads to calls, and compare the books after a restore.
+**Tests.** `TestBugRestoreMismatchesCalls`, `TestSiblingsNumberTheirEqualCalls`.
+
+**Cost.** Siblings' mail and timers take 16 bytes more. A call that comes of one reads two rows and writes two, of about 25 bytes and the actor's address each, which are kept for the actor's life. Parcelwise has no siblings. The time is not measured.
+
+**What is left.** [A forced recovery](bug-recovery-repeats-mail.md) can still miscount, if the turn that it repeats sent one message the first time and sends several now: the call of the one left no row.

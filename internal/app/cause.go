@@ -15,6 +15,10 @@ import (
 // A client's message is its own cause. Mail and timers carry one that is made from the
 // cause of the turn that wrote them. Positions and numbers of mail would not do: after a
 // restore they go to other messages.
+//
+// Nothing surely tells apart two messages of one name from one turn to one actor: the next time, one may be left
+// out, or their bodies may sort otherwise. So such siblings, and all that comes of them, carry a second half
+// which they have in common, and it is from that half that keys are made.
 type Cause []byte
 
 const causeBytes = 16
@@ -38,34 +42,48 @@ func (c Cause) Then(number uint64, labels ...string) Cause {
 // Key has the form of [NewExchange].
 func (c Cause) Key() string { return uuid(binary.BigEndian.Uint64(c), binary.BigEndian.Uint64(c[8:])) }
 
-// Effects derives the causes of one turn's effects. Those with equal labels are told
-// apart by their order, so what else the turn does is of no account.
-type Effects struct {
-	Of   Cause
-	seen map[[causeBytes]byte]uint64
+// Own is the part of a cause that no other turn has.
+func (c Cause) Own() Cause { return c[:min(len(c), causeBytes)] }
+
+// Kin is the part that siblings have in common. A cause without siblings is its own.
+func (c Cause) Kin() Cause { return c[max(len(c)-causeBytes, 0):] }
+
+// HasSiblings reports whether other turns may have the same [Cause.Kin].
+func (c Cause) HasSiblings() bool { return len(c) > causeBytes }
+
+// Nth tells apart the things that have one cause, counting from 0.
+func (c Cause) Nth(n uint64) Cause {
+	if n == 0 {
+		return c
+	}
+	return c.Then(n)
 }
 
-// ByBody lists the indexes of n effects in the order of their bodies. Given to [Effects.Next] in that order,
-// they get the same causes although the handler made them in another, as one that ranges over a map does.
-func ByBody(n int, body func(int) []byte) []int {
-	order := make([]int, n)
-	for i := range order {
-		order[i] = i
+// Effects derives the causes of a turn's n effects. One without labels gets none. Those with equal labels are
+// siblings, and are ranked by their bodies, since a handler that ranges over a map makes them in any order.
+func (c Cause) Effects(n int, labels func(int) []string, body func(int) []byte) []Cause {
+	causes := make([]Cause, n)
+	if len(c) == 0 || n == 0 {
+		return causes
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return bytes.Compare(body(a), body(b)) })
-	return order
-}
-
-// Next is the cause of the next effect with those labels.
-func (e *Effects) Next(labels ...string) Cause {
-	if e.seen == nil {
-		e.seen = map[[causeBytes]byte]uint64{}
+	siblings := map[[causeBytes]byte][]int{}
+	for i := range causes {
+		if l := labels(i); l != nil {
+			first := [causeBytes]byte(c.Own().Then(0, l...))
+			siblings[first] = append(siblings[first], i)
+		}
 	}
-	cause := e.Of.Then(0, labels...)
-	before := e.seen[[causeBytes]byte(cause)]
-	e.seen[[causeBytes]byte(cause)]++
-	if before > 0 {
-		return cause.Then(before)
+	for first, ranked := range siblings {
+		var kin Cause
+		if c.HasSiblings() {
+			kin = c.Kin().Then(0, labels(ranked[0])...)
+		} else if len(ranked) > 1 {
+			kin = first[:]
+		}
+		slices.SortStableFunc(ranked, func(a, b int) int { return bytes.Compare(body(a), body(b)) })
+		for rank, i := range ranked {
+			causes[i] = slices.Concat(Cause(first[:]).Nth(uint64(rank)), kin)
+		}
 	}
-	return cause
+	return causes
 }

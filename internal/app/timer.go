@@ -17,8 +17,6 @@ type Timer struct {
 	// than the exact due time. The next is counted from the exact one, so that no
 	// error adds up.
 	Every, Rounding time.Duration
-	// Beats is set by [Output.Repeat]: how many intervals this is after the one that fired.
-	Beats uint64
 }
 
 // endOfTime bounds due times, so that no arithmetic on them can overflow.
@@ -49,6 +47,5 @@ func (o *Output) Repeat(fired Timer, nowMs int64) {
 	}
 	due := time.UnixMilli(fired.DueMs).Add(-fired.Rounding)
 	missed := max(time.UnixMilli(nowMs).Sub(due), 0).Truncate(fired.Every)
-	fired.Beats = uint64(missed/fired.Every) + 1
 	o.Timers = append(o.Timers, fired.At(due.Add(missed).Add(fired.Every)))
 }

@@ -37,3 +37,26 @@ func TestBugMailThatComesAgainKeepsItsKey(t *testing.T) {
 		}
 	})
 }
+
+// Sibling mail makes equal calls, on two hosts, and each needs a key of its own. One that comes again keeps its key.
+func TestSiblingsNumberTheirEqualCalls(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		var bank outside
+		w.providers = []actor.Provider{bank.provide("bank", actor.Limits{}, func(context.Context, int) error { return nil })}
+		body, err := json.Marshal(note{Line: "pay", Errand: &errand{Call: "bank", Request: "it"}})
+		w.Must(err)
+		for i, own := range []string{"first sibling...", "second sibling..", "first sibling...", "third sibling...", "second sibling.."} {
+			if i < 2 {
+				w.moveTo(w.Nodes[i+1])
+			}
+			w.host.Load().Receive(&host.Delivery{
+				Route: journal.Route{From: ident.Actor{Type: "diary", Key: "a"}, To: ident.Actor{Type: "diary", Key: "b"}},
+				Mail:  []*pb.Mail{{Number: uint64(i + 1), Message: "note", Body: body, Cause: []byte(own + "sixteen bytes...")}},
+			}, func(host.Receipt, error) {})
+			time.Sleep(time.Second)
+			if _, keys, _ := bank.seen(); keys != []int{1, 2, 2, 3, 3}[i] {
+				t.Errorf("after %d pieces of mail, the bank has been given %d keys", i+1, keys)
+			}
+		}
+	})
+}

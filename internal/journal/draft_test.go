@@ -55,7 +55,7 @@ func TestOutputSizeIsAtLeastWhatIsWritten(t *testing.T) {
 		s, _ := w.host(w.Nodes[0], week)
 		a := w.activate(s, box)
 		prepare := func(out app.Output) *journal.Draft {
-			d, err := a.Prepare(&journal.Turn{Record: &pb.Record{Trace: strings.Repeat("0", 55)}, Output: out})
+			d, err := a.Prepare(&journal.Turn{Record: &pb.Record{Trace: strings.Repeat("0", 55)}, Output: out, Cause: make(app.Cause, 32)})
 			w.Must(err)
 			return d
 		}

@@ -68,14 +68,13 @@ func (d *Draft) send(t *Turn) error {
 
 // mailCauses has an entry for each of the turn's messages. The bodies only set the order, since they may hold the time.
 func mailCauses(t *Turn) []app.Cause {
-	sends, effects := t.Output.Sends, app.Effects{Of: t.Cause}
-	causes := make([]app.Cause, len(sends))
-	for _, i := range app.ByBody(len(sends), func(i int) []byte { return sends[i].Body }) {
-		if m := &sends[i]; t.Cause != nil && m.Ending == 0 { // an answer's turn has the cause of its sequel
-			causes[i] = effects.Next("mail", m.To.String(), m.Message)
+	sends := t.Output.Sends
+	return t.Cause.Effects(len(sends), func(i int) []string {
+		if sends[i].Ending != 0 {
+			return nil // an answer's turn has the cause of its sequel
 		}
-	}
-	return causes
+		return []string{"mail", sends[i].To.String(), sends[i].Message}
+	}, func(i int) []byte { return sends[i].Body })
 }
 
 // receive counts a piece of mail as consumed. Its [mailDigest] may be nil.

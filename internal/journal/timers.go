@@ -70,17 +70,21 @@ func (d *Draft) putTimer(name string, timer *pb.Timer) {
 }
 
 func (d *Draft) setTimers(t *Turn) error {
-	causes := timerCauses(t)
+	causes, counts := timerCauses(t), map[string]uint64{}
 	for i, cause := range causes {
 		timer := &t.Output.Timers[i]
 		if cause != nil && timer.Call != nil {
+			key, err := d.callKey(t, cause, counts)
+			if err != nil {
+				return err
+			}
 			// After a forced recovery the same mail may come twice. Its second call has
 			// the first's key, but must not replace the first's sequel.
-			timer.Name = app.SequelTimer(cause.Key())
+			timer.Name = app.SequelTimer(key)
 			if pending, err := d.actor.Timer(timer.Name); err != nil {
 				return err
 			} else if pending != nil {
-				timer.Name = app.SequelTimer(app.Again(cause.Key(), t.Position))
+				timer.Name = app.SequelTimer(app.Again(key, t.Position))
 			}
 		}
 		if _, err := d.cancelTimer(timer.Name); err != nil {
@@ -105,28 +109,50 @@ func (d *Draft) setTimers(t *Turn) error {
 
 // timerCauses has an entry for each of the turn's timers.
 func timerCauses(t *Turn) []app.Cause {
-	timers, effects := t.Output.Timers, app.Effects{Of: t.Cause}
-	causes := make([]app.Cause, len(timers))
-	for _, i := range app.ByBody(len(timers), func(i int) []byte { return timers[i].Body }) {
-		if t.Cause != nil && timers[i].Message != "" {
-			causes[i] = causeOf(&timers[i], &effects)
-		}
-	}
-	return causes
+	timers := t.Output.Timers
+	return t.Cause.Effects(len(timers), func(i int) []string { return labelsOf(&timers[i]) }, func(i int) []byte { return timers[i].Body })
 }
 
-// causeOf leaves out whatever may differ when a turn is taken again, such as a due time that is
-// counted from now. But calls that ask for different things must never share a key, and nor must two beats.
-func causeOf(timer *app.Timer, effects *app.Effects) app.Cause {
+// labelsOf leaves out whatever may differ when a turn is taken again, such as a due time, or how many beats
+// were missed. But calls that ask for different things must never share a key. Nor do two beats, since one causes the next.
+func labelsOf(timer *app.Timer) []string {
 	switch {
+	case timer.Message == "":
+		return nil
 	case timer.Call != nil:
-		return effects.Next("call", timer.Call.Service, string(timer.Call.Request))
+		return []string{"call", timer.Call.Service, string(timer.Call.Request)}
 	case app.ExchangeOf(timer.Name) != "":
-		return effects.Next("sequel", timer.Message)
-	case timer.Every > 0:
-		return effects.Next("beat", timer.Name).Then(timer.Beats)
+		return []string{"sequel", timer.Message}
 	}
-	return effects.Next("timer", timer.Name)
+	return []string{"timer", timer.Name}
+}
+
+// The marks begin the names of two sorts of [kindSent] rows. They are not UTF-8, as a receiver's address is.
+const (
+	kinMark  = "\xfe" // and a call's Kin: how many calls have had it
+	callMark = "\xff" // and a call's Own: what that count was once it was made
+)
+
+// callKey is what a service is given for a call of that cause. Equal calls from sibling turns are
+// numbered as they are made, so it does not matter which sibling makes which. A call that
+// is made again, as when a forced recovery repeats its mail, keeps its number. counts has what this draft has counted.
+func (d *Draft) callKey(t *Turn, cause app.Cause, counts map[string]uint64) (string, error) {
+	if !t.Cause.HasSiblings() {
+		return cause.Own().Key(), nil // the turn's equal calls are numbered already
+	}
+	own, kin := callMark+string(cause.Own()), kinMark+string(cause.Kin())
+	var count pb.Count
+	again, err := d.actor.lookup(kindSent, own, &count)
+	if !again && err == nil {
+		if count.Last = counts[kin]; count.Last == 0 {
+			_, err = d.actor.lookup(kindSent, kin, &count)
+		}
+		count.Last++
+		counts[kin] = count.Last
+		d.put(kindSent, own, &count)
+		d.put(kindSent, kin, &count)
+	}
+	return cause.Kin().Nth(count.Last - 1).Key(), err
 }
 
 // timerOf reads a row that setTimers wrote, other than a call's.

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -60,29 +58,64 @@ func (excuse) Apply(t *actor.Turn[landlord]) error {
 	return nil
 }
 
+// dunAlike has equal rents collected, each by way of so many agents, and two equal calls whose sequels pay.
+type dunAlike struct{ Hops int }
+
+func (m dunAlike) Apply(t *actor.Turn[landlord]) error {
+	for i, cents := range []int{10, 10, 20} {
+		if i > 0 || !t.State.Excused {
+			actor.Send(t, actor.Key[landlord]("agent"), passRent{receipt(i), cents, m.Hops})
+		}
+	}
+	return nil
+}
+
+func receipt(i int) int {
+	if otherReceipts.Load() {
+		return 9 - i
+	}
+	return i
+}
+
+type passRent struct{ Receipt, Cents, Hops int }
+
+func (m passRent) Apply(t *actor.Turn[landlord]) error {
+	if m.Hops--; m.Hops >= 0 {
+		actor.Send(t, t.Key()+"'s agent", m)
+		return nil
+	}
+	for i := range 2 {
+		actor.Call(t, bank, 0, rentQuoted{receipt(i), m.Cents * (1 + 99*i)})
+	}
+	return nil
+}
+
+type rentQuoted struct{ Receipt, Cents int }
+
+func (m rentQuoted) Resume(t *actor.Turn[landlord], _ struct{}, _ error) error {
+	actor.Call(t, bank, m.Cents, rentPaid{})
+	return nil
+}
+
+// rentStory checks what the bank has taken by the end of a story.
+func rentStory(t *testing.T, name string, want int, tell func(b *books)) {
+	types := append([]actor.Definition{actor.Define("landlord", actor.On[let]("let"), actor.On[rent]("rent"),
+		actor.On[dun]("dun"), actor.On[excuse]("excuse"), actor.OnAnswer[rentPaid]("paid"),
+		actor.On[dunAlike]("dun_alike"), actor.On[passRent]("pass"), actor.OnAnswer[rentQuoted]("quoted"))}, lenders...)
+	t.Run(name, func(t *testing.T) {
+		memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+			b := &books{Cluster: c, t: t}
+			b.open(bank.Provide(func(_ context.Context, key string, cents int) (struct{}, error) { return b.debit(key, cents) }, actor.Limits{}))
+			if tell(b); b.total() != want {
+				t.Errorf("the bank was to take %d, and has taken %d", want, b.total())
+			}
+		})
+	})
+}
+
 // After a restore, a call with the same request as an old one must have that one's key if it is for the same thing, and otherwise not.
 func TestBugRestoreMismatchesCalls(t *testing.T) {
-	types := append([]actor.Definition{actor.Define("landlord", actor.On[let]("let"), actor.On[rent]("rent"),
-		actor.On[dun]("dun"), actor.On[excuse]("excuse"), actor.OnAnswer[rentPaid]("paid"))}, lenders...)
-	story := func(name string, want int, tell func(b *books)) {
-		t.Run(name, func(t *testing.T) {
-			memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
-				b := &books{Cluster: c, t: t}
-				b.open(bank.Provide(func(_ context.Context, key string, cents int) (struct{}, error) { return b.debit(key, cents) }, actor.Limits{}))
-				if tell(b); b.total() != want {
-					t.Errorf("the bank was to take %d, and has taken %d", want, b.total())
-				}
-			})
-		})
-	}
-	story("later beats have the keys of earlier ones", 6, func(b *books) {
-		store := b.backUp()
-		b.send("landlord/a/let", "1", "{}")
-		time.Sleep(3 * time.Minute)
-		b.startOver(store)
-		b.send("landlord/a/let", "1", "{}")
-		time.Sleep(3 * time.Minute)
-	})
+	story := func(name string, want int, tell func(b *books)) { rentStory(t, name, want, tell) }
 	story("a restored timer that counts its beats pays again", 3, func(b *books) {
 		b.send("lender/a/lend", "1", "{}")
 		store := b.backUp()
@@ -105,5 +138,14 @@ func TestBugRestoreMismatchesCalls(t *testing.T) {
 		b.startOver(store)
 		otherReceipts.Store(true)
 		b.send("landlord/a/dun", "1", `{"Random": true}`)
+	})
+	story("equal calls of siblings are each paid, once", 4040, func(b *books) {
+		store := b.backUp()
+		otherReceipts.Store(false)
+		b.send("landlord/a/excuse", "2", "{}")
+		b.send("landlord/a/dun_alike", "1", `{"Hops": 2}`)
+		b.startOver(store)
+		otherReceipts.Store(true)
+		b.send("landlord/a/dun_alike", "1", `{"Hops": 2}`)
 	})
 }
