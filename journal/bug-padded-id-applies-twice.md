@@ -9,9 +9,9 @@ as an `id` or in `after`, and the Go client refuses it before sending. The Pytho
 
 **Test.** `TestBugPaddedIDAppliesTwice`.
 
-**Cost.** A sender whose batches had such ids now gets 400, and must trim or escape them. Those that an earlier version saved with their padding stay so, and the bare id is
-another one: such a sender must not trim and resend what was acknowledged before the upgrade. [Upgrading](../docs/upgrading.md) says so.
+**Cost.** A sender whose batches had such ids now gets 400, and must trim or escape them. Those that an earlier version saved with their padding stay so, and are
+[found by the bare id](bug-old-padded-id-applies-twice.md).
 
 **Not taken.** Trimming ids in a batch would have made `"a"` and `"a "` one id in silence, and would have applied again every padded id that was saved before.
 
-**Attacked.** An independent reviewer found that the test fails with the fix undone, and that the ids saved before it are [an open bug](bug-old-padded-id-applies-twice.md).
+**Attacked.** An independent reviewer found that the test fails with the fix undone, and that the ids saved before it [were applied again](bug-old-padded-id-applies-twice.md). That is fixed.

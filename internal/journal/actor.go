@@ -75,6 +75,13 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 
 // Receipt is the answer that a client's id got, or nil if it has had no turn.
 func (a *Actor) Receipt(id string) (*pb.Receipt, error) {
+	if r, err := a.exactReceipt(id); r != nil || err != nil {
+		return r, err
+	}
+	return a.findPadded(id)
+}
+
+func (a *Actor) exactReceipt(id string) (*pb.Receipt, error) {
 	covered, mayHave := true, true
 	if !a.names.all { // which lookup would consult
 		covered, mayHave = a.s.ids.check(a.address, id)

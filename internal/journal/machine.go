@@ -53,6 +53,9 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	}
 	switch {
 	case e.Fence != nil:
+		if e.Fence.KeepsIds && v.Meta.Token == 0 && v.Meta.Restored == nil { // it has no rows, and no earlier version will write any
+			v.Meta.Padding = pb.Padding_NO_ID_PADDED
+		}
 		v.Meta.Token = max(v.Meta.Token+1, e.Fence.AtLeast)
 		v.Meta.KeepsIds = v.Meta.KeepsIds || e.Fence.KeepsIds
 	case e.Load != nil:
@@ -109,6 +112,7 @@ func (a *appender) finish() {
 func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	v.Meta.AgeMs = max(v.Meta.AgeMs, e.AgeMs)
 	v.Meta.BackupEpoch = max(v.Meta.BackupEpoch, e.BackupEpoch)
+	v.Meta.Padding = max(v.Meta.Padding, e.Padding)
 	// These two read what was there before the entry, so they must write first. And a
 	// redaction must come before the expiry, or it could bring an expired row back.
 	if e.Redaction != nil {

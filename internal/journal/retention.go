@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -127,6 +128,9 @@ func (s *Session) proposedEras() eras {
 // Maintain does a shard's background work until the session ends. It finishes erasures, and
 // commits an entry now and then, since it takes one to save the shard's age and let rows expire.
 func (s *Session) Maintain() {
+	var survey sync.WaitGroup
+	survey.Go(s.surveyPadding)
+	defer survey.Wait()
 	for erased := true; ; {
 		if erased && s.finishErasures() != nil {
 			return

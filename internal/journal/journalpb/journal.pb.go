@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Padding says whether a shard has ids with blanks at either end, which cluster version 2 took.
+type Padding int32
+
+const (
+	Padding_PADDING_UNKNOWN Padding = 0
+	Padding_NO_ID_PADDED    Padding = 1
+	Padding_SOME_ID_PADDED  Padding = 2
+)
+
+// Enum value maps for Padding.
+var (
+	Padding_name = map[int32]string{
+		0: "PADDING_UNKNOWN",
+		1: "NO_ID_PADDED",
+		2: "SOME_ID_PADDED",
+	}
+	Padding_value = map[string]int32{
+		"PADDING_UNKNOWN": 0,
+		"NO_ID_PADDED":    1,
+		"SOME_ID_PADDED":  2,
+	}
+)
+
+func (x Padding) Enum() *Padding {
+	p := new(Padding)
+	*p = x
+	return p
+}
+
+func (x Padding) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Padding) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_journal_journalpb_journal_proto_enumTypes[0].Descriptor()
+}
+
+func (Padding) Type() protoreflect.EnumType {
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[0]
+}
+
+func (x Padding) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Padding.Descriptor instead.
+func (Padding) EnumDescriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{0}
+}
+
 type Outcome int32
 
 const (
@@ -54,11 +104,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_journal_journalpb_journal_proto_enumTypes[0].Descriptor()
+	return file_internal_journal_journalpb_journal_proto_enumTypes[1].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_internal_journal_journalpb_journal_proto_enumTypes[0]
+	return &file_internal_journal_journalpb_journal_proto_enumTypes[1]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -67,7 +117,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{0}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{1}
 }
 
 // Entry is one Raft command: a fence, a load, or appends under the token of one.
@@ -83,6 +133,7 @@ type Entry struct {
 	Trims         []*Trim    `protobuf:"bytes,7,rep,name=trims,proto3" json:"trims,omitempty"`
 	OldestEra     uint32     `protobuf:"varint,8,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it expire
 	Redaction     *Redaction `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
+	Padding       Padding    `protobuf:"varint,10,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"` // sets that of Meta
 	Load          *Load      `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -179,6 +230,13 @@ func (x *Entry) GetRedaction() *Redaction {
 		return x.Redaction
 	}
 	return nil
+}
+
+func (x *Entry) GetPadding() Padding {
+	if x != nil {
+		return x.Padding
+	}
+	return Padding_PADDING_UNKNOWN
 }
 
 func (x *Entry) GetLoad() *Load {
@@ -685,6 +743,7 @@ type Meta struct {
 	// The ids that a host of cluster version 2 or less meant to expire are kept for good, and
 	// those that do expire have partitions of their own.
 	KeepsIds      bool      `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
+	Padding       Padding   `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
 	Restored      *Restored `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -774,6 +833,13 @@ func (x *Meta) GetKeepsIds() bool {
 		return x.KeepsIds
 	}
 	return false
+}
+
+func (x *Meta) GetPadding() Padding {
+	if x != nil {
+		return x.Padding
+	}
+	return Padding_PADDING_UNKNOWN
 }
 
 func (x *Meta) GetRestored() *Restored {
@@ -1725,7 +1791,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xfa\x02\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xaf\x03\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
@@ -1736,7 +1802,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05trims\x18\a \x03(\v2\x16.keelhaul.journal.TrimR\x05trims\x12\x1d\n" +
 	"\n" +
 	"oldest_era\x18\b \x01(\rR\toldestEra\x129\n" +
-	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x12*\n" +
+	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x123\n" +
+	"\apadding\x18\n" +
+	" \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12*\n" +
 	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"1\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x15\n" +
@@ -1782,7 +1850,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xa6\x02\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xdb\x02\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -1792,7 +1860,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03era\x18\x05 \x01(\rR\x03era\x12\x10\n" +
 	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
 	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x12\x1b\n" +
-	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x126\n" +
+	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x123\n" +
+	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x126\n" +
 	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"1\n" +
 	"\aFeedEra\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x14\n" +
@@ -1875,7 +1944,11 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05tries\x18\x04 \x01(\rR\x05tries\x12\x14\n" +
 	"\x05crash\x18\x05 \x01(\tR\x05crash\x12\x14\n" +
-	"\x05cause\x18\x06 \x01(\fR\x05cause*0\n" +
+	"\x05cause\x18\x06 \x01(\fR\x05cause*D\n" +
+	"\aPadding\x12\x13\n" +
+	"\x0fPADDING_UNKNOWN\x10\x00\x12\x10\n" +
+	"\fNO_ID_PADDED\x10\x01\x12\x12\n" +
+	"\x0eSOME_ID_PADDED\x10\x02*0\n" +
 	"\aOutcome\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\v\n" +
@@ -1893,48 +1966,51 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 	return file_internal_journal_journalpb_journal_proto_rawDescData
 }
 
-var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
-	(Outcome)(0),      // 0: keelhaul.journal.Outcome
-	(*Entry)(nil),     // 1: keelhaul.journal.Entry
-	(*Load)(nil),      // 2: keelhaul.journal.Load
-	(*Redaction)(nil), // 3: keelhaul.journal.Redaction
-	(*Fence)(nil),     // 4: keelhaul.journal.Fence
-	(*Turn)(nil),      // 5: keelhaul.journal.Turn
-	(*Write)(nil),     // 6: keelhaul.journal.Write
-	(*Trim)(nil),      // 7: keelhaul.journal.Trim
-	(*Meta)(nil),      // 8: keelhaul.journal.Meta
-	(*FeedEra)(nil),   // 9: keelhaul.journal.FeedEra
-	(*Restored)(nil),  // 10: keelhaul.journal.Restored
-	(*Head)(nil),      // 11: keelhaul.journal.Head
-	(*Erasure)(nil),   // 12: keelhaul.journal.Erasure
-	(*Record)(nil),    // 13: keelhaul.journal.Record
-	(*Result)(nil),    // 14: keelhaul.journal.Result
-	(*Receipt)(nil),   // 15: keelhaul.journal.Receipt
-	(*Count)(nil),     // 16: keelhaul.journal.Count
-	(*Mail)(nil),      // 17: keelhaul.journal.Mail
-	(*Timer)(nil),     // 18: keelhaul.journal.Timer
-	(*Stuck)(nil),     // 19: keelhaul.journal.Stuck
+	(Padding)(0),      // 0: keelhaul.journal.Padding
+	(Outcome)(0),      // 1: keelhaul.journal.Outcome
+	(*Entry)(nil),     // 2: keelhaul.journal.Entry
+	(*Load)(nil),      // 3: keelhaul.journal.Load
+	(*Redaction)(nil), // 4: keelhaul.journal.Redaction
+	(*Fence)(nil),     // 5: keelhaul.journal.Fence
+	(*Turn)(nil),      // 6: keelhaul.journal.Turn
+	(*Write)(nil),     // 7: keelhaul.journal.Write
+	(*Trim)(nil),      // 8: keelhaul.journal.Trim
+	(*Meta)(nil),      // 9: keelhaul.journal.Meta
+	(*FeedEra)(nil),   // 10: keelhaul.journal.FeedEra
+	(*Restored)(nil),  // 11: keelhaul.journal.Restored
+	(*Head)(nil),      // 12: keelhaul.journal.Head
+	(*Erasure)(nil),   // 13: keelhaul.journal.Erasure
+	(*Record)(nil),    // 14: keelhaul.journal.Record
+	(*Result)(nil),    // 15: keelhaul.journal.Result
+	(*Receipt)(nil),   // 16: keelhaul.journal.Receipt
+	(*Count)(nil),     // 17: keelhaul.journal.Count
+	(*Mail)(nil),      // 18: keelhaul.journal.Mail
+	(*Timer)(nil),     // 19: keelhaul.journal.Timer
+	(*Stuck)(nil),     // 20: keelhaul.journal.Stuck
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
-	4,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
-	5,  // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
-	7,  // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
-	3,  // 3: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
-	2,  // 4: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
-	6,  // 5: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
-	9,  // 6: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
-	10, // 7: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
-	0,  // 8: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
-	14, // 9: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	14, // 10: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	13, // 11: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	5,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
+	6,  // 1: keelhaul.journal.Entry.turns:type_name -> keelhaul.journal.Turn
+	8,  // 2: keelhaul.journal.Entry.trims:type_name -> keelhaul.journal.Trim
+	4,  // 3: keelhaul.journal.Entry.redaction:type_name -> keelhaul.journal.Redaction
+	0,  // 4: keelhaul.journal.Entry.padding:type_name -> keelhaul.journal.Padding
+	3,  // 5: keelhaul.journal.Entry.load:type_name -> keelhaul.journal.Load
+	7,  // 6: keelhaul.journal.Turn.writes:type_name -> keelhaul.journal.Write
+	10, // 7: keelhaul.journal.Meta.feed_eras:type_name -> keelhaul.journal.FeedEra
+	0,  // 8: keelhaul.journal.Meta.padding:type_name -> keelhaul.journal.Padding
+	11, // 9: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
+	1,  // 10: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
+	15, // 11: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
+	15, // 12: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	14, // 13: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -1947,7 +2023,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -62,6 +62,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.Padding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Padding))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Redaction != nil {
 		size, err := m.Redaction.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -616,6 +621,11 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Padding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Padding))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.KeepsIds {
 		i--
@@ -1505,6 +1515,9 @@ func (m *Entry) SizeVT() (n int) {
 		l = m.Redaction.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Padding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Padding))
+	}
 	if m.Load != nil {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1722,6 +1735,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.KeepsIds {
 		n += 2
+	}
+	if m.Padding != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Padding))
 	}
 	if m.Restored != nil {
 		l = m.Restored.SizeVT()
@@ -2336,6 +2352,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
+			}
+			m.Padding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Padding |= Padding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -3723,6 +3758,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsIds = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
+			}
+			m.Padding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Padding |= Padding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
@@ -6297,6 +6351,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
+			}
+			m.Padding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Padding |= Padding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -7675,6 +7748,25 @@ func (m *Meta) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepsIds = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Padding", wireType)
+			}
+			m.Padding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Padding |= Padding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Restored", wireType)
