@@ -24,6 +24,10 @@ const (
 	// another node can do better.
 	watchPatience = 15 * time.Second
 	watchRetry    = 100 * time.Millisecond
+
+	// An attempt ends this long before the silence must: the pause after a failure
+	// comes first, and the comment has yet to reach the client.
+	watchMargin = 2 * watchRetry
 )
 
 // watcher is one stream of an actor's turns. Its whole state is the position to
@@ -137,7 +141,7 @@ func (w *watcher) await() ([]api.Turn, error) {
 	if err := w.x.reauthorize(); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(w.x.readContext(), w.silence)
+	ctx, cancel := context.WithTimeout(w.x.readContext(), w.silence-watchMargin)
 	defer cancel()
 	if w.reached < w.next {
 		var err error
