@@ -140,6 +140,17 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 	return true, nil
 }
 
+// decodedSize is [schema.DecodedSize] for all the forms that [conversions.read] tries.
+func (cs conversions) decodedSize(t reflect.Type, data []byte) int {
+	size := schema.DecodedSize(t, data)
+	for _, c := range cs {
+		if c.to == t {
+			size += schema.DecodedSize(c.from, data)
+		}
+	}
+	return size
+}
+
 func unknownFields(err error) int {
 	if unknown, ok := errors.AsType[*schema.UnknownField](err); ok {
 		return 1 + unknown.Others

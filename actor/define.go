@@ -124,6 +124,7 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 			return fmt.Errorf("message %q: it has both KeepID and ForgetID; give it one", name)
 		}
 		h := &app.Handler{Open: o.flags&Internal == 0, ForgetID: o.flags&ForgetID != 0, Message: reflect.TypeFor[M](), Reply: sig.gives}
+		h.Decoded = func(body []byte) int { return o.conversions.decodedSize(h.Message, body) }
 		h.Run = func(in app.Input) (app.Output, error) {
 			m, err := decodeMessage[M](in, o.conversions)
 			if err != nil {

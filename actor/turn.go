@@ -12,6 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
@@ -194,6 +195,12 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 		}
 		if out.Reply, err = encode(reply); err != nil {
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
+		}
+	}
+	if out.Size() > limits.Output { // what is within the limit as JSON must stay so, or an actor that was saved without marks would stop
+		out.Unmark()
+		if _, binary := any(&t.State).(schema.Binary); !binary {
+			out.State.Data = app.Unmarked(out.State.Data)
 		}
 	}
 	return out, nil

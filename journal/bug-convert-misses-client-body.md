@@ -9,5 +9,8 @@ and the body does not fit it. The old form then gets its turn, and without one t
 **Tests.** `TestBugConvertMissesClientBody`, `TestAllOfAClientsBodyMustHaveAPlace`.
 
 **Cost.** For a body with such a type, one more decode and an encode, and up to four decodes for each member that is not written again. Not measured. A client
-chooses the number of members, so the probes of one value stop at 16 MiB and 16 times its size, with a 400. Once eight elements of an array have been seen to read a member, the others
-are taken to, which a list of mixed kinds could defeat. An unmarshaler is now given input that nobody sent; its panics count as objections.
+chooses the number of members, so the probes of one value stop at 16 MiB and 16 times its size, with a 400. One element of a list stands for another only if no value
+beside the member is new (`cases.go`), or that value has already been 64 others. An unmarshaler is now given input that nobody sent; its panics count as objections.
+
+**Attacked.** At first any eight elements stood for the rest, so in a list of mixed kinds a fee was ignored with a 200 (`TestElementsOfOneKindDoNotVouchForAnother`).
+And numbers were compared by working them out, which for `1e-999999` takes milliseconds; one body can hold 100,000. Their digits are compared now (`TestVastExponentsCostNothing`).

@@ -14,3 +14,7 @@ And `actor.Dropped` did not work behind a marshaler.
 **Cost.** None where a value is written as it was read. Elsewhere, a few decodes. Not measured. More actors wait during an upgrade, as they already did for plain structs.
 
 **Rejected.** Refusing every missing zero. A field that has gained `omitempty` would then stop its actors for good.
+
+**Attacked.** Each probe decoded the whole value, so a map of 2,000 entries whose field had gained `omitempty` used them up, and its actor got 503 for good.
+A probe now takes only the part that it asks about (`TestLargeValuesAreNotTooManyToProbe`). If the type objects to that and the probes run out, a stored zero
+is excused where the same member was read in another element.

@@ -18,3 +18,7 @@ that id. It now has a majority confirm that it is the host, as it does for a 500
 between replicas. A plain message now takes the one-pass decoder; any other takes a second pass. Neither is measured. Four of our own tests and the audit sent fields that did not exist.
 
 **What is left.** A field that is left out is still zero, since Go cannot say that one is required.
+
+**Attacked.** A message with an unmarshaler, even one that only validates, still took null for zero, a field twice in different cases, a rounded integer and a fixed array's
+surplus. Those get 400 now (`TestAnUnmarshalerExcusesNoMistakeInABody`), and the standard library's types pass as before (`TestSoundTypesWithMarshalersPass`).
+Floods of bodies that do not fit found [another bug](bug-bodies-swell-past-memory.md).

@@ -10,7 +10,7 @@ White space needs no new field in five kinds of row, leaves the JSON valid, and 
 
 **Binary forms.** The form is followed by a digest of each of the state's fields (`digest.go`). A reader must come to the same digests, or the turn fails and asks for a `Migrate`.
 Fields may still be added and integers widened. A field is given no digest if the same code might read it differently later: if it has a method `Equal`, or
-points to something global. A number or a flag that `UnmarshalBinary` works out, from the clock say, is recognised by its having no effect on the form. Any other such field must be tagged `json:"-"`.
+points to something global. A field of the state that `UnmarshalBinary` works out, from the clock say, is recognised by its having no effect on the form. One that lies deeper, beside stored ones, must be tagged `json:"-"`.
 
 **Tests.** `TestBugRetypeIsMisread`, `TestBugBinaryFormIsMisread`, and `TestDigestsNeverChange` for the format.
 
@@ -21,7 +21,18 @@ A binary state grows by 10 bytes and 8 for each field, and is walked three more 
 **What cannot be fixed.** Values saved before this have no marks or digests, until they are next saved: the same bytes were written for both meanings. A new meaning for the same
 value of the same type, such as cents to dollars, shows nowhere.
 
-**What is left.** Strings that a marshaler writes have no marks. Nor has a value that its marks would take over the limit for an item or a message.
+**What is left.** A string that a marshaler writes has no mark unless the value holds it, as text or as bytes but not both. Nor has a value that its marks would take over the limit for an item, a message or a turn.
 
 **Rejected.** A hash of the Go type: it flags harmless changes, and misses a change to the code of a form. Requiring that a binary form be written again byte for byte: `gob` does not
 do that even for one type, and two swapped fields do.
+
+**Attacked.** Six faults were found and fixed.
+
+- A retype behind a marshaler was still misread. Its strings are now marked by how the value holds them (`holdings.go`), at the cost of a walk of such a value on each read and write. Not measured. `TestRetypeBehindAMarshalerIsSeen`.
+- Unmarshalers and `json.RawMessage` were given the marks, which stopped one that parsed by hand. `TestProgramsSeeNoMarks`.
+- Marks went into the keys of calls and the digests of mail. A release that placed them differently would have paid twice after a restore. `TestMarksChangeNoKey`.
+- Marks took a state of nearly 8 MiB over the limit, which stopped its actor. `TestMarksTakeNoTurnOverItsLimit`.
+- A binary state with a derived text, time, list, map or struct stopped for good once that changed. `TestDerivedFieldOfAnyKindStopsNoBinaryState`.
+- A digest walked global structs that a lock guards, and a write to a map there would have ended the process. A field that points to one now has no digest. `TestWhatALockGuardsIsNotWalked`.
+
+A `Migrate` or a `Convert` that reads stored bytes into an `any` is refused like any other retype. It can use `json.RawMessage`.

@@ -43,6 +43,8 @@ type Handler struct {
 	// Run takes one turn. A [*Refusal] consumes the message and a [*BadMessage]
 	// rejects it; any other error, or a panic, is a failure that may be retried.
 	Run func(Input) (Output, error)
+	// Decoded, if not nil, estimates the bytes that Run makes of a body, whether or not it fits.
+	Decoded func(body []byte) int
 	// Message and Reply are the Go types. Reply is nil if there is none.
 	Message, Reply reflect.Type
 }

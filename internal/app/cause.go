@@ -80,7 +80,13 @@ func (c Cause) Effects(n int, labels func(int) []string, body func(int) []byte) 
 		} else if len(ranked) > 1 {
 			kin = first[:]
 		}
-		slices.SortStableFunc(ranked, func(a, b int) int { return bytes.Compare(body(a), body(b)) })
+		if len(ranked) > 1 {
+			bodies := make(map[int][]byte, len(ranked))
+			for _, i := range ranked {
+				bodies[i] = Unmarked(body(i))
+			}
+			slices.SortStableFunc(ranked, func(a, b int) int { return bytes.Compare(bodies[a], bodies[b]) })
+		}
 		for rank, i := range ranked {
 			causes[i] = slices.Concat(Cause(first[:]).Nth(uint64(rank)), kin)
 		}

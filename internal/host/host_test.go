@@ -39,7 +39,13 @@ type note struct {
 	Cancel              bool
 	SlowUntil           time.Time
 	Errand              *errand
-	Repeat              int // writes the line so many times more
+	Repeat              int    // writes the line so many times more
+	Forms               []form `json:",omitempty"`
+}
+
+// form is much larger than its JSON, if it is blank.
+type form struct {
+	From, To, Goods, Marks string `json:",omitempty"`
 }
 
 func (n note) Apply(t *actor.Turn[diary]) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
@@ -117,6 +118,14 @@ func (j *job) class() admission.Class {
 		return admission.Client
 	}
 	return admission.Promised
+}
+
+// swelling is how much larger than its JSON a client has made its message, where that is worth counting.
+func (j *job) swelling(handler *app.Handler) int {
+	if j.id == "" || len(j.body) <= covered/copies || handler.Decoded == nil {
+		return 0
+	}
+	return max(handler.Decoded(j.body)-len(j.body), 0)
 }
 
 // shortage means that a job has had no effect, and needs room for data of this size.

@@ -57,7 +57,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		a.traceTurn(j)
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
 	}
-	out, err := w.runWithRoom(a, j, a.shard.forecasts[handler], now)
+	out, err := w.runWithRoom(a, j, a.shard.forecasts[handler], j.swelling(handler), now)
 	if _, short := err.(shortage); short || err == errOverran {
 		return err
 	}
@@ -78,12 +78,12 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 
 // runWithRoom runs the handler, and leaves the job with a claim on the workspace for its output.
 // A [shortage] may come before the run or after it. The output is then dropped, as a crash would drop it.
-func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, now time.Time) (app.Output, error) {
+func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling int, now time.Time) (app.Output, error) {
 	sh := a.shard
 	sh.pace(forecast)
 	j.run = forecast.begin(sh.TurnTimeout)
 	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
-	if err := a.reserve(j, given+expected); err != nil {
+	if err := a.reserve(j, given+swelling+expected); err != nil {
 		j.run.cancel()
 		return app.Output{}, err
 	}
@@ -91,7 +91,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, now time
 	given += len(a.journal.State().Data)
 	if expected < largeWork && j.wrote == 0 && j.work.Bytes() > 0 {
 		// That there was room is enough. Slow actors must not hold it for what they may never write.
-		sh.workspace.settle(&j.work, &a.working, given)
+		sh.workspace.settle(&j.work, &a.working, given+swelling)
 	}
 	in := app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,

@@ -23,7 +23,7 @@ func mailDigest(cause app.Cause, r *pb.Record) []byte {
 	if len(cause) == 0 || r.Exchange != "" {
 		return nil
 	}
-	d := digest(appendText(appendText(nil, string(cause.Own())), r.Message), r.Body)
+	d := digest(appendText(appendText(nil, string(cause.Own())), r.Message), app.Unmarked(r.Body))
 	return binary.BigEndian.AppendUint64(be64(d[0]), d[1])
 }
 

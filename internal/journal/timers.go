@@ -120,7 +120,7 @@ func labelsOf(timer *app.Timer) []string {
 	case timer.Message == "":
 		return nil
 	case timer.Call != nil:
-		return []string{"call", timer.Call.Service, string(timer.Call.Request)}
+		return []string{"call", timer.Call.Service, string(app.Unmarked(timer.Call.Request))}
 	case app.ExchangeOf(timer.Name) != "":
 		return []string{"sequel", timer.Message}
 	}

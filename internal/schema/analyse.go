@@ -83,14 +83,17 @@ func (a *analysis) node(t placed, path string) *node {
 		}
 	case reflect.Map:
 		a.checkKey(t.Key(), path)
+		a.noteElement(t.Type)
 		n.elem = a.node(placed{t.Elem(), true}, path)
 	case reflect.Array:
 		a.arrays = true
 		n.elem = a.node(placed{t.Elem(), t.inMap}, path)
 	case reflect.Slice:
+		a.noteElement(t.Type)
 		a.bytes = a.bytes || t.Elem().Kind() == reflect.Uint8
 		n.elem = a.node(placed{Type: t.Elem()}, path)
 	case reflect.Pointer:
+		a.noteElement(t.Type)
 		a.ambiguous = a.ambiguous || nullable(t.Elem())
 		n.elem = a.node(placed{Type: t.Elem()}, path)
 	case reflect.Struct:

@@ -56,7 +56,10 @@ func benchmarkTurn[T any](b *testing.B, name string, state T) {
 		{
 			"everything",
 			func(data []byte, into any) error { return everything.decode(data, into, stored) },
-			func(state any) ([]byte, error) { return everything.encode(reflect.ValueOf(state).Elem()) },
+			func(state any) ([]byte, error) {
+				data, _, err := everything.encode(reflect.ValueOf(state).Elem())
+				return data, err
+			},
 		},
 	} {
 		b.Run(name+"/"+way.name, func(b *testing.B) {

@@ -6,7 +6,6 @@ import (
 	"encoding"
 	"encoding/json"
 	"fmt"
-	"math/big"
 	"reflect"
 	"slices"
 	"strconv"
@@ -14,6 +13,8 @@ import (
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/keelhaul/keelhaul/internal/app"
 )
 
 // source is who wrote some JSON, which decides how closely it must fit a type.
@@ -65,7 +66,10 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 	lent := data
 	if s.custom || s.dynamic {
 		// If an unmarshaler kept the host's bytes, the handler would change the state that its turn began from.
-		lent = bytes.Clone(data)
+		if from == stored {
+			lent = app.Unmarked(data)
+		}
+		lent = bytes.Clone(lent)
 	}
 	refused := json.Unmarshal(lent, into)
 	if refused != nil && (from != request || gaps == nil) {
@@ -73,7 +77,9 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 	}
 	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
 	unknown, err := s.fit(data, from, gaps, refused == nil && s.root.lends && rewrites(into, data))
-	err = cmp.Or(refused, err)
+	if err = cmp.Or(refused, err); err == nil && s.custom && len(lent) < len(data) {
+		err = checkMarks(data, reflect.ValueOf(into).Elem())
+	}
 	if err == nil && from == stored && unknown.count > 0 {
 		return unknown.first
 	} else if from == request && unknown.count > 0 {
@@ -352,11 +358,32 @@ func (f *fitting) float(t reflect.Type, bits int, label string) error {
 	return nil
 }
 
+// sameNumber compares digits. To work out 1e-999999 would take a client's few bytes for milliseconds.
 func sameNumber(a, b string) bool {
 	if a == b {
 		return true
 	}
-	x, okX := new(big.Rat).SetString(a)
-	y, okY := new(big.Rat).SetString(b)
-	return okX && okY && x.Cmp(y) == 0
+	x, okX := decimalOf(a)
+	y, okY := decimalOf(b)
+	return okX && okY && x == y
+}
+
+// decimal is a number in its one shortest form.
+type decimal struct {
+	negative bool
+	digits   string
+	exponent int64
+}
+
+func decimalOf(number string) (d decimal, ok bool) {
+	mantissa, exponent, _ := strings.Cut(strings.ToLower(number), "e")
+	mantissa, d.negative = strings.CutPrefix(mantissa, "-")
+	whole, fraction, _ := strings.Cut(mantissa, ".")
+	digits := strings.TrimLeft(whole+fraction, "0")
+	if d.digits = strings.TrimRight(digits, "0"); d.digits == "" {
+		return decimal{}, whole != ""
+	}
+	power, err := strconv.ParseInt(cmp.Or(exponent, "0"), 10, 32)
+	d.exponent = power - int64(len(fraction)) + int64(len(digits)-len(d.digits))
+	return d, err == nil
 }

@@ -127,6 +127,8 @@ func (d *digester) digest(v reflect.Value, depth int) (sum uint64) {
 		for key, value := range v.Seq2() {
 			sum += mix(d.digest(withAddress(key), depth+1), d.digest(withAddress(value), depth+1))
 		}
+	case kind == reflect.Pointer && !v.IsNil() && guarded(v.Type()):
+		d.unsure = true
 	case (kind == reflect.Pointer || kind == reflect.Interface) && !v.IsNil():
 		sum = cmp.Or(d.digest(withAddress(v.Elem()), depth+1), math.MaxUint32+1) // a pointer to zero is not nil
 	case kind == reflect.Struct:
@@ -215,25 +217,77 @@ func checkDigests(state any, form, digests []byte) error {
 	return nil
 }
 
-// derivedPart reports whether a number or a flag has no part in the form, which the type still writes as it
+// derivedPart reports whether a field has no part in the form, which the type still writes as it
 // was stored. UnmarshalBinary has then worked it out, perhaps from the clock, and nothing is misread.
 func derivedPart(t reflect.Type, form []byte, index int) bool {
+	defer func() { _ = recover() }() // MarshalBinary has stumbled on the field, and so uses it
 	state := reflect.New(t)
 	if unmarshalBinary(bytes.Clone(form), state.Interface()) != nil {
 		return false
 	}
-	switch v := partsOf(state.Elem(), t.PkgPath())[index].value; {
+	if !disturb(partsOf(state.Elem(), t.PkgPath())[index].value, maxDisturbDepth) {
+		return false
+	}
+	again, err := marshalBinary(state.Interface())
+	return err == nil && bytes.Equal(again, form)
+}
+
+const maxDisturbDepth = 8
+
+// disturb gives a value another, and reports whether it could. It changes nothing that the value
+// points to, which may be global. It puts no zeros in place of nothing, since a form may write those alike.
+func disturb(v reflect.Value, depth int) bool {
+	switch kind := v.Kind(); {
+	case depth == 0:
+		return false
 	case v.CanInt():
 		v.SetInt(^v.Int())
 	case v.CanUint():
 		v.SetUint(^v.Uint())
 	case v.CanFloat():
 		v.SetFloat(-v.Float() - 1)
-	case v.Kind() == reflect.Bool:
+	case kind == reflect.Bool:
 		v.SetBool(!v.Bool())
+	case kind == reflect.String:
+		v.SetString("x" + v.String())
+	case kind == reflect.Struct && v.Type().ConvertibleTo(timeType):
+		v.Set(reflect.ValueOf(v.Convert(timeType).Interface().(time.Time).AddDate(1, 1, 1)).Convert(v.Type()))
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			if mayHoldData(v.Type().Field(i)) && !disturb(exposed(v.Field(i)), depth-1) {
+				return false
+			}
+		}
+	case nullable(v.Type()) && !v.IsNil() && (kind == reflect.Pointer || kind == reflect.Interface || v.Len() > 0):
+		v.SetZero()
+	case kind == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		return disturb(v.Elem(), depth-1)
+	case kind == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		return disturb(v.Index(0), depth-1)
+	case kind == reflect.Map:
+		key, element := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		if !disturb(key, depth-1) || !disturb(element, depth-1) {
+			return false
+		}
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(key, element)
 	default:
 		return false
 	}
-	again, err := marshalBinary(state.Interface())
-	return err == nil && bytes.Equal(again, form)
+	return true
+}
+
+// guarded reports whether a pointer leads to a struct with a lock. Other goroutines may use
+// that, and to range over a map that one of them writes would end the process.
+func guarded(pointer reflect.Type) bool {
+	if pointer.Kind() == reflect.Pointer && pointer.Elem().Kind() == reflect.Struct {
+		for i := range pointer.Elem().NumField() {
+			if pointee(pointer.Elem().Field(i).Type).PkgPath() == "sync" {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -21,11 +21,11 @@ func Encode(value any) ([]byte, error) {
 		return nil, err
 	}
 	s := schemaOf(v.Type())
-	data, err := s.encode(v)
+	data, back, err := s.encode(v)
 	if err != nil {
 		return nil, err
 	}
-	return s.mark(data), nil
+	return s.mark(data, back), nil
 }
 
 // EncodeRequest is [Encode] for a client's body, which needs no marks.
@@ -34,7 +34,8 @@ func EncodeRequest(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return schemaOf(v.Type()).encode(v)
+	data, _, err := schemaOf(v.Type()).encode(v)
+	return data, err
 }
 
 // Show is [Encode] for JSON that goes to a client, and that the program will not read
@@ -69,20 +70,21 @@ func withAddress(v reflect.Value) reflect.Value {
 	return copied
 }
 
-func (s *schema) encode(v reflect.Value) ([]byte, error) {
+// encode also returns the value as it will be read back.
+func (s *schema) encode(v reflect.Value) ([]byte, reflect.Value, error) {
 	if s.lossy != nil {
-		return nil, s.lossy
+		return nil, v, s.lossy
 	}
 	data, err := s.show(v)
 	if err != nil || !s.needsRoundTrip() {
-		return data, err
+		return data, v, err
 	}
 	back := reflect.New(v.Type())
 	if err := s.decode(data, back.Interface(), stored); err != nil {
 		// Not wrapped, or it could pass for a sign of a later release.
-		return nil, fmt.Errorf("it cannot be read back from its own JSON: %v", err)
+		return nil, v, fmt.Errorf("it cannot be read back from its own JSON: %v", err)
 	}
-	return data, (&comparison{}).check(v, back.Elem())
+	return data, back.Elem(), (&comparison{}).check(v, back.Elem())
 }
 
 // errTooDeep has the limit on clients' bodies. That leaves room for the levels that

@@ -17,12 +17,13 @@ const (
 	bytesMark = '\t'
 )
 
-// mark returns the type's JSON, which must be compact, with marks.
-func (s *schema) mark(data []byte) []byte {
+// mark returns JSON, which must be compact, with marks. It is read as the given value.
+func (s *schema) mark(data []byte, value reflect.Value) []byte {
 	var (
 		marked []byte
 		copied int
 		kinds  map[int]byte // by offset; nil if every string is text
+		held   holdings
 	)
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
 		if end < len(data) && data[end] == ':' || !mayBeBase64(data[start+1:end-1]) {
@@ -33,9 +34,16 @@ func (s *schema) mark(data []byte) []byte {
 		}
 		mark := byte(textMark)
 		if kinds != nil {
-			if mark = kinds[start]; mark == 0 { // a marshaler's, which alone knows what it means
-				continue
+			mark = kinds[start]
+		}
+		if mark == 0 && s.custom { // a marshaler's
+			if held == nil {
+				held = holdingsOf(value)
 			}
+			mark = held.markOf(data[start:end])
+		}
+		if mark == 0 {
+			continue
 		}
 		if marked == nil {
 			marked = make([]byte, 0, len(data)+len(data)/32+1)

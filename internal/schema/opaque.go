@@ -7,6 +7,10 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/app"
 )
 
 // opaque checks the JSON of a type that decodes itself. Its fields say nothing about
@@ -15,6 +19,8 @@ func (f *fitting) opaque(n *node) error {
 	data, err := f.dec.ReadValue()
 	if err != nil || n.typ == rawType {
 		return err
+	} else if f.from == stored {
+		data = app.Unmarked(data)
 	}
 	if f.quoted && n.form == structural && data.Kind() == '"' { // encoding/json takes the quotes off for the unmarshaler
 		text, _ := tree(data).(string)
@@ -66,7 +72,7 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 			return true
 		}
 		// Either omitempty has left it out, or the type does not know it, and it may be a pointer's false.
-		return empty(d.value) && p.knows(d.at)
+		return empty(d.value) && (p.knows(d.at) || p.knew(d.at))
 	})
 	lost = p.withoutDerived(lost)
 	lost = p.withoutDerived(lost.withoutVarying(func() ([]byte, error) { return c.marshal(value) }, again))
@@ -84,17 +90,84 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 func (f *fitting) unread(found divergences, p *probe) error {
 	for i := 0; i < len(found); i++ {
 		d := found[i]
+		if d.how == gained || d.at.dropped(p.typ) {
+			continue
+		} else if err := p.misread(d); err != nil {
+			return err
+		}
+		written, respelt := d.respelt()
 		switch {
-		case d.how == gained || d.at.dropped(p.typ):
+		case respelt && reflect.DeepEqual(d.value, written):
 		case d.how == lacking && !p.knows(d.at):
 			if p.spent() {
 				return fmt.Errorf("a %v does not write the fields that it was given, and they are too many to check: send it as it is written", p.typ)
 			}
 			f.unknown.add(d.at.name(), p.typ)
 			return nil
+		case respelt:
+			found.find(d.value, written, d.at)
 		default:
 			found.within(d.value, d.at)
 		}
+	}
+	return nil
+}
+
+// misread reports the mistakes in a client's JSON that [fitting] refuses in a plain type, where an
+// unmarshaler has let them through.
+func (p *probe) misread(d divergence) error {
+	if d.how == lacking {
+		return p.givenTwice(d)
+	}
+	t, options := d.at.follow(p.typ)
+	switch given := d.value.(type) {
+	case nil:
+		if len(d.at) > 0 && !strings.Contains(options, "omit") && (t == nil || !nullable(t)) {
+			return fmt.Errorf("the value at %.100v in a %v is null, which would be taken for zero: give it a value", d.at, p.typ)
+		}
+	case []any:
+		if t != nil && t.Kind() == reflect.Array && len(given) > t.Len() {
+			return fmt.Errorf("a %v has room for %d elements, not %d", t, t.Len(), len(given))
+		}
+	case json.Number:
+		written, _ := d.written.(json.Number)
+		rounded, err := given.Float64()
+		if err == nil && !strings.ContainsAny(string(given), ".eE") && (sameNumber(string(written), strconv.FormatFloat(rounded, 'f', -1, 64)) ||
+			sameNumber(string(written), strconv.FormatFloat(rounded, 'f', 0, 64))) {
+			return fmt.Errorf("a %v would round the number at %.100v to a float64", p.typ, d.at)
+		}
+	}
+	return nil
+}
+
+// givenTwice looks at the object that has a member, once, for two names that are read as one.
+func (p *probe) givenTwice(d divergence) error {
+	type spelling string // under which a member is written
+	at := d.at[:len(d.at)-1]
+	written, _ := d.written.(map[string]any)
+	object, _ := at.of(p.given).(map[string]any)
+	if p.distinct[at.key()] {
+		return nil
+	} else if p.distinct == nil {
+		p.distinct = map[string]bool{}
+	}
+	p.distinct[at.key()] = true
+	t, given := at.in(p.typ), map[any]bool{}
+	for name := range object {
+		var read any = name
+		if t != nil && pointee(t).Kind() == reflect.Map {
+			read = readKey(pointee(t).Key(), []byte(name))
+		} else if _, exact := written[name]; exact {
+			read = spelling(name)
+		} else if other, found := folded(written, name); found {
+			read = spelling(other)
+		} else if t != nil && (path{name}).in(t) != nil { // omitempty has left it out
+			read = strings.ToLower(name)
+		}
+		if given[read] {
+			return fmt.Errorf("%.64q is given twice, in different spellings", name)
+		}
+		given[read] = true
 	}
 	return nil
 }
@@ -112,6 +185,30 @@ type divergence struct {
 	at    path
 	how   how
 	value any // that was read
+	// written is what stands in its place. For a member that is lacking, it is the object that lacks it.
+	written any
+}
+
+// respelt returns what is written for a lacking member, under its name in another case.
+func (d divergence) respelt() (written any, found bool) {
+	if d.how != lacking {
+		return nil, false
+	}
+	members, _ := d.written.(map[string]any)
+	name, found := folded(members, d.at.name())
+	return members[name], found
+}
+
+// folded finds the first member of a struct's object that has a name, in any case.
+func folded(members map[string]any, name string) (first string, found bool) {
+	if len(members) <= fewMembers {
+		for other := range members {
+			if strings.EqualFold(other, name) && (!found || other < first) {
+				first, found = other, true
+			}
+		}
+	}
+	return first, found
 }
 
 type how uint8
@@ -124,8 +221,8 @@ const (
 
 type divergences []divergence
 
-func (ds *divergences) add(at path, how how, value any) {
-	*ds = append(*ds, divergence{slices.Clone(at), how, value})
+func (ds *divergences) add(at path, how how, value, written any) {
+	*ds = append(*ds, divergence{slices.Clone(at), how, value, written})
 }
 
 func (ds *divergences) find(was, is any, at path) {
@@ -140,12 +237,12 @@ func (ds *divergences) find(was, is any, at path) {
 			if other, ok := members[name]; ok {
 				ds.find(was[name], other, append(at, name))
 			} else {
-				ds.add(append(at, name), lacking, was[name])
+				ds.add(append(at, name), lacking, was[name], members)
 			}
 		}
 		for name := range members {
 			if _, ok := was[name]; !ok {
-				ds.add(append(at, name), gained, nil)
+				ds.add(append(at, name), gained, nil, nil)
 			}
 		}
 	case []any:
@@ -165,7 +262,7 @@ func (ds *divergences) find(was, is any, at path) {
 		same = was == is
 	}
 	if !same {
-		ds.add(at, changed, was)
+		ds.add(at, changed, was, is)
 	}
 }
 

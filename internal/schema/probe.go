@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -18,33 +19,99 @@ type probe struct {
 	given any // the JSON, as a tree
 	size  int // of its text
 
-	baseline any            // what the type makes of it unchanged
-	blind    bool           // it makes something else each time, so only its errors tell
-	known    map[string]int // how many members it has been seen to read, by pattern
-	bytes    int            // that it has been given so far
+	baseline any              // what the type makes of it unchanged
+	blind    bool             // it makes something else each time, so only its errors tell
+	known    map[string]cases // in which it has been seen to read a member, by pattern
+	distinct map[string]bool  // the objects that are known to give no member twice
+	bytes    int              // that it has been given so far
 }
 
-// A client chooses its body, and so how many members there are to try.
 const (
+	// probeBytes bounds the work, since a client chooses its body, and so how many members there are to try.
 	probeBytes = 16 << 20
-	// probesEach is how many elements of an array must read a member, for the rest to be taken to.
-	probesEach = 8
+	// fewMembers is as many as a struct is likely to have. A larger object is taken for a map.
+	fewMembers = 128
+	// longText is too long to name a kind. It is a multiple of 4, so that base64 can be cut there.
+	longText = 256
 )
 
 func (p *probe) spent() bool { return p.bytes > probeBytes+16*p.size }
 
-// knows reports whether the type has been seen to read a member.
+// knows reports whether the type has been seen to read a member. The elements of a list may be
+// of different kinds, so one stands for another only if nothing around the member is new.
 func (p *probe) knows(member path) bool {
-	pattern := member.pattern()
-	if p.known[pattern] >= probesEach {
+	pattern, around := surroundings(p.given, member)
+	if p.known[pattern].cover(around) {
 		return true
-	} else if p.spent() || !p.notices([]path{member}) {
+	} else if p.spent() {
+		return false
+	}
+	small, at := p.narrowed(member)
+	known := small.reads() && small.notices([]path{at})
+	if p.bytes += small.bytes; !known && !p.notices([]path{member}) {
 		return false
 	} else if p.known == nil {
-		p.known = map[string]int{}
+		p.known = map[string]cases{}
 	}
-	p.known[pattern]++
+	p.known[pattern] = p.known[pattern].with(around)
 	return true
+}
+
+// knew reports whether the probes are spent, and have seen the type read such a member elsewhere.
+// That must do for a stored value, which unlike a client's cannot be sent again in another form.
+func (p *probe) knew(member path) bool {
+	pattern, _ := surroundings(p.given, member)
+	return p.spent() && p.known[pattern] != nil
+}
+
+// narrowed returns a probe of less JSON, and the place of a member in that. Long
+// lists and maps are cut down, so that to ask about each of their elements takes linear time.
+func (p *probe) narrowed(member path) (*probe, path) {
+	at := slices.Clone(member)
+	return &probe{coding: p.coding, given: narrow(p.given, at)}, at
+}
+
+// narrow copies a tree, with the first element of each array, the start of each text, and whatever is on the path.
+// It corrects the path's indexes.
+func narrow(value any, at path) any {
+	switch value := value.(type) {
+	case []any:
+		kept := []any{}
+		if len(value) > 0 && (len(at) == 0 || at[0] != 0) {
+			kept = append(kept, narrow(value[0], nil))
+		}
+		if len(at) > 0 {
+			kept = append(kept, narrow(value[at[0].(int)], at[1:]))
+			at[0] = len(kept) - 1
+		}
+		return kept
+	case map[string]any:
+		kept := map[string]any{}
+		if len(value) <= fewMembers {
+			for name, member := range value {
+				if len(at) == 0 || name != at[0] {
+					kept[name] = narrow(member, nil)
+				}
+			}
+		}
+		if len(at) > 0 {
+			kept[at[0].(string)] = narrow(value[at[0].(string)], at[1:])
+		}
+		return kept
+	case string:
+		if len(value) > longText {
+			return strings.ToValidUTF8(value[:longText], "")
+		}
+	}
+	return value
+}
+
+func (p *probe) reads() bool { _, ok := p.try(); return ok }
+
+func (p *probe) text() []byte {
+	data, _ := json.Marshal(p.given) // it came from JSON
+	p.bytes += len(data)
+	return data
 }
 
 // withoutDerived leaves out what lies in members that the type writes for its readers, and
@@ -65,7 +132,7 @@ func (p *probe) withoutDerived(lost divergences) divergences {
 		}
 		if !deeper {
 			return lost
-		} else if len(members) > 0 && !p.notices(members) && !p.blind {
+		} else if len(members) > 0 && !p.notices(members) && !p.blind && !p.carries(members) {
 			lost = slices.DeleteFunc(lost, func(d divergence) bool { return d.at.under(keys) })
 		}
 	}
@@ -91,7 +158,7 @@ func (p *probe) notices(members []path) bool {
 			objects[i][m.name()] = values[i]
 		}
 	}()
-	for _, other := range []any{true, "x", 1, absent{}} {
+	for _, other := range []any{true, "x", 1, []any{"x", 1}, map[string]any{"x": "x", "y": 1}, absent{}} {
 		for i, m := range members {
 			if objects[i][m.name()] = other; other == (absent{}) {
 				delete(objects[i], m.name())
@@ -107,9 +174,7 @@ func (p *probe) notices(members []path) bool {
 // try has the type read the tree as it now is. A panic is an objection like any other.
 func (p *probe) try() (value any, ok bool) {
 	defer func() { _ = recover() }()
-	data, _ := json.Marshal(p.given) // it came from JSON
-	p.bytes += len(data)
-	value, err := p.read(data)
+	value, err := p.read(p.text())
 	return value, err == nil
 }
 
@@ -125,11 +190,6 @@ type path []any
 func (p path) name() string { return p[len(p)-1].(string) }
 
 func (p path) key() string { return fmt.Sprintf("%#v", []any(p)) }
-
-// pattern is the same for all paths that differ only in their indexes.
-func (p path) pattern() string {
-	return slices.DeleteFunc(slices.Clone(p), isIndex).key()
-}
 
 func isIndex(step any) bool { _, index := step.(int); return index }
 
@@ -166,27 +226,40 @@ func (p path) of(value any) any {
 // in follows the path through a Go type as if that had no marshalers, which is a good
 // guess at what most of them do. It returns nil if the path leads to no part of it.
 func (p path) in(t reflect.Type) reflect.Type {
+	t, _ = p.follow(t)
+	return t
+}
+
+// follow is [path.in], and also returns the options in the tag of the field at which the path ends.
+func (p path) follow(t reflect.Type) (_ reflect.Type, options string) {
 	for _, step := range p {
 		name, named := step.(string)
+		options = ""
 		switch t = pointee(t); {
 		case t == droppedType:
 		case t.Kind() == reflect.Struct && named:
 			fields := reflect.VisibleFields(t)
-			i := slices.IndexFunc(fields, func(f reflect.StructField) bool {
-				tag, _, _ := strings.Cut(f.Tag.Get("json"), ",")
-				return tag == name || tag == "" && strings.EqualFold(f.Name, name)
-			})
+			i := slices.IndexFunc(fields, func(f reflect.StructField) bool { return jsonName(f) == name })
 			if i < 0 {
-				return nil
+				i = slices.IndexFunc(fields, func(f reflect.StructField) bool { return strings.EqualFold(jsonName(f), name) })
+			}
+			if i < 0 {
+				return nil, ""
 			}
 			t = fields[i].Type
+			_, options, _ = strings.Cut(fields[i].Tag.Get("json"), ",")
 		case t.Kind() == reflect.Map && named, (t.Kind() == reflect.Slice || t.Kind() == reflect.Array) && !named:
 			t = t.Elem()
 		default:
-			return nil
+			return nil, ""
 		}
 	}
-	return t
+	return t, options
+}
+
+func jsonName(f reflect.StructField) string {
+	tag, _, _ := strings.Cut(f.Tag.Get("json"), ",")
+	return cmp.Or(tag, f.Name)
 }
 
 // dropped reports whether the path leads to a field of t that is [Dropped].

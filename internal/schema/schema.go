@@ -27,6 +27,8 @@ import (
 type schema struct {
 	root *node
 	traits
+	maps    bool // it has one
+	element int  // the size of the largest thing that a slice, a map or a pointer holds in it
 
 	unwritable error // why JSON cannot hold it at all
 	lossy      error // why it would not come back whole; includes unwritable

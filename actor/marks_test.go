@@ -1,0 +1,31 @@
+package actor_test
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
+
+type yard struct{ Boxes []string }
+
+type inspect struct{}
+
+func (inspect) Apply(*actor.Turn[yard]) error { return nil }
+
+// A state that was saved before strings had marks may have no room for them.
+func TestMarksTakeNoTurnOverItsLimit(t *testing.T) {
+	types, err := actor.Registry(actor.Define("yard", actor.On[inspect]("inspect")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const box = "MSKU3050MSKU3050MSKU3050MSKU3050"
+	state, _ := json.Marshal(yard{slices.Repeat([]string{box}, (limits.Output-100)/(len(box)+3))})
+	out, err := types["yard"].Handlers["inspect"].Run(app.Input{Body: []byte("{}"), State: app.State{Version: 1, Data: state}})
+	if err != nil || out.Size() > limits.Output || out.Size() < len(state) {
+		t.Errorf("a state of %d bytes is written again as %d: %v", len(state), out.Size(), err)
+	}
+}

@@ -1,0 +1,44 @@
+package app
+
+import "bytes"
+
+// Unmarked returns stored JSON without the spaces and tabs that say what Go type a string came from.
+// They are no part of the value, and another release may place them differently. So nothing that
+// must be the same for equal JSON, such as a call's key, may see them. The result may be data itself.
+func Unmarked(data []byte) []byte {
+	if !bytes.Contains(data, []byte(` "`)) && bytes.IndexByte(data, '\t') < 0 {
+		return data
+	}
+	bare := make([]byte, 0, len(data))
+	quoted, escaped := false, false
+	for _, c := range data {
+		switch {
+		case escaped:
+			escaped = false
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+			escaped = c == '\\'
+		case c == ' ' || c == '\t':
+			continue
+		}
+		bare = append(bare, c)
+	}
+	return bare
+}
+
+// Unmark takes the marks from all but the state, which may not be JSON.
+func (o *Output) Unmark() {
+	o.Reply = Unmarked(o.Reply)
+	for i := range o.Sends {
+		o.Sends[i].Body = Unmarked(o.Sends[i].Body)
+	}
+	for i := range o.Rows {
+		o.Rows[i].Value = Unmarked(o.Rows[i].Value)
+	}
+	for i, t := range o.Timers {
+		if o.Timers[i].Body = Unmarked(t.Body); t.Call != nil {
+			t.Call.Request = Unmarked(t.Call.Request)
+		}
+	}
+}
