@@ -17,4 +17,4 @@ And `actor.Dropped` did not work behind a marshaler.
 
 **Attacked.** Each probe decoded the whole value, so a map of 2,000 entries whose field had gained `omitempty` used them up, and its actor got 503 for good.
 A probe now takes only the part that it asks about (`TestLargeValuesAreNotTooManyToProbe`). If the type objects to that and the probes run out, a stored zero
-is excused where the same member was read in another element.
+is excused if each value beside it has been seen where the member was read, or has been eight others.

@@ -17,4 +17,4 @@ And a member that one release derives and another stores is overwritten by the f
 **Attacked.** The fix let a wrong value through. An enum that is kept under another name in Go, and whose unmarshaler takes unknown names for a default,
 passed for derived: "frozen" was saved again as "plain". Now each part of the value is nudged (`nudge.go`). A member is not derived if the unmarshaler heeds what
 the marshaler then writes there, or if it alone shows some text of the value (`TestLenientEnumIsNotTakenForDerived`). That costs up to 256 more encodes and decodes for each derived
-member, while it differs. It cannot see an enum that is text and is tagged `json:"-"`, which looks just like a derived one.
+member, while it differs. A text that the unmarshaler works out from the clock, and keeps in a field, looks just like such an enum and is refused. Work it out in the marshaler.

@@ -39,9 +39,10 @@ func surroundings(value any, member path) (pattern string, around map[neighbour]
 // cases are the values that each neighbour of a member has had.
 type cases map[neighbour]map[any]bool
 
-func (c cases) cover(around map[neighbour]any) bool {
+// cover reports whether each neighbour has had its value before, or so many others.
+func (c cases) cover(around map[neighbour]any, many int) bool {
 	for n, value := range around {
-		if len(c[n]) < fewKinds && !c[n][value] {
+		if len(c[n]) < many && !c[n][value] {
 			return false
 		}
 	}

@@ -37,23 +37,22 @@ func (g *gradedFewer) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-// named does the same with an enum that it keeps as text. It shows its readers two more texts, which it does not read.
+// named does the same with an enum that it keeps as text. It shows its readers another text, which it does not read.
 type named struct {
-	level string
+	Level string `json:"-"`
 	Port  string
-	Mood  string `json:"-"`
 }
 
 func (n named) MarshalJSON() ([]byte, error) {
-	return json.Marshal(map[string]string{"grade": n.level, "Port": n.Port, "nextPort": n.Port, "feeling": n.Mood})
+	return json.Marshal(map[string]any{"grades": []string{strings.ToUpper(n.Level)}, "Port": n.Port, "nextPort": n.Port})
 }
 
 func (n *named) UnmarshalJSON(data []byte) error {
 	var members map[string]any
 	err := json.Unmarshal(data, &members)
 	n.Port, _ = members["Port"].(string)
-	if n.level, n.Mood = "plain", "calm"; members["grade"] == "chilled" {
-		n.level = "chilled"
+	if n.Level = "plain"; fmt.Sprint(members["grades"]) == "[CHILLED]" {
+		n.Level = "chilled"
 	}
 	return err
 }
@@ -62,9 +61,8 @@ func (n *named) UnmarshalJSON(data []byte) error {
 func TestLenientEnumIsNotTakenForDerived(t *testing.T) {
 	wantError(t, "a known name", Decode([]byte(`{"grade":"chilled"}`), new(gradedFewer)), "")
 	wantError(t, "a later name", Decode([]byte(`{"grade":"frozen"}`), new(gradedFewer)), "as another")
-	wantError(t, "kept as text", Decode([]byte(`{"grade":"frozen","Port":"p","nextPort":"p","feeling":"calm"}`), new(named)), "as another")
-	wantError(t, "a derived copy", Decode([]byte(`{"grade":"plain","Port":"p","nextPort":"q","feeling":"calm"}`), new(named)), "")
-	wantError(t, "a field that is not kept", Decode([]byte(`{"grade":"plain","Port":"p","nextPort":"p","feeling":"late"}`), new(named)), "")
+	wantError(t, "kept as text", Decode([]byte(`{"grades":["FROZEN"],"Port":"p","nextPort":"p"}`), new(named)), "as another")
+	wantError(t, "a derived copy", Decode([]byte(`{"grades":["PLAIN"],"Port":"p","nextPort":"q"}`), new(named)), "")
 	wantError(t, "in a list", Decode([]byte(`[{"grade":"plain"},{"grade":"frozen"}]`), new(own[[]gradedFewer])), "as another")
 }
 
@@ -89,13 +87,14 @@ func (c *tariff) UnmarshalJSON(data []byte) error {
 }
 
 // counted objects to a list that has been cut down.
-type counted struct {
+type counted[T any] struct {
 	N    int
-	Fees []fee
+	Fees []T
+	Scan string `json:",omitempty"`
 }
 
-func (c *counted) UnmarshalJSON(data []byte) error {
-	type plain counted
+func (c *counted[T]) UnmarshalJSON(data []byte) error {
+	type plain counted[T]
 	if err := json.Unmarshal(data, (*plain)(c)); err != nil || c.N == len(c.Fees) {
 		return err
 	}
@@ -125,17 +124,19 @@ func TestLargeValuesAreNotTooManyToProbe(t *testing.T) {
 		Scan string
 		Fees []fee
 	}
-	fees := numbered(`{"Cents":%d,"note":""}`, 10_000)
+	scan := strings.Repeat("x", 1<<19)
 	for _, c := range []struct {
 		data string
 		into any
 	}{
 		{"{" + numbered(`"k%d":{"Cents":1,"note":""}`, 2000) + "}", new(own[map[string]fee])},
-		{`{"Scan":"` + strings.Repeat("x", 1<<18) + `","Fees":[` + fees + "]}", new(own[beside])},
-		{`{"N":10000,"Fees":[` + fees + "]}", new(counted)},
+		{`{"Scan":"` + scan + `","Fees":[` + numbered(`{"Cents":%d,"note":""}`, 2000) + "]}", new(own[beside])},
+		{`{"N":100,"Scan":"` + scan + `","Fees":[` + numbered(`{"Cents":%d,"note":""}`, 100) + "]}", new(counted[fee])},
 	} {
 		wantError(t, reflect.TypeOf(c.into), Decode([]byte(c.data), c.into), "")
 	}
+	mixed := numbered(`{"kind":"flat","id":%d,"cents":0}`, 99) + `,{"kind":"waived","id":1,"cents":0}`
+	wantError(t, "another kind, once they are used up", Decode([]byte(`{"N":100,"Scan":"`+scan+`","Fees":[`+mixed+"]}"), new(counted[tariff])), `"cents"`)
 }
 
 // validated leaves the work to encoding/json, as a type does that only checks its fields.

@@ -3,6 +3,7 @@ package schema
 import (
 	"reflect"
 	"slices"
+	"strings"
 )
 
 // carries reports whether any of some members holds a part of the value, though no probe has shown it. An
@@ -43,21 +44,31 @@ func (p *probe) heedsItsOwn(member path) bool {
 			return false
 		}
 		written := tree(data)
-		if object[name] = member.of(written); object[name] == any(nudgedText) {
-			var found divergences
-			found.find(tree(first), written, nil)
-			return len(found) == 1 && n.untagged
+		if showsOnlyIn(member, tree(first), written) {
+			return true
 		}
+		object[name] = member.of(written)
 		other, ok := p.try()
 		return ok && !identical(baseline, other)
 	})
 }
 
-// nudging changes the numbers, flags and texts of a value, one at a time.
-type nudging struct {
-	left     int  // how many more parts it may visit
-	untagged bool // the last field that it came to is not tagged "-"
+// showsOnlyIn reports whether a nudged text has come out in a member, and changed nothing else.
+func showsOnlyIn(member path, before, after any) (shows bool) {
+	var found divergences
+	found.find(before, after, nil)
+	for _, d := range found {
+		if len(d.at) < len(member) || !slices.Equal(d.at[:len(member)], member) {
+			return false
+		}
+		text, _ := d.written.(string)
+		shows = shows || strings.Contains(strings.ToLower(text), nudgedText)
+	}
+	return shows
 }
+
+// nudging changes the numbers, flags and texts of a value, one at a time.
+type nudging struct{ left int } // how many more parts it may visit
 
 const nudgedText = "nudged"
 
@@ -92,8 +103,7 @@ func (n *nudging) each(v, twin reflect.Value, try func() bool) bool {
 		return n.each(v.Elem(), twin.Elem(), try)
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
-			f := v.Type().Field(i)
-			if n.untagged = f.Tag.Get("json") != "-"; mayHoldData(f) && n.each(exposed(v.Field(i)), exposed(twin.Field(i)), try) {
+			if f := v.Type().Field(i); mayHoldData(f) && n.each(exposed(v.Field(i)), exposed(twin.Field(i)), try) {
 				return true
 			}
 		}

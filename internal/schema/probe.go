@@ -41,7 +41,7 @@ func (p *probe) spent() bool { return p.bytes > probeBytes+16*p.size }
 // of different kinds, so one stands for another only if nothing around the member is new.
 func (p *probe) knows(member path) bool {
 	pattern, around := surroundings(p.given, member)
-	if p.known[pattern].cover(around) {
+	if p.known[pattern].cover(around, fewKinds) {
 		return true
 	} else if p.spent() {
 		return false
@@ -57,11 +57,11 @@ func (p *probe) knows(member path) bool {
 	return true
 }
 
-// knew reports whether the probes are spent, and have seen the type read such a member elsewhere.
+// knew reports whether the probes are spent, and have seen the type read such a member in many other elements.
 // That must do for a stored value, which unlike a client's cannot be sent again in another form.
 func (p *probe) knew(member path) bool {
-	pattern, _ := surroundings(p.given, member)
-	return p.spent() && p.known[pattern] != nil
+	pattern, around := surroundings(p.given, member)
+	return p.spent() && p.known[pattern].cover(around, fewKinds/8)
 }
 
 // narrowed returns a probe of less JSON, and the place of a member in that. Long
