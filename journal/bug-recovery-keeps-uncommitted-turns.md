@@ -14,3 +14,6 @@ To keep it applies a message that was sent, once, and whose sender was never tol
 **Test.** `TestPlanCountsTheEntriesThatACutOffHostCouldNotCommit` runs both stories.
 
 **Cost.** A survey carries each replica's commit index.
+
+**Attacked.** An independent reviewer agrees with the proof for a survivor that is alone. Where another survivor has a later term the plan starts from that one, and the turn is dropped.
+The claim that the turn is applied once did not hold for [its mail](bug-recovery-loses-kept-mail.md), which is fixed.

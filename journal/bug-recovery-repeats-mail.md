@@ -1,24 +1,34 @@
 # After a forced recovery, a shard's mail was applied twice or not at all
 
-`recovery_repeats_mail`, and `recovery_repeats_changed_mail`, which is **open**.
+`recovery_repeats_mail`, `recovery_repeats_changed_mail`, and `recovery_repeats_untraced_mail`, which is **open**.
 
 **How it showed.** A shipment's shard was recovered from a replica that lacked two fees. The account, in another shard, had been charged for both.
 The client sent them again, and the account was charged again. A timer whose turn is lost does the same with no client.
 
 **Cause.** A receiver knows a repeat by its number, and a recovered sender starts a new block of numbers. It must, or new mail would be taken for old.
 
-**Fix.** Mail carries a [cause](bug-restore-pays-twice.md), which is the same when its turn is taken again. With its count of a sender's mail, a receiver now keeps the digests
-of the cause, name and body of the last 8 pieces. When numbers of a new block arrive it sets those aside, and drops any mail that matches one (`internal/journal/resent.go`).
+**Fix.** Mail carries a [cause](bug-restore-pays-twice.md), which is the same when its turn is taken again. For each piece a receiver leaves a *stub*, a row that says what came for that cause and expires with the
+history. It also keeps the digests of each sender's last 8 pieces for good. Mail of a new block is compared with both (`internal/journal/resent.go`).
 
-**What is left.** The plan names the shards and their slices, and says all of this.
+- The same mail is dropped. If it is a question, its asker times out, which never meant that the question was not applied.
+- Mail with the same cause and another body is [parked](../docs/actors.md#stuck-messages), and only an operator retries it. That happens when fees are sent again in another order, and so get other numbers.
+  The receiver cannot tell whether the new body repeats the old ("charge this fee") or corrects it ("the total is now 800").
 
-- *Mail that comes out with another body* is applied again, as when fees are sent again in another order and so get other numbers. The receiver cannot tell whether the
-  new body repeats the old ("charge this fee") or corrects it ("the total is now 800"). To drop it would lose a message in the second case. `TestBugRecoveryRepeatsChangedMail` shows it.
-- *More than 8 pieces* from one sender to one receiver among the lost turns: the earlier ones are applied again. A row for each piece of mail would close that, at the cost of as many
-  rows as there is mail, for good. We did not try it. The same goes for questions, whose asker waits for a new answer.
+**What is left.** The plan names the shards and their slices, and says all of this. `TestBugRecoveryRepeatsUntracedMail` shows the first two.
+
+- *Mail that goes back to a message with `ForgetID`* has a random cause, and is applied again. With a fixed one, an id that has expired and is used again would have its calls taken for old ones.
+- *Mail whose stub has expired* is applied again, unless it is one of the last 8 and unchanged. Stubs could be kept for good, but then a repeating timer that sends mail would fill the disks. We did not try that.
+- *Several messages of one name from one turn to one actor* are known by their rank. If the turn now sends more, the last are taken for new, whatever they say.
 - *Mail to the recovered shard* that its lost turns had taken is gone. Its sender deleted it when those turns were committed, so it was on the lost disks alone.
 
-**Tests.** `TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce`, `TestRecoveredReceiverLosesOnlyTheMailOfItsLostTurns`.
+**Tests.** `TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce`, `TestBugRecoveryRepeatsChangedMail`, `TestMailOfARecoveredSenderIsAppliedOnce`,
+`TestMailThatComesAgainWithAnotherBodyWaitsForAnOperator`, `TestRecoveredReceiverLosesOnlyTheMailOfItsLostTurns`.
 
-**Cost.** Each turn for mail takes a SHA-256 of its body and one more read of a row that it has just read. That row, which the turn also writes, grows by 16 bytes for each piece
-up to 128, and by as much again once the sender has been recovered. The time is not measured.
+**Cost.** Each turn for mail takes three SHA-256 sums, one of them of its body, and writes two more rows. Before compression each is about 40 bytes and the receiver's address, and it stays for up to 1.7 times the retention.
+The count of a sender's mail grows by up to 256 bytes. Once a sender has been recovered, each piece from it takes up to four more reads. The time is not measured.
+Each changed piece needs an operator's decision, and holds up its sender's later mail to that actor until then. A body that holds the time is always changed.
+
+**Attacked.** An independent reviewer looked for new mail that is dropped. Two pieces share a cause only if they come of one id and body, or of one timer's firing; ids outlive `End` and an erasure, and a restore keeps
+the count of recoveries. The one case is a repeating timer: its next beats [count as the lost ones](bug-restore-repeats-beats.md), so the receiver gets one piece for each beat that the
+sender has counted. The plan now says so. Also, the first fix had only the 8 digests, and applied older mail, questions and changed mail twice; the stubs and the parking were added for those.
+And the mail of [turns that a recovery keeps](bug-recovery-loses-kept-mail.md) was lost.

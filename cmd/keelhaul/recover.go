@@ -128,12 +128,17 @@ In %s, turns that only the lost disks had are gone, even if they were
 acknowledged. Their ids are forgotten, so a retry applies them again. What they sent
 to other actors stays applied there, and what other actors sent them is not sent again.
 A lost turn that is taken again, for a retry or because its timer fires again, sends its
-messages again. One is applied a SECOND time if it is a question, if it now says something
-else, or if its receiver had since had 8 more from that sender. Other mail is not touched.
+messages again. The receiver drops those, so a question times out. It PARKS one that now
+says something else: see "keelhaul parked" afterwards. One is applied a SECOND time if it
+goes back to a message with ForgetID. It may be if it first came more than the retention
+ago, or if its turn now sends that actor more of the same name. A call is made a SECOND
+time, under another key, if it now has another request or goes back to such a message.
+A repeating timer's next beats count as the lost ones, taken again.
 `, count(len(plan.Shards), "shard"))
 		if slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Unconfirmed > 0 }) {
 			fmt.Fprintln(w, "Entries that may never have been committed are kept, since they may have been acknowledged.\n"+
-				"If they were not, their turns take positions at which clients may have seen other turns.")
+				"If they were not, their turns take positions at which clients may have seen other turns. If those\n"+
+				"were taken more than the retention ago, the kept turns' messages may be LOST.")
 		}
 	}
 	if plan.Directory {

@@ -25,8 +25,11 @@ const causeBytes = 16
 
 // RandomCause is for a turn that nothing would identify if it were taken again.
 func RandomCause(r *rand.Rand) Cause {
-	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.Uint64()), r.Uint64())
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.Uint64()), r.Uint64()|1)
 }
+
+// Random reports whether a cause goes back to a [RandomCause]. Its last bit says so.
+func (c Cause) Random() bool { return len(c) > 0 && c[len(c)-1]&1 == 1 }
 
 // Then derives a cause. Different causes, numbers or labels give different ones.
 func (c Cause) Then(number uint64, labels ...string) Cause {
@@ -36,6 +39,9 @@ func (c Cause) Then(number uint64, labels ...string) Cause {
 		b = append(binary.AppendUvarint(b, uint64(len(label))), label...)
 	}
 	sum := sha256.Sum256(b)
+	if sum[causeBytes-1] &^= 1; c.Random() {
+		sum[causeBytes-1] |= 1
+	}
 	return sum[:causeBytes]
 }
 

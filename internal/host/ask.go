@@ -17,7 +17,7 @@ func (a *activation) screenAnswer(j *job) (owed bool, err error) {
 		return false, err
 	case sequel == nil:
 		a.shard.metrics.lateAnswers.Inc()
-		return false, a.aside(j, journal.Drop(j.from, j.number, j.parked != nil), func() { a.shard.answer(j, api.Ack{}, nil) })
+		return false, a.aside(j, journal.Drop(j.piece(), j.parked != nil), func() { a.shard.answer(j, api.Ack{}, nil) })
 	}
 	j.message, j.body, j.cause = sequel.Message, sequel.Body, sequel.Cause
 	return true, nil

@@ -141,6 +141,18 @@ func (a *activation) turnAway(j *job, why error) {
 	}
 }
 
+// parkDoubtful parks mail that is [journal.Doubtful].
+func (a *activation) parkDoubtful(j *job) error {
+	sh := a.shard
+	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Doubtful: true}
+	p.Record.Node = sh.Name
+	p.Record.Reason = "its sender was recovered by force, and a turn that it lost may have sent this message before, perhaps with another body; " +
+		"see this actor's history, and skip it if it repeats that one, or retry it if it is news"
+	sh.Env.Log.Error("parking a message that may have come before its sender was recovered; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
+	wake.Up(sh.parking.wake)
+	return a.aside(j, journal.Park(p), func() { sh.answer(j, api.Ack{}, errHeld) })
+}
+
 // order is what is to be done with a parked message.
 type order struct {
 	id   string
@@ -222,6 +234,10 @@ func (p *parking) survey(retry bool) error {
 		}
 		tried := make(chan struct{}, len(page))
 		for _, item := range page {
+			if item.Stuck.Doubtful {
+				tried <- struct{}{}
+				continue
+			}
 			p.accept(item.Actor, admission.Promised, &job{order: &order{id: idOf(item.Stuck)}, done: func(api.Ack, error) { tried <- struct{}{} }})
 		}
 		for range page {

@@ -79,27 +79,47 @@ func (a *activation) screenMail(j *job) (owed bool, err error) {
 	case standing == journal.Held:
 		return false, errHeld
 	case standing == journal.Repeat:
-		a.answerWhenSaved(j, api.Ack{}, nil)
+		return false, a.screenRepeat(j)
 	case j.result != nil:
 		return a.screenAnswer(j)
 	default:
 		return a.screenResent(j)
 	}
-	return false, nil
 }
 
-// screenResent drops the mail of a turn that a forced recovery has made its sender take twice.
-func (a *activation) screenResent(j *job) (owed bool, err error) {
-	resent, err := a.journal.Resent(j.number, j.cause, &pb.Record{From: j.from, Message: j.message, Body: j.body, Exchange: j.exchange})
-	if err != nil || !resent {
-		return err == nil, err
+func (j *job) piece() journal.Piece {
+	return journal.Piece{Number: j.number, Cause: j.cause, Record: &pb.Record{From: j.from, Message: j.message, Body: j.body}}
+}
+
+// screenRepeat acknowledges mail whose number has been consumed, unless that was for other mail.
+func (a *activation) screenRepeat(j *job) error {
+	displaced, err := a.journal.Displaced(j.piece())
+	if displaced {
+		return a.aside(j, journal.Rewind(j.piece()), func() { a.shard.answer(j, api.Ack{}, errDisplaced) })
+	} else if err == nil {
+		a.answerWhenSaved(j, api.Ack{}, nil)
 	}
-	return false, a.aside(j, journal.Drop(j.from, j.number, false), func() { a.shard.answer(j, api.Ack{}, nil) })
+	return err
+}
+
+// screenResent stops the mail of a turn that a forced recovery has made its sender take twice. A question
+// that is dropped times out. Mail that has changed may repeat the first or correct it, which only a person can tell.
+func (a *activation) screenResent(j *job) (owed bool, err error) {
+	switch likeness, err := a.journal.Resent(j.piece()); {
+	case err != nil:
+		return false, err
+	case likeness == journal.Same:
+		return false, a.aside(j, journal.Drop(j.piece(), false), func() { a.shard.answer(j, api.Ack{}, nil) })
+	case likeness == journal.Doubtful:
+		return false, a.parkDoubtful(j)
+	}
+	return true, nil
 }
 
 var (
-	errHeld   = api.Errorf(api.CodePredecessorMissing, "a message from this sender is parked")
-	errNotDue = errors.New("the clock stepped back")
+	errHeld      = api.Errorf(api.CodePredecessorMissing, "a message from this sender is parked")
+	errDisplaced = api.Errorf(api.CodePredecessorMissing, "this message's number was used before its sender was recovered; send it again")
+	errNotDue    = errors.New("the clock stepped back")
 )
 
 func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {

@@ -19,9 +19,9 @@ func (a *Actor) PrepareAside(change Aside) (*Draft, error) {
 	return d.finish(change(d))
 }
 
-// Drop consumes mail without a turn. It is for an answer that came too late, and for mail that is [Actor.Resent].
-func Drop(from string, number uint64, parked bool) Aside {
-	return func(d *Draft) error { return d.receive(from, number, parked, nil) }
+// Drop consumes mail without a turn. It is for an answer that came too late, and for mail that is the [Same] again.
+func Drop(p Piece, parked bool) Aside {
+	return func(d *Draft) error { return d.receive(p, parked) }
 }
 
 // Reschedule replaces a timer, and keeps the position that set it.

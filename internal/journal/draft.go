@@ -60,8 +60,13 @@ func (d *Draft) put(k kind, name string, m codec.Message) *pb.Write {
 		d.actor.names.add(k, name)
 	}
 	w := d.write(k, nil, []byte(name), value, m == nil)
-	d.rows = append(d.rows, unsavedRow{string(d.actor.key(k, nil, w.Name)), w})
+	d.show(w)
 	return w
+}
+
+// show lets later turns see a row before it is saved.
+func (d *Draft) show(w *pb.Write) {
+	d.rows = append(d.rows, unsavedRow{string(d.actor.key(kind(w.Kind), nil, w.Name)), w})
 }
 
 // finish measures a draft that has all its rows, unless reading for them failed.

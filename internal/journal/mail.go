@@ -77,14 +77,16 @@ func mailCauses(t *Turn) []app.Cause {
 	}, func(i int) []byte { return sends[i].Body })
 }
 
-// receive counts a piece of mail as consumed. Its [mailDigest] may be nil.
-func (d *Draft) receive(from string, number uint64, parked bool, digest []byte) (err error) {
+// receive counts a piece of mail as consumed.
+func (d *Draft) receive(p Piece, parked bool) (err error) {
+	from, number := p.From, p.Number
 	var old pb.Count
 	if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
 		return err
 	}
 	recent, before := remembered(&old, number)
-	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch, Recent: lastDigests(recent, digest), BeforeRecovery: before}
+	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch, Recent: lastDigests(recent, d.leaveStubs(p)), BeforeRecovery: before}
+	count.Rewound = old.Rewound && number/epochNumbers == old.Last/epochNumbers
 	if parked {
 		// It may have been parked before a recovery, so it must not use up the one gap.
 		count.Epoch = 0
@@ -122,7 +124,7 @@ func (a *Actor) Expects(from string, number uint64, oldest bool) (Standing, erro
 	if _, err := a.lookup(kindReceived, from, &count); err != nil {
 		return Early, err
 	}
-	recovered := number%epochNumbers == 1 && number > 1 || count.Epoch < a.s.desc.Epoch
+	recovered := number%epochNumbers == 1 && number > 1 || count.Epoch < a.s.desc.Epoch || count.Rewound
 	switch {
 	case number <= count.Last:
 		return Repeat, nil

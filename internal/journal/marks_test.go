@@ -24,7 +24,9 @@ func TestMarksChangeNoKey(t *testing.T) {
 	if reflect.DeepEqual(causes(`"a\" b"`, "1", "2"), causes(`"a\"b"`, "1", "2")) {
 		t.Error("a space within a string changes no key")
 	}
-	mail := func(body string) []byte { return mailDigest(bare[0], &pb.Record{Message: "fee", Body: []byte(body)}) }
+	mail := func(body string) []byte {
+		return Piece{Cause: bare[0], Record: &pb.Record{Message: "fee", Body: []byte(body)}}.content().bytes()
+	}
 	if !bytes.Equal(mail(`["ACME"]`), mail("[\t\"ACME\"]")) {
 		t.Error("marks make mail other mail")
 	}

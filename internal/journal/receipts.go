@@ -38,6 +38,11 @@ func (a *Actor) findReceipt(id string) (*pb.Receipt, error) {
 	if !a.names.mayHave(kindReceipt, id) {
 		return nil, nil
 	}
+	return a.searchReceipt(id)
+}
+
+// searchReceipt consults no filter.
+func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 	erased, err := a.erasedUpTo()
 	if err != nil {
 		return nil, err

@@ -6,25 +6,64 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// A forced recovery can make a sender forget turns whose mail has been applied. When a retry or a timer
-// has it take one again, the mail comes under a new number, but with the same [app.Cause]. So a receiver
-// keeps the digests of each sender's last mail, and holds on to them when that sender turns out to have been recovered.
+// After a forced recovery of a sender, the numbers of its mail no longer tell what has been applied.
+//
+//   - It may forget a turn and take it again. The mail then has a new number, and the same [app.Cause].
+//   - It may keep a turn that was never committed, whose mail has a number that a lost turn's had too.
+//
+// So a receiver leaves two stubs for each piece: one that says which cause a number had, and one that says
+// what a cause said. They are receipts that expire, under names that no client can give as an id. They are
+// in no filter, since they are read only for repeats and after a recovery. The count of a sender's mail also
+// has the digests of the last few pieces, for a turn that is taken again when the stubs are gone.
 const (
 	rememberedMail = 8 // pieces from each sender
 	mailDigestLen  = 16
 )
 
-// mailDigest is nil for mail that cannot be known again: that without a cause, and a question or its
-// answer, for which the sender waits anew. Mail that says something else the second time is other mail.
-func mailDigest(cause app.Cause, r *pb.Record) []byte {
-	if len(cause) == 0 || r.Exchange != "" {
+// Piece is mail as its receiver knows it again.
+type Piece struct {
+	Number uint64
+	Cause  app.Cause // nil in an answer, and in mail that cluster version 2 saved
+	*pb.Record
+}
+
+func (d Digest) bytes() []byte { return binary.BigEndian.AppendUint64(be64(d[0]), d[1]) }
+
+func (d Digest) stub() *pb.Receipt { return &pb.Receipt{Fingerprint: d[0], FingerprintRest: d[1]} }
+
+// numberStub and causeStub are the names of a piece's stubs.
+func (p Piece) numberStub() string {
+	return "\x00" + string(digest(appendText(nil, p.From), be64(p.Number)).bytes())
+}
+
+func (p Piece) causeStub() string { return "\x01" + string(p.Cause.Own()) }
+
+func (p Piece) origin() Digest { return digest(nil, p.Cause.Own()) }
+
+func (p Piece) content() Digest {
+	return digest(appendText(appendText(nil, string(p.Cause.Own())), p.Message), app.Unmarked(p.Body))
+}
+
+// leaveStubs does so for a piece that is consumed, and returns its digest if it has a cause.
+func (d *Draft) leaveStubs(p Piece) []byte {
+	put := func(name string, r *pb.Receipt) {
+		w := d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false)
+		w.Expires = true
+		d.show(w)
+	}
+	put(p.numberStub(), p.origin().stub())
+	if len(p.Cause) == 0 {
 		return nil
 	}
-	d := digest(appendText(appendText(nil, string(cause.Own())), r.Message), app.Unmarked(r.Body))
-	return binary.BigEndian.AppendUint64(be64(d[0]), d[1])
+	content := p.content()
+	said := content.stub()
+	said.Token = p.Number / epochNumbers
+	put(p.causeStub(), said)
+	return content.bytes()
 }
 
 // remembered gives the digests that a count has once it has reached a number.
@@ -40,21 +79,63 @@ func lastDigests(earlier, later []byte) []byte {
 	return all[max(0, len(all)-rememberedMail*mailDigestLen):]
 }
 
-// Resent reports whether mail that is [Next] was consumed before, under a number that its sender has forgotten.
-func (a *Actor) Resent(number uint64, cause app.Cause, r *pb.Record) (bool, error) {
-	if number < epochNumbers {
-		return false, nil
-	}
+// Likeness is how a piece of mail compares with what came before a recovery of its sender.
+type Likeness int
+
+// The likenesses.
+const (
+	Fresh Likeness = iota // nothing is known to have had its cause
+	Same                  // it has been consumed
+	// Doubtful mail says something else than what was consumed for its cause. Or it is of a turn that was
+	// kept, and has a random cause, so that the mail of a lost turn may have been the same.
+	Doubtful
+)
+
+// Resent takes a second look at mail that is [Next].
+func (a *Actor) Resent(p Piece) (Likeness, error) {
 	var count pb.Count
-	if _, err := a.lookup(kindReceived, r.From, &count); err != nil {
-		return false, err
+	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || len(p.Cause) == 0 || p.Number < epochNumbers && !count.Rewound {
+		return Fresh, err
 	}
-	_, before := remembered(&count, number)
-	want := mailDigest(cause, r)
+	content := p.content()
+	_, before := remembered(&count, p.Number)
 	for had := range slices.Chunk(before, mailDigestLen) {
-		if bytes.Equal(had, want) {
-			return true, nil
+		if bytes.Equal(had, content.bytes()) {
+			return Same, nil
 		}
 	}
-	return false, nil
+	switch said, err := a.searchReceipt(p.causeStub()); {
+	case said == nil && count.Rewound && p.Cause.Random():
+		return Doubtful, err
+	case said == nil || said.Token == p.Number/epochNumbers && !count.Rewound:
+		return Fresh, err
+	case content.Matches(said):
+		return Same, nil
+	}
+	return Doubtful, nil
+}
+
+// Displaced reports whether mail that is a [Repeat] has a number that was consumed for another cause.
+// Its sender has then kept turns in place of those whose mail has come, and the count must [Rewind].
+func (a *Actor) Displaced(p Piece) (bool, error) {
+	var count pb.Count
+	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || len(p.Cause) == 0 || p.Number/epochNumbers != count.Last/epochNumbers {
+		return false, err
+	}
+	had, err := a.searchReceipt(p.numberStub())
+	return had != nil && !p.origin().Matches(had), err
+}
+
+// Rewind makes mail that is [Actor.Displaced] the next from its sender. While
+// a later piece is parked it changes nothing, since that one's turn will set the count.
+func Rewind(p Piece) Aside {
+	return func(d *Draft) error {
+		var count pb.Count
+		if _, err := d.actor.lookup(kindReceived, p.From, &count); err != nil || count.Parked {
+			return err
+		}
+		count.Last, count.Rewound = p.Number-1, true
+		d.put(kindReceived, p.From, &count)
+		return nil
+	}
 }

@@ -71,7 +71,7 @@ func (d *Draft) consume(t *Turn) error {
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
-		if err := d.receive(r.From, t.Number, t.Parked, mailDigest(t.MailCause, r)); err != nil {
+		if err := d.receive(Piece{t.Number, t.MailCause, r}, t.Parked); err != nil {
 			return err
 		}
 		if r.Exchange != "" && r.Result == nil {

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import "testing"
@@ -15,6 +13,11 @@ func TestBugRecoveryRepeatsChangedMail(t *testing.T) {
 		f.fee("first")
 		if fees, charges := f.books(); fees != charges {
 			t.Errorf("%d fees were charged %d times", fees, charges)
+		}
+		f.fee("new")
+		skipped := f.skipParked()
+		if fees, charges := f.books(); skipped != 2 || fees != 4 || charges != 4 {
+			t.Errorf("after %d skips, %d fees were charged %d times", skipped, fees, charges)
 		}
 	})
 }

@@ -845,8 +845,22 @@ var safeguards = []safeguard{
 	{
 		name: "mail that a recovered sender repeats is dropped",
 		file: "internal/journal/resent.go",
-		find: "if number < epochNumbers {", put: "if BROKEN || number < epochNumbers {",
+		find: "|| p.Number < epochNumbers &&", put: "|| BROKEN || p.Number < epochNumbers &&",
 		pkg: "test/memcluster", test: "TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "or parked if it has changed",
+		file: "internal/host/screen.go",
+		find: "case likeness == journal.Doubtful:", put: "case !BROKEN && likeness == journal.Doubtful:",
+		pkg: "test/memcluster", test: "TestBugRecoveryRepeatsChangedMail",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "mail whose number a lost turn used is applied",
+		file: "internal/host/screen.go",
+		find: "if displaced {", put: "if !BROKEN && displaced {",
+		pkg: "test/memcluster", test: "TestBugRecoveryLosesKeptMail",
 		unseen: "it never recovers by force",
 	},
 	{

@@ -1382,6 +1382,7 @@ type Count struct {
 	// At the receiver: the digests of the last mail, oldest first, since the sender's last forced recovery and before it.
 	Recent         []byte `protobuf:"bytes,5,opt,name=recent,proto3" json:"recent,omitempty"`
 	BeforeRecovery []byte `protobuf:"bytes,6,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
+	Rewound        bool   `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"` // at the receiver: numbers of this block have been used for two pieces
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1456,6 +1457,13 @@ func (x *Count) GetBeforeRecovery() []byte {
 		return x.BeforeRecovery
 	}
 	return nil
+}
+
+func (x *Count) GetRewound() bool {
+	if x != nil {
+		return x.Rewound
+	}
+	return false
 }
 
 // Mail is a message from one actor to another.
@@ -1710,7 +1718,8 @@ type Stuck struct {
 	Tries  uint32                 `protobuf:"varint,4,opt,name=tries,proto3" json:"tries,omitempty"`
 	// What a process printed when this message crashed it. It is retried only in a sandbox.
 	Crash         string `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
-	Cause         []byte `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"` // an app.Cause
+	Cause         []byte `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`        // an app.Cause
+	Doubtful      bool   `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"` // it may have been applied in another form, so only an operator retries it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1785,6 +1794,13 @@ func (x *Stuck) GetCause() []byte {
 		return x.Cause
 	}
 	return nil
+}
+
+func (x *Stuck) GetDoubtful() bool {
+	if x != nil {
+		return x.Doubtful
+	}
+	return false
 }
 
 var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
@@ -1905,14 +1921,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
-	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\"\xa0\x01\n" +
+	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\"\xba\x01\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06parked\x18\x03 \x01(\bR\x06parked\x12\x14\n" +
 	"\x05topic\x18\x04 \x01(\aR\x05topic\x12\x16\n" +
 	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
-	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\"\xac\x01\n" +
+	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
+	"\arewound\x18\a \x01(\bR\arewound\"\xac\x01\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -1937,14 +1954,15 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\fR\arequest\x12\x1a\n" +
 	"\battempts\x18\n" +
 	" \x01(\rR\battempts\x120\n" +
-	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\xa9\x01\n" +
+	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\xc5\x01\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05tries\x18\x04 \x01(\rR\x05tries\x12\x14\n" +
 	"\x05crash\x18\x05 \x01(\tR\x05crash\x12\x14\n" +
-	"\x05cause\x18\x06 \x01(\fR\x05cause*D\n" +
+	"\x05cause\x18\x06 \x01(\fR\x05cause\x12\x1a\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtful*D\n" +
 	"\aPadding\x12\x13\n" +
 	"\x0fPADDING_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fNO_ID_PADDED\x10\x01\x12\x12\n" +
