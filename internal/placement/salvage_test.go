@@ -92,7 +92,8 @@ func TestSalvageGivesUpWhoeverMayHaveMoreThanTheKeeper(t *testing.T) {
 func TestSalvageNamesWhatItCannotVouchFor(t *testing.T) {
 	table, s, _ := oneShard(t)
 	removed := table.Member(5).in(Retired)
-	table = table.With(table.Version, Rows{Members: []Member{removed}})
+	successor := Member{ID: 6, Name: removed.Name, Seat: removed.Seat}
+	table = table.With(table.Version, Rows{Members: []Member{removed, successor}})
 	cutOff, further := replicaOf(s, 7, 1, 2, 3), replicaOf(s, 7, 1, 2, 3)
 	cutOff.Commit, further.LastTerm = 47, 3
 	plan := table.Salvage(map[ident.Node][]Holding{3: {cutOff}, 4: nil, 5: {further}}, 4)
