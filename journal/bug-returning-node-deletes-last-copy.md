@@ -19,8 +19,6 @@ Three relatives are mended too:
   gives up every silent node, and their disks stay as they are.
 - A survey could miss replicas that were not open yet, or were being replaced, and plan an empty restart. It now fails or waits.
 
-A running node that was *removed* cannot be a keeper. If it has more than the keeper, the plan names it.
-
 **Tests.** `TestBugReturningNodeDeletesLastCopy`, `TestDiskThatARecoveryGaveUpKeepsItsRows`, `TestSalvageGivesUpWhoeverMayHaveMoreThanTheKeeper`.
 
 **Cost.** A new call between nodes. A move takes one more call and one more fsync on each voter, off the path of turns; not measured. A replica that has moved away

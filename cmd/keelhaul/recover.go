@@ -119,7 +119,7 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 				keeps += fmt.Sprintf("; it is a part of what was shard %d", s.PartOf)
 			}
 			if len(s.Unusable) > 0 {
-				keeps += fmt.Sprintf("; NOT what is on %s, which has more but was removed", strings.Join(s.Unusable, ", "))
+				keeps += fmt.Sprintf("; NOT what is on %s, which has more, but was removed and has lost its name to another node", strings.Join(s.Unusable, ", "))
 			}
 			row(w, s.Shard, fmt.Sprintf("%d-%d", s.Start, s.End-1), strings.Join(s.Lost, ", "), s.Keeper, keeps)
 		}
@@ -146,6 +146,10 @@ A repeating timer's next beats count as the lost ones, taken again.
 	}
 	if len(plan.Replace) > 0 {
 		fmt.Fprintf(w, "The disks that were set aside on %s can then no longer be taken back. Their files are kept.\n", strings.Join(plan.Replace, ", "))
+	}
+	if len(plan.Readmit) > 0 {
+		fmt.Fprintf(w, "Removed nodes become members again: %s. They then delete what they still have of other\n"+
+			"shards, so copy their data folders first if an earlier recovery gave up turns on them.\n", strings.Join(plan.Readmit, ", "))
 	}
 	if len(plan.Retire) > 0 {
 		fmt.Fprintf(w, "The old disks of %s can never rejoin. With an empty data folder those nodes can.\n"+

@@ -31,7 +31,9 @@ type Recovery struct {
 	Done    bool     `json:"done"`
 	Retire  []string `json:"retire,omitempty"` // silent members, whose disks are given up for good
 	// Replace lists the members that have set their disks aside, and go on with new ones.
-	Replace   []string        `json:"replace,omitempty"`
+	Replace []string `json:"replace,omitempty"`
+	// Readmit lists the removed nodes that are keepers, and so become members again.
+	Readmit   []string        `json:"readmit,omitempty"`
 	Directory bool            `json:"directory"` // whether it too is restarted
 	Shards    []ShardRecovery `json:"shards,omitempty"`
 }
@@ -56,7 +58,7 @@ type ShardRecovery struct {
 	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed. They are kept,
 	// since they may have been acknowledged. But the lost replicas may have committed others in their place.
 	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
-	// Unusable lists the nodes that have a better replica, but have been removed from the cluster.
+	// Unusable lists the nodes that have a better replica, but were removed, and whose names others have taken.
 	Unusable []string `json:"unusable,omitempty"`
 	// SetAside is there if that replica is on a disk that the keeper has set aside.
 	SetAside *Salvaged `json:"set_aside,omitempty"`

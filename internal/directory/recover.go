@@ -48,7 +48,7 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 	if salvage.Forced {
 		version := (lineage(t.Version) + 1) << lineageShift
 		if err = d.adopt(ctx, t.With(version, salvage.Rows.Stamped(version))); err == nil {
-			d.nudge(memberIDs(slices.Concat(t.Members, found.successors)), version)
+			d.nudge(append(memberIDs(slices.Concat(t.Members, found.successors)), salvage.Readmit...), version)
 		}
 	} else {
 		amendment := encodeRows(salvage.Rows)
@@ -152,7 +152,7 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer) error {
 }
 
 func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery {
-	plan := api.Recovery{Retire: names(t, salvage.Retire), Replace: names(t, salvage.Replace), Directory: salvage.Forced}
+	plan := api.Recovery{Retire: names(t, salvage.Retire), Replace: names(t, salvage.Replace), Readmit: names(t, salvage.Readmit), Directory: salvage.Forced}
 	digest := xxhash.New()
 	fmt.Fprint(digest, t.Cluster, lineage(t.Version), salvage.Retire, salvage.Replace)
 	for _, r := range salvage.Rescues {

@@ -23,10 +23,7 @@ func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 
 	old := t.Named(m.Name)
 	if old == nil {
-		for m.Seat = 0; m.Seat < len(t.Members) && t.Members[m.Seat].Seat == m.Seat; {
-			m.Seat++
-		}
-		if m.Seat >= MaxSeats {
+		if m.Seat = t.freeSeat(); m.Seat >= MaxSeats {
 			return Rows{}, fmt.Errorf("the cluster already has %d nodes, which is the limit", MaxSeats)
 		}
 		return Rows{Members: []Member{m}}, nil
@@ -41,6 +38,13 @@ func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 	}
 	m.Seat, m.State = old.Seat, old.State
 	return Rows{Members: []Member{old.in(Retired), m}}, nil
+}
+
+func (t *Table) freeSeat() (seat int) {
+	for seat < len(t.Members) && t.Members[seat].Seat == seat {
+		seat++
+	}
+	return seat
 }
 
 func (m Member) in(state State) Member {

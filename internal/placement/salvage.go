@@ -17,6 +17,7 @@ const generationLeap = 1 << 20
 type Salvage struct {
 	Retire  []ident.Node // members that are given up, so that they cannot return and fork a group
 	Replace []ident.Node // members that have set their disks aside, and whose new ones take their seats
+	Readmit []ident.Node // removed nodes that have the best of some shard, and get a seat to keep it
 	Rescues []Rescue
 	Rows    Rows
 	// Forced means that the directory cannot commit Rows, because it or the roster
@@ -38,7 +39,7 @@ type Rescue struct {
 	Forgone uint64
 	// Unconfirmed is how many entries at the end of From's log no survivor knows to be committed.
 	Unconfirmed uint64
-	// Unusable are running nodes that have more than the keeper, but no seat.
+	// Unusable are running nodes that have more than the keeper, and can have no seat.
 	Unusable []ident.Node
 }
 
@@ -67,7 +68,8 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 	}
 	numbers := t.lastNumber(all)
 	t, guessed := t.caughtUp(all, &numbers)
-	holders := t.holders(all)
+	holders, returning := t.holders(all), t.mayReturn(all)
+	mayKeep := func(n ident.Node) bool { return survives(n) || slices.Contains(returning, n) }
 
 	plan := Salvage{Replace: replaced, Rows: t.Since(t.Version), Forced: 2*left <= len(t.Members)}
 	implicated, anyone := make(map[ident.Node]bool), false
@@ -84,14 +86,22 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 			}
 		}
 
+		for _, f := range holders[s.ID] { // last, so that they win no tie
+			if s.ID != ident.Directory && slices.Contains(returning, f.node) {
+				usable = append(usable, f)
+			}
+		}
 		parts := sources(s.Range, usable)
 		for i, p := range parts {
-			r := p.rescue(holders[s.ID], survives)
+			r := p.rescue(holders[s.ID], mayKeep)
 			r.Shard, r.Lost, r.Keeper = s.ID, lost, cmp.Or(r.Keeper, Host(s, survives), coordinator)
 			if s.ID == ident.Directory {
 				plan.Forced, r.Keeper = true, coordinator // it refills the group from its copy of the table
 			} else if r.From == nil || r.From.Compare(s) < 0 || r.From.Lost(p.slices) > 0 {
 				anyone = true // may have more, left over from before a move
+			}
+			if slices.Contains(returning, r.Keeper) && !slices.Contains(plan.Readmit, r.Keeper) {
+				plan.Readmit = append(plan.Readmit, r.Keeper)
 			}
 			if len(parts) > 1 {
 				r.PartOf = s.ID
@@ -110,7 +120,24 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 		plan.Retire = append(plan.Retire, m.ID)
 		plan.Rows.Members = append(plan.Rows.Members, m.in(Retired))
 	}
+	for _, n := range plan.Readmit {
+		m := t.Member(n).in(Active)
+		m.Seat, m.Admitted = t.freeSeat(), t.Version+1
+		plan.Rows.Members = append(plan.Rows.Members, m)
+		t = t.With(t.Version, Rows{Members: []Member{m}})
+	}
 	return plan
+}
+
+// mayReturn lists the survivors that were removed, and for which there is still a name and a seat.
+func (t *Table) mayReturn(all []survivor) (nodes []ident.Node) {
+	taken := make(map[string]bool)
+	for _, f := range all {
+		if m := t.Member(f.node); m != nil && !taken[m.Name] && t.Named(m.Name) == nil && len(t.Members)+len(nodes) < MaxSeats {
+			taken[m.Name], nodes = true, append(nodes, f.node)
+		}
+	}
+	return nodes
 }
 
 // toGiveUp lists the silent members that may have voted in a group which is now lost, or have more

@@ -101,3 +101,17 @@ func TestSalvageNamesWhatItCannotVouchFor(t *testing.T) {
 		t.Errorf("the plan is %+v", r)
 	}
 }
+
+func TestSalvageSeatsARemovedNodeOnlyIfItHasMore(t *testing.T) {
+	table, s, _ := oneShard(t)
+	table = table.With(table.Version, Rows{Members: []Member{table.Member(5).in(Retired)}})
+	for term, keeper := range map[uint64]ident.Node{0: 3, 1: 5} {
+		seated, removed := replicaOf(s, 7, 1, 2, 3), replicaOf(s, 7, 1, 2, 3)
+		removed.LastTerm += term
+		plan := table.Salvage(map[ident.Node][]Holding{3: {seated}, 4: nil, 5: {removed}}, 4)
+		next := table.With(table.Version, plan.Rows)
+		if r := plan.Rescues[1]; r.Keeper != keeper || r.Unusable != nil || next.Seated(5) != (keeper == 5) || next.Check() != nil {
+			t.Errorf("%d terms ahead, the plan is %+v: %v", term, plan, next.Check())
+		}
+	}
+}

@@ -30,7 +30,7 @@ type Table struct {
 	Version uint64
 
 	Members   []Member // those who hold a seat, in order of seat
-	Retired   []Member // identities that once did, and never will again
+	Retired   []Member // identities that once did; only a [Salvage] seats one again
 	Shards    []Shard  // in order of Range; together they cover every slice
 	Directory Shard    // the group that keeps this table
 

@@ -864,6 +864,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "a removed node may be the keeper",
+		file: "internal/placement/salvage.go",
+		find: "if s.ID != ident.Directory && slices.Contains(returning, f.node) {", put: "if !BROKEN && s.ID != ident.Directory && slices.Contains(returning, f.node) {",
+		pkg: "test/memcluster", test: "TestBugRemovedNodeCannotBeKeeper",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "no lease for a retired node",
 		file: "internal/membership/lease.go",
 		find: "retired && b.Clock != 0", put: "!BROKEN && retired && b.Clock != 0",
