@@ -11,7 +11,7 @@
 as it does mail that is sent again. So the kept mail is applied in order, and none of it twice. Kept mail with a random cause cannot be judged, and is parked for an operator.
 Without a recovery a number never has two causes, and a stub that is missing changes nothing.
 
-**Tried.** To keep the numbers beside the last 8 digests needs no new rows. It failed for a ninth piece, let later mail overtake, and applied twice a piece that the lost host had sent under an earlier number.
+**Tried.** To keep the numbers beside the last 8 digests needs no new rows, and passed the first test. But it would miss a ninth piece, let later mail overtake, and apply twice a piece that the lost host had sent under an earlier number.
 
 **What is left.** If the recovery comes more than the retention after the lost turn, the stub is gone and the mail is dropped. The plan says so.
 

@@ -110,12 +110,14 @@ func (g *governor) load(ctx context.Context) (err error) {
 }
 
 func (g *governor) commit(ctx context.Context, next *placement.Table) error {
-	fitted, err := g.lead.Commit(ctx, codec.Encode(diff(versionOf(g.state), next)))
-	if err != nil {
-		return err
-	}
-	if fitted != true { // an any, from Machine.Apply
-		return errors.New("the table changed under its leader")
+	for _, u := range inCommands(diff(versionOf(g.state), next)) {
+		fitted, err := g.lead.Commit(ctx, codec.Encode(u))
+		if err != nil {
+			return err
+		}
+		if fitted != true { // an any, from Machine.Apply
+			return errors.New("the table changed under its leader")
+		}
 	}
 	g.state = next
 	return g.adopt(ctx, next)

@@ -8,6 +8,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
@@ -36,6 +37,19 @@ func diff(base uint64, t *placement.Table) *pb.Update {
 	u := encodeRows(t.Since(since))
 	u.Base, u.Version, u.Whole = base, t.Version, since == 0
 	return u
+}
+
+// inCommands cuts a whole table into updates that each fit in an entry, since the rows of retired disks have no bound.
+// All but the last leave the group at version 0, which counts as empty. So a leader that stops half way begins again.
+func inCommands(u *pb.Update) (commands []*pb.Update) {
+	for whole := u.Whole; whole && u.SizeVT() > limits.Entry && len(u.Members) > 0; {
+		part := &pb.Update{Base: u.Base, Whole: u.Whole}
+		for size := 0; size < limits.Entry/2 && len(u.Members) > 0; u.Members = u.Members[1:] {
+			part.Members, size = append(part.Members, u.Members[0]), size+u.Members[0].SizeVT()
+		}
+		commands, u.Base, u.Whole = append(commands, part), 0, false
+	}
+	return append(commands, u)
 }
 
 // patch applies an update that came from a disk or a peer. t may be nil.

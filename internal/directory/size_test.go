@@ -14,7 +14,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/placement"
 )
 
-// After a founding or a forced recovery, the whole table is one command.
+// After a founding or a forced recovery the whole table is written, and only its members can be spread over several commands.
 func TestLargestTableFitsInAnEntry(t *testing.T) {
 	const (
 		huge    = math.MaxUint64
