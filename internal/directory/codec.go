@@ -114,10 +114,9 @@ func decodeHolding(h *pb.Holding) placement.Holding {
 }
 
 func reportOf(d replication.Descriptor) placement.Report {
-	voters := d.Voters()
 	return placement.Report{
 		Shard: d.Shard, Range: d.Range, Generation: d.Generation, Epoch: d.Epoch,
-		Voters: voters, Learners: len(voters) < len(d.Replicas),
+		Voters: d.Voters(), Learners: d.Moving(),
 	}
 }
 

@@ -64,7 +64,13 @@ func (d *Directory) step(ctx context.Context, l *replication.Lead, t *placement.
 	case facts.Epoch != row.Epoch || facts.Range != row.Range:
 		// The row is of a group that has since split, or been recovered.
 	case row.Target != nil:
-		l.Reshape(t.NextVoters(row, facts.Voters, d.Self.ID))
+		var swaps []replication.Swap
+		for _, n := range row.Target {
+			if out := t.Displaced(row, facts.Voters, n); out != 0 {
+				swaps = append(swaps, replication.Swap{In: n, Out: out})
+			}
+		}
+		l.Reshape(t.NextVoters(row, facts.Voters, d.Self.ID), swaps...)
 	case facts.Generation == row.Generation:
 		if err := l.Split(ctx, row.Middle(), row.SplitTo); err != nil && !l.Over() {
 			d.Env.Log.Warn("could not split a shard", "shard", row.ID, "error", err)

@@ -14,7 +14,7 @@ type Report struct {
 	Generation uint64
 	Epoch      uint32
 	Voters     []ident.Node
-	Learners   bool // whether it has any
+	Learners   bool // whether it has any, or is half way through a swap
 }
 
 // Compare orders the report against the row: positive if the report is the newer.
@@ -89,8 +89,8 @@ func (s *Shard) rank(voters []ident.Node) []ident.Node {
 // NextVoters is what the leader of a moving group should steer it towards, given
 // the voters that it has now.
 //
-// No voter leaves before all of the Target can vote, unless its disk is gone. One
-// that is merely silent may be needed yet: without it, a group of three would be
+// No voter leaves before all of the Target can vote, unless its disk is gone or it is
+// [Table.Displaced]. One that is merely silent may be needed yet: without it, a group of three would be
 // down to two, and a single lost disk would be the end of it. The leader itself
 // stays until the table shows the others in place, so that senders know of the
 // next host before they need it.
@@ -103,6 +103,29 @@ func (t *Table) NextVoters(s *Shard, voters []ident.Node, leader ident.Node) []i
 		}
 	}
 	return next
+}
+
+// Displaced is the voter that must give up its vote as a newcomer gains one, or zero if none need.
+// With both voting, their machine or zone would have half of the votes, and its loss would stop the group.
+func (t *Table) Displaced(s *Shard, voters []ident.Node, newcomer ident.Node) ident.Node {
+	in := t.Member(newcomer)
+	if in == nil || slices.Contains(voters, newcomer) {
+		return 0
+	}
+	for _, domain := range []func(*Member) string{
+		func(m *Member) string { return m.Machine },
+		func(m *Member) string { return m.Zone },
+	} {
+		near := slices.DeleteFunc(slices.Clone(voters), func(n ident.Node) bool {
+			m := t.Member(n)
+			return m == nil || domain(m) == "" || domain(m) != domain(in)
+		})
+		leaver := slices.IndexFunc(near, func(n ident.Node) bool { return !slices.Contains(s.Target, n) })
+		if leaver >= 0 && len(near) == len(voters)/2 {
+			return near[leaver]
+		}
+	}
+	return 0
 }
 
 func containsAll(set, some []ident.Node) bool {

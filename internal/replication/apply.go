@@ -151,8 +151,8 @@ func (g *group) reach(mark *pb.Mark, adopt func()) (done func(any, error)) {
 }
 
 func (g *group) run(tx *Tx, e *raftpb.Entry) (eff effect, err error) {
-	if e.GetType() == raftpb.EntryConfChange {
-		return g.applyChange(tx, e.Data)
+	if e.GetType() != raftpb.EntryNormal {
+		return g.applyChange(tx, e)
 	}
 	var c pb.Command
 	if err := c.UnmarshalVTUnsafe(e.Data); err != nil {

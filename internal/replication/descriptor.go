@@ -22,6 +22,8 @@ type Descriptor struct {
 	Epoch       uint32
 	Replicas    []Replica
 	NextReplica uint64
+	// Incoming and Outgoing are the IDs of two voters while one is swapped for the other, and otherwise zero. See swap.go.
+	Incoming, Outgoing uint64
 }
 
 // Replica is one member of a group. Its ID, which is what Raft knows it by, is
@@ -95,8 +97,13 @@ func (d Descriptor) confState() *raftpb.ConfState {
 	for _, r := range d.Replicas {
 		if r.Learner {
 			cs.Learners = append(cs.Learners, r.ID)
-		} else {
+			continue
+		}
+		if r.ID != d.Outgoing {
 			cs.Voters = append(cs.Voters, r.ID)
+		}
+		if d.Swapping() && r.ID != d.Incoming {
+			cs.VotersOutgoing = append(cs.VotersOutgoing, r.ID)
 		}
 	}
 	return cs
@@ -106,6 +113,7 @@ func (d Descriptor) proto() *pb.Descriptor {
 	p := &pb.Descriptor{
 		Shard: uint32(d.Shard), Start: uint32(d.Range.Start), End: uint32(d.Range.End),
 		Generation: d.Generation, Epoch: d.Epoch, NextReplica: d.NextReplica,
+		Incoming: d.Incoming, Outgoing: d.Outgoing,
 	}
 	for _, r := range d.Replicas {
 		p.Replicas = append(p.Replicas, &pb.Replica{Id: r.ID, Node: uint64(r.Node), Learner: r.Learner})
@@ -118,6 +126,7 @@ func descriptorOf(p *pb.Descriptor) Descriptor {
 		Shard:      ident.Shard(p.GetShard()),
 		Range:      ident.Range{Start: ident.Slice(p.GetStart()), End: ident.Slice(p.GetEnd())},
 		Generation: p.GetGeneration(), Epoch: p.GetEpoch(), NextReplica: p.GetNextReplica(),
+		Incoming: p.GetIncoming(), Outgoing: p.GetOutgoing(),
 	}
 	for _, r := range p.GetReplicas() {
 		d.Replicas = append(d.Replicas, Replica{ID: r.Id, Node: ident.Node(r.Node), Learner: r.Learner})
@@ -125,11 +134,15 @@ func descriptorOf(p *pb.Descriptor) Descriptor {
 	return d
 }
 
-// hasQuorum reports whether most voters pass a test.
+// hasQuorum reports whether most voters pass a test: during a swap, most of the old and most of the new.
 func (d Descriptor) hasQuorum(test func(id uint64) bool) bool {
+	return d.mostPass(d.Outgoing, test) && (!d.Swapping() || d.mostPass(d.Incoming, test))
+}
+
+func (d Descriptor) mostPass(except uint64, test func(id uint64) bool) bool {
 	voters, passed := 0, 0
 	for _, r := range d.Replicas {
-		if !r.Learner {
+		if !r.Learner && r.ID != except {
 			voters++
 			if test(r.ID) {
 				passed++

@@ -33,6 +33,7 @@ type Lead struct {
 	proposals []proposal // in log order
 	barriers  barriers
 	changeAt  uint64 // the index of the last change of membership proposed
+	swapSeen  tick   // when it found itself the outgoing voter of a swap
 }
 
 type proposal struct {

@@ -131,7 +131,7 @@ func (l *raftLog) note(e *raftpb.Entry) {
 	if entrySize(e) > pieceBytes {
 		l.large = append(l.large, sized{l.last, entrySize(e)})
 	}
-	if e.GetType() == raftpb.EntryConfChange {
+	if e.GetType() != raftpb.EntryNormal {
 		l.changes = append(l.changes, l.last)
 	}
 	if e.GetTerm() != l.lastTerm() {

@@ -96,6 +96,7 @@ func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epo
 		d.Generation, d.Epoch = max(generation, d.Generation+1), epoch
 		d.Replicas = []Replica{{ID: d.NextReplica, Node: s.self}}
 		d.NextReplica++
+		d.Incoming, d.Outgoing = 0, 0
 		rows.hard.Term, rows.hard.Vote = rows.hard.Term+1, 0
 		rows.hard.Recalled = s.sure() // the operator has given up whatever it lacks
 		if err := errors.Join(rows.put(b), s.Disk.Sync(b)); err != nil {

@@ -18,18 +18,22 @@ import (
 // it says so, and if the Lead ends, let the next leader go on.
 //
 // A newcomer joins as a learner, gets a snapshot, and votes only once it keeps
-// up. No voter leaves before its successor is that far.
-func (l *Lead) Reshape(target []ident.Node) (settled bool) {
+// up. No voter leaves before its successor is that far. A newcomer that swaps names takes
+// the place of that voter in one step, whether or not the target still has it.
+func (l *Lead) Reshape(target []ident.Node, swaps ...Swap) (settled bool) {
 	l.do(func() {
 		if len(target) > 0 && l.g.applied.Index >= l.changeAt {
-			settled = l.reshape(target)
+			settled = l.reshape(target, swaps)
 		}
 	})
 	return settled
 }
 
-func (l *Lead) reshape(target []ident.Node) (settled bool) {
+func (l *Lead) reshape(target []ident.Node, swaps []Swap) (settled bool) {
 	g, d, now := l.g, l.g.desc, l.g.store.now()
+	if d.Swapping() {
+		return l.finishSwap(target)
+	}
 	var ready, learning, leaving, gone []Replica
 	for _, r := range d.Replicas {
 		switch wanted := slices.Contains(target, r.Node); {
@@ -59,9 +63,7 @@ func (l *Lead) reshape(target []ident.Node) (settled bool) {
 		// A dead voter goes first: beside its successor it would raise the quorum.
 		return l.remove(gone[0])
 	case len(ready) > 0:
-		r := ready[0]
-		r.Learner = false
-		return l.change(raftpb.ConfChangeAddNode, r, d.with(r))
+		return l.promote(ready, len(learning) > 0, swaps)
 	case len(leaving) > 0 && spare > 0:
 		return l.remove(leaving[0])
 	}
@@ -84,9 +86,13 @@ func (l *Lead) remove(r Replica) bool {
 
 // change proposes one change of membership. The group is then not yet settled.
 func (l *Lead) change(kind raftpb.ConfChangeType, r Replica, next Descriptor) bool {
+	return l.proposeChange(&raftpb.ConfChange{Type: &kind, NodeId: &r.ID, Context: codec.Encode(next.proto())})
+}
+
+func (l *Lead) proposeChange(change raftpb.ConfChangeI) bool {
 	l.changeAt = l.g.entries.last + 1
 	// If Raft drops it, the next call of Reshape proposes it again.
-	if l.g.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &r.ID, Context: codec.Encode(next.proto())}) != nil {
+	if l.g.raft.ProposeConfChange(change) != nil {
 		l.changeAt = 0
 	}
 	return false
@@ -94,12 +100,17 @@ func (l *Lead) change(kind raftpb.ConfChangeType, r Replica, next Descriptor) bo
 
 // applyChange adopts the descriptor that a change carries, unless it was made
 // from another than the present one.
-func (g *group) applyChange(tx *Tx, data []byte) (effect, error) {
-	var (
-		change raftpb.ConfChange
-		desc   pb.Descriptor
-	)
-	if proto.Unmarshal(data, &change) != nil || desc.UnmarshalVT(change.Context) != nil {
+func (g *group) applyChange(tx *Tx, e *raftpb.Entry) (effect, error) {
+	var change interface {
+		proto.Message
+		raftpb.ConfChangeI
+		GetContext() []byte
+	} = new(raftpb.ConfChange)
+	if e.GetType() == raftpb.EntryConfChangeV2 {
+		change = new(raftpb.ConfChangeV2)
+	}
+	var desc pb.Descriptor
+	if proto.Unmarshal(e.Data, change) != nil || desc.UnmarshalVT(change.GetContext()) != nil {
 		return effect{}, fmt.Errorf("%w: malformed change of membership", disk.ErrCorrupt)
 	}
 	next := descriptorOf(&desc)
@@ -112,7 +123,7 @@ func (g *group) applyChange(tx *Tx, data []byte) (effect, error) {
 	put(tx.Write, rowKey(g.shard, rowDescriptor), &desc)
 	return effect{adopt: func() {
 		g.describe(next)
-		g.raft.ApplyConfChange(&change)
+		g.raft.ApplyConfChange(change)
 		g.announce()
 	}}, nil
 }

@@ -21,7 +21,7 @@ func (l *Lead) Split(ctx context.Context, at ident.Slice, right ident.Shard) err
 
 func (g *group) applySplit(tx *Tx, split *pb.Split) (effect, error) {
 	d, at := g.desc, ident.Slice(split.At)
-	if split.Generation != d.Generation || at <= d.Range.Start || at >= d.Range.End || len(d.Voters()) < len(d.Replicas) {
+	if split.Generation != d.Generation || at <= d.Range.Start || at >= d.Range.End || d.Moving() {
 		return effect{result: fmt.Errorf("shard %d cannot split at slice %d now", g.shard, at)}, nil
 	}
 	d.Generation++

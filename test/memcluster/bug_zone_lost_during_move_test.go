@@ -1,9 +1,5 @@
-//go:build openbugs
-
-// A move adds its new voter before it removes the old one, and with three zones (or three
-// machines) both lie in the same one. Meanwhile the shard has four voters, two of them there, and
-// needs three. If that one zone fails then, the shard stops until the zone is back, although
-// docs/guarantees.md says that any one machine, or one of three zones, can be lost.
+// With three zones (or three machines), a replica's successor lies in the same one.
+// If that zone fails at any moment of the move, the shard must go on.
 package memcluster_test
 
 import (

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package resize_test
 
 import (
@@ -19,12 +17,8 @@ import (
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
-// A replica that moves within its zone (or machine) is promoted before the one that it replaces is
-// removed. The group then has four voters and needs three, and two of the four share a zone. If that
-// zone is lost just then, the shard has no majority until the zone is back, although two of its three
-// zones are well. With two newcomers in one move, the first waits as a fourth voter for as long as
-// the second takes to copy. docs/cluster.md promises that losing any one of three zones, or any one
-// machine, leaves every shard its majority.
+// A replica moves within its zone, and that zone is lost while both it and its successor are voters.
+// The shard must keep its quorum, also when a second newcomer of the same move is slow to copy.
 func TestBugZoneLossDuringMove(t *testing.T) {
 	types := []actor.Definition{freight.Shipments, freight.Accounts}
 	t.Run("one node is drained", func(t *testing.T) {

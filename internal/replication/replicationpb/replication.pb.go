@@ -22,14 +22,17 @@ const (
 )
 
 type Descriptor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Start         uint32                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
-	Generation    uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	Epoch         uint32                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Replicas      []*Replica             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	NextReplica   uint64                 `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Start       uint32                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	End         uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	Generation  uint64                 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Epoch       uint32                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Replicas    []*Replica             `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	NextReplica uint64                 `protobuf:"varint,7,opt,name=next_replica,json=nextReplica,proto3" json:"next_replica,omitempty"`
+	// While one voter is swapped for another, their ids.
+	Incoming      uint64 `protobuf:"varint,8,opt,name=incoming,proto3" json:"incoming,omitempty"`
+	Outgoing      uint64 `protobuf:"varint,9,opt,name=outgoing,proto3" json:"outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +112,20 @@ func (x *Descriptor) GetReplicas() []*Replica {
 func (x *Descriptor) GetNextReplica() uint64 {
 	if x != nil {
 		return x.NextReplica
+	}
+	return 0
+}
+
+func (x *Descriptor) GetIncoming() uint64 {
+	if x != nil {
+		return x.Incoming
+	}
+	return 0
+}
+
+func (x *Descriptor) GetOutgoing() uint64 {
+	if x != nil {
+		return x.Outgoing
 	}
 	return 0
 }
@@ -1592,7 +1609,7 @@ var File_internal_replication_replicationpb_replication_proto protoreflect.FileD
 
 const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
-	"4internal/replication/replicationpb/replication.proto\x12\x14keelhaul.replication\"\xde\x01\n" +
+	"4internal/replication/replicationpb/replication.proto\x12\x14keelhaul.replication\"\x96\x02\n" +
 	"\n" +
 	"Descriptor\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
@@ -1603,7 +1620,9 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x129\n" +
 	"\breplicas\x18\x06 \x03(\v2\x1d.keelhaul.replication.ReplicaR\breplicas\x12!\n" +
-	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\"G\n" +
+	"\fnext_replica\x18\a \x01(\x04R\vnextReplica\x12\x1a\n" +
+	"\bincoming\x18\b \x01(\x04R\bincoming\x12\x1a\n" +
+	"\boutgoing\x18\t \x01(\x04R\boutgoing\"G\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x06R\x04node\x12\x18\n" +

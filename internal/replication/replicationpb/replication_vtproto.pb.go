@@ -50,6 +50,16 @@ func (m *Descriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Outgoing != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Outgoing))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.Incoming != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incoming))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.NextReplica != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextReplica))
 		i--
@@ -1434,6 +1444,12 @@ func (m *Descriptor) SizeVT() (n int) {
 	if m.NextReplica != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextReplica))
 	}
+	if m.Incoming != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incoming))
+	}
+	if m.Outgoing != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Outgoing))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2128,6 +2144,44 @@ func (m *Descriptor) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incoming", wireType)
+			}
+			m.Incoming = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incoming |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgoing", wireType)
+			}
+			m.Outgoing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outgoing |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5343,6 +5397,44 @@ func (m *Descriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextReplica |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incoming", wireType)
+			}
+			m.Incoming = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Incoming |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Outgoing", wireType)
+			}
+			m.Outgoing = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Outgoing |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
