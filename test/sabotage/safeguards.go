@@ -822,6 +822,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "a move within a zone is one step",
+		file: "internal/replication/swap.go",
+		find: "if at < 0 ||", put: "if BROKEN || at < 0 ||",
+		test:   "TestSwapSurvivesTheLossOfAnyZone",
+		unseen: "its nodes have no zones",
+	},
+	{
 		name: "voters tell each other of a removal",
 		file: "internal/replication/decided.go",
 		find: "if d == nil ||", put: "if BROKEN || d == nil ||",
