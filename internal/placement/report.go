@@ -90,14 +90,26 @@ func (s *Shard) rank(voters []ident.Node) []ident.Node {
 // the voters that it has now.
 //
 // No voter leaves before all of the Target can vote, unless its disk is gone or it is
-// [Table.Displaced]. One that is merely silent may be needed yet: without it, a group of three would be
-// down to two, and a single lost disk would be the end of it. The leader itself
-// stays until the table shows the others in place, so that senders know of the
+// [Table.Displaced]. One that is merely silent may be needed yet: without it, a group of
+// three would be down to two, and a single lost disk would be the end of it. The leader
+// itself stays until the table shows the others in place, so that senders know of the
 // next host before they need it.
+//
+// Of several leavers, those go first that share a machine or zone with the Target.
+// Otherwise that place could be left with half of the votes.
 func (t *Table) NextVoters(s *Shard, voters []ident.Node, leader ident.Node) []ident.Node {
 	next := slices.Clone(s.Target)
+	var first []ident.Node
+	for _, domain := range domains {
+		if len(first) == 0 {
+			first = slices.DeleteFunc(slices.Clone(voters), func(n ident.Node) bool {
+				return slices.Contains(s.Target, n) || len(t.beside(n, s.Target, domain)) == 0
+			})
+		}
+	}
 	for _, n := range voters {
-		stays := t.Seated(n) && !containsAll(voters, s.Target) || n == leader && !containsAll(s.Replicas, s.Target)
+		early := !containsAll(voters, s.Target) || len(first) > 0 && !slices.Contains(first, n)
+		stays := t.Seated(n) && early || n == leader && !containsAll(s.Replicas, s.Target)
 		if stays && !slices.Contains(next, n) {
 			next = append(next, n)
 		}
@@ -108,24 +120,32 @@ func (t *Table) NextVoters(s *Shard, voters []ident.Node, leader ident.Node) []i
 // Displaced is the voter that must give up its vote as a newcomer gains one, or zero if none need.
 // With both voting, their machine or zone would have half of the votes, and its loss would stop the group.
 func (t *Table) Displaced(s *Shard, voters []ident.Node, newcomer ident.Node) ident.Node {
-	in := t.Member(newcomer)
-	if in == nil || slices.Contains(voters, newcomer) {
+	if slices.Contains(voters, newcomer) {
 		return 0
 	}
-	for _, domain := range []func(*Member) string{
-		func(m *Member) string { return m.Machine },
-		func(m *Member) string { return m.Zone },
-	} {
-		near := slices.DeleteFunc(slices.Clone(voters), func(n ident.Node) bool {
-			m := t.Member(n)
-			return m == nil || domain(m) == "" || domain(m) != domain(in)
-		})
+	for _, domain := range domains {
+		near := t.beside(newcomer, voters, domain)
 		leaver := slices.IndexFunc(near, func(n ident.Node) bool { return !slices.Contains(s.Target, n) })
 		if leaver >= 0 && len(near) == len(voters)/2 {
 			return near[leaver]
 		}
 	}
 	return 0
+}
+
+// domains are what nodes can fail together with.
+var domains = []func(*Member) string{
+	func(m *Member) string { return m.Machine },
+	func(m *Member) string { return m.Zone },
+}
+
+// beside lists those of the others that share a domain with a node.
+func (t *Table) beside(n ident.Node, others []ident.Node, domain func(*Member) string) []ident.Node {
+	own := t.Member(n)
+	return slices.DeleteFunc(slices.Clone(others), func(other ident.Node) bool {
+		m := t.Member(other)
+		return own == nil || m == nil || domain(m) == "" || domain(m) != domain(own)
+	})
 }
 
 func containsAll(set, some []ident.Node) bool {

@@ -1,0 +1,42 @@
+package placement
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// zoned has a node for each letter, numbered from 1, in the zone of that name.
+func zoned(zones string) *Table {
+	t := &Table{members: map[ident.Node]*Member{}}
+	for i, zone := range zones {
+		t.members[ident.Node(i+1)] = &Member{ID: ident.Node(i + 1), Zone: string(zone)}
+	}
+	return t
+}
+
+func TestNewcomerDisplacesTheLeaverInItsZone(t *testing.T) {
+	table, voters := zoned("abcad"), []ident.Node{1, 2, 3}
+	s := &Shard{Replicas: voters, Target: []ident.Node{3, 4, 5}}
+	for newcomer, want := range map[ident.Node]ident.Node{3: 0, 4: 1, 5: 0} {
+		if got := table.Displaced(s, voters, newcomer); got != want {
+			t.Errorf("node %d displaces %d, want %d", newcomer, got, want)
+		}
+	}
+}
+
+// Nodes 1 and 4 share a zone. If node 2 went first, they would be two voters of four.
+func TestLeaverThatSharesAZoneGoesFirst(t *testing.T) {
+	type set = []ident.Node
+	table, target := zoned("abcad"), set{3, 4, 5}
+	for _, c := range []struct{ listed, voters, want set }{
+		{set{1, 2, 3, 5}, set{1, 2, 3, 5, 4}, set{3, 4, 5, 1, 2}},
+		{set{3, 4, 5, 1, 2}, set{1, 2, 3, 5, 4}, set{3, 4, 5, 2}},
+		{set{3, 4, 5, 2}, set{2, 3, 5, 4}, target},
+	} {
+		if got := table.NextVoters(&Shard{Replicas: c.listed, Target: target}, c.voters, 1); !slices.Equal(got, c.want) {
+			t.Errorf("from %v, listed as %v: got %v, want %v", c.voters, c.listed, got, c.want)
+		}
+	}
+}
