@@ -90,6 +90,7 @@ func (m *Membership) beat() {
 	m.mu.Lock()
 	now := m.clock.now()
 	m.renew(now)
+	m.distances.review(now)
 	peers := m.choosePeers(now)
 	question := m.newBeat()
 	m.mu.Unlock()
@@ -191,6 +192,7 @@ func (m *Membership) receive(packet []byte) {
 	if asked := instant(b.Echo); now.add(-leaseTerm) < asked && asked <= now {
 		m.roundTrip += (now.since(asked) - m.roundTrip) / 8
 		m.contacts.touch(from, asked)
+		m.distances.note(from, asked, now)
 		m.noteWallClock(from, b.Wall, b.Median, asked, now)
 		m.contacts.merge(asked, b.Ages, b.Rows)
 		m.renew(now)

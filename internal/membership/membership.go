@@ -98,6 +98,7 @@ type Membership struct {
 	leaseEnd atomic.Int64 // an instant; written under mu
 
 	wallClocks wallClocks // written under mu
+	distances  distances  // likewise
 
 	// memberlist calls in with its own lock held, so never call it under mu.
 	mu        sync.Mutex

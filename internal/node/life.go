@@ -82,6 +82,8 @@ func begin(cfg Config) (*life, error) {
 		Env: peers, Listen: cfg.transportListen(), Self: d.Node(), Cluster: d.Remembered, Resolve: l.resolve,
 		Dead:   func(id ident.Node) bool { return !l.members.View().Alive(id) },
 		Memory: admission.NewBudget(memory.share(answersShare)),
+
+		RoundTrip: func() time.Duration { return l.members.RoundTrip() },
 	})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())

@@ -31,6 +31,9 @@ const (
 	ballotTime tick = 10
 )
 
+// slack lengthens the waits that span a round trip. It is zero unless the network is slow.
+func (s *Store) slack() tick { return tick(s.Transport.Slack() / tickEvery) }
+
 // Advisor is what gossip and the directory say. It decides who should lead.
 // Raft decides who does, so bad advice costs only time.
 type Advisor interface {
@@ -101,7 +104,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 // A random extra wait covers the case where it does not.
 func (g *group) awaitBallot(now tick) {
 	g.lost = 0
-	g.campaignAt = now + ballotTime<<min(g.ballots, 2) + tick(g.store.Env.Rand.IntN(1+5*min(g.ballots, 2)))
+	g.campaignAt = now + g.store.slack() + ballotTime<<min(g.ballots, 2) + tick(g.store.Env.Rand.IntN(1+5*min(g.ballots, 2)))
 	g.ballots++
 }
 
@@ -167,10 +170,11 @@ func (g *group) campaign(now tick) {
 		return
 	}
 	line := slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return n == g.lost })
-	if now < g.campaignAt+stagger*tick(slices.Index(line, s.self)) {
+	turn := stagger + s.slack()/2
+	if now < g.campaignAt+turn*tick(slices.Index(line, s.self)) {
 		return
 	}
-	g.campaignAt = now + stagger*tick(len(line)) + tick(s.Env.Rand.IntN(3))
+	g.campaignAt = now + turn*tick(len(line)) + tick(s.Env.Rand.IntN(3))
 	_ = g.raft.Campaign()
 }
 
@@ -191,7 +195,9 @@ func (g *group) tickLeader(now tick) {
 	// A quiet group beats slowly. One that waits for something beats at every
 	// tick, which resends what was lost and soon shows whether it has a quorum.
 	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.barriers.asked != nil
-	if !g.heirless() && !g.standsBack(now) && (waiting || now%beat == 0 || !g.inTouch(g.desc, now)) {
+	// Not on a slow network, though: Raft counts beats, and would give up before an answer could come.
+	hurries := (waiting || !g.inTouch(g.desc, now)) && g.store.slack() == 0
+	if !g.heirless() && !g.standsBack(now) && (hurries || now%beat == 0) {
 		if g.lead != nil {
 			g.lead.barriers.askAgain(now)
 		}

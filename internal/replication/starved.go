@@ -37,8 +37,10 @@ func (s *Store) noteCensus(c census, now tick) {
 	}
 }
 
-// wouldLeadBadly reports whether this node is starved or slow.
-func (s *Store) wouldLeadBadly() bool { return s.starved.Load() || s.now() < tick(s.slowUntil.Load()) }
+// wouldLeadBadly reports whether this node is starved, slow, or far from most others.
+func (s *Store) wouldLeadBadly() bool {
+	return s.starved.Load() || s.now() < tick(s.slowUntil.Load()) || s.slack() > 0
+}
 
 // lenient is a wait, made longer if there is reason.
 func lenient(wait tick, reason bool) tick {

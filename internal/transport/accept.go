@@ -42,7 +42,7 @@ func (t *Transport) accept() {
 func (t *Transport) serve(c *conn) {
 	defer c.Close()
 	t.lobby.Enter(c)
-	c.SetDeadline(time.Now().Add(admitTimeout))
+	c.SetDeadline(time.Now().Add(admitTimeout + t.Slack()))
 	h, err := t.admit(c)
 	c.SetDeadline(time.Time{})
 	t.lobby.Leave(c)

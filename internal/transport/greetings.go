@@ -29,11 +29,11 @@ type greetings struct {
 }
 
 // attend runs a handshake, and aborts its connection if ctx or its time ends first.
-func (g *greetings) attend(ctx context.Context, c *conn, handshake func() error) error {
+func (g *greetings) attend(ctx context.Context, c *conn, slack time.Duration, handshake func() error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	began := time.Now()
-	late := time.AfterFunc(greetTimeout, func() {
+	late := time.AfterFunc(greetTimeout+slack, func() {
 		wake.After(ctx, g.patience()-greetTimeout)
 		cancel(errNoGreeting)
 	})

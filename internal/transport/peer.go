@@ -52,7 +52,7 @@ func (t *Transport) greeted(id ident.Node) {
 func (t *Transport) connect(ctx context.Context, p *peer, purpose purpose, k Kind) (*conn, error) {
 	c, err := t.dial(ctx, p.id)
 	if err == nil {
-		err = t.greetings.attend(ctx, c, func() (err error) {
+		err = t.greetings.attend(ctx, c, t.Slack(), func() (err error) {
 			c.peer, err = t.greet(c, p.id, purpose, k)
 			return err
 		})
@@ -81,7 +81,7 @@ func (t *Transport) dial(ctx context.Context, to ident.Node) (*conn, error) {
 	if !ok {
 		return nil, errNoAddress
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+t.Slack())
 	defer cancel()
 	c, err := t.cfg.Env.Net.Dial(ctx, addr)
 	if err != nil {

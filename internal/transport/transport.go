@@ -15,8 +15,8 @@
 // TCP is slow to admit that a peer is gone, and after a long cut may wait
 // minutes before it tries again. So the end that dialled keeps watch: it pings
 // a peer that owes it a sign of life, drops the connection after 1.2 s of
-// silence, and dials afresh. A connection on which nothing is owed costs no
-// timer ticks and a few kilobytes, and is closed after a while.
+// silence (more on a slow network), and dials afresh. A connection on which nothing
+// is owed costs no timer ticks and a few kilobytes, and is closed after a while.
 package transport
 
 import (
@@ -92,6 +92,8 @@ type Config struct {
 	Resolve func(ident.Node) (addr string, ok bool)
 	// Dead, unless nil, is gossip's word on a peer that has not answered its dials.
 	Dead func(ident.Node) bool
+	// RoundTrip, unless nil, is how far away most nodes are. See [Transport.Slack].
+	RoundTrip func() time.Duration
 	// Memory is for actors' answers that wait to be written, and for their large calls and answers
 	// while those are read. What does not fit is dropped, and its caller told. The default is 32 MiB.
 	//
@@ -260,6 +262,19 @@ func (t *Transport) Call(ctx context.Context, to ident.Node, k Kind, payload []b
 func (t *Transport) Refused(n ident.Node) bool {
 	p, ok := t.peers.Load(n)
 	return ok && p.(*peer).refused.Load()
+}
+
+// farAway is the round trip from which the fixed limits, here and in Raft, are too tight.
+const farAway = 300 * time.Millisecond
+
+// Slack is what must be added to any limit on a peer's answer. It is zero unless the network is slow.
+func (t *Transport) Slack() time.Duration {
+	if t.cfg.RoundTrip != nil {
+		if trip := t.cfg.RoundTrip(); trip >= farAway {
+			return 2 * trip
+		}
+	}
+	return 0
 }
 
 // signal wakes one goroutine without ever blocking the waker.

@@ -75,11 +75,11 @@ func (l *lane) check(now time.Time) bool {
 		if l.posting.Load() {
 			ping = pingPosterAfter
 		}
-		switch l.silence {
-		case ping:
+		switch {
+		case l.silence == ping:
 			l.enqueue(frame{typ: framePing})
 			l.owed = true
-		case silenceLimit:
+		case l.silence >= silenceLimit+int(l.t.Slack()/tick):
 			l.hangUp(errSilent)
 		}
 	}

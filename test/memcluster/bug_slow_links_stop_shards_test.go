@@ -1,9 +1,5 @@
-//go:build openbugs
-
-// A leader's quorum check (1.5 s), a ballot (1 s) and a dial (1 s) have fixed limits, however long a round
-// trip takes. With round trips of 1.6 s between nodes, a failed node's actors never resume, although
-// every packet arrives and a majority is up. With 0.8 to 1.2 s they take up to 75 s. Promise 5 in
-// docs/guarantees.md says 15 s, and has no such limit.
+// With round trips of 1.6 s between nodes, a failover must still end. A leader's quorum check (1.5 s),
+// a ballot (1 s) and a dial (1 s) are all shorter than that, unless they follow the round trip.
 package memcluster_test
 
 import (

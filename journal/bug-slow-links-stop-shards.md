@@ -1,0 +1,25 @@
+# On a slow network no failover ended
+
+`slow_links_stop_shards`
+
+**How it showed.** With round trips of 1.6 s between all nodes, a dead node's actors never resumed, though every packet arrived.
+
+**Cause.** A dial, a handshake, a ping, a ballot and a new leader's first check of its quorum each had a fixed limit of 1 to 1.5 s.
+Replicas also took their turns to campaign 0.2 s apart, and so split the vote.
+
+**Fix.** The lease's beats already time the links. A node takes the round trip within which it hears a majority (`internal/membership/distance.go`), so that one slow peer changes nothing for the others.
+From 300 ms on, twice that is added to those limits (`Transport.Slack`), and half as much to a turn. Its leaders then beat only twice a second, since Raft counts its limits in beats.
+And it tells its leaders that it would lead no better, so that they do not hand over for being late.
+
+**Tests.** `TestBugSlowLinksStopShards` and `TestRoundTripIsThatToAMajority`.
+
+**Cost.** None below 300 ms. Above, a dead peer is noticed later by the slack. No format changed.
+
+**What is left.** A failover is a chain of round trips, so a slow enough network still overruns the 15 s. From a loss of power until 16 actors had all answered, in simulated time:
+
+| Round trip | 0.4 s | 0.8 s | 1.2 s | 1.6 s | 2.4 s |
+| --- | --- | --- | --- | --- | --- |
+| 3 nodes | 4 s | 6 s | 9 s | 11 s | 20 s |
+| 5 nodes | 5 s | 7 s | 14 s | 16 s | 20 s |
+
+The lease lasts 4 s whatever the network, so near that round trip no node serves.
