@@ -128,13 +128,13 @@ func (g *group) tick(now tick) {
 }
 
 // doubtsLeader weighs four kinds of evidence, from the quickest to the slowest:
-// the leader's port is closed, gossip has given up on it, it is just silent, or all
-// that is heard from it is stale.
+// the leader's port is closed, gossip has given up on it or it keeps pausing, it is just
+// silent, or all that is heard from it is stale.
 func (g *group) doubtsLeader(now tick) bool {
 	p := g.peers[g.leader]
 	silence := now - p.heard
 	return silence > 0 && g.store.Transport.Refused(p.node) ||
-		silence > beat+1 && !g.store.Advisor.Willing(p.node) ||
+		silence > beat+1 && (!g.store.Advisor.Willing(p.node) || g.stutters(p)) ||
 		silence > lenient(patience, p.starved || g.store.starved.Load()) ||
 		p.reply.age(g.hard.term, now) > lenient(staleAfter, p.starved || g.store.wouldLeadBadly())
 }

@@ -77,6 +77,7 @@ type peer struct {
 	echoed   tick     // the latest of our heartbeats that it answered
 	reply    reply    // from the follower, if one of us leads the other
 	starved  bool     // as it last said
+	stutter  stutter  // while it leads
 	lateness lateness // of its acknowledgements; a late replica is not made leader
 }
 
@@ -371,6 +372,9 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		return
 	}
 	now := g.store.now()
+	if w.From == g.leader {
+		p.stutter.note(p.heard, now)
+	}
 	p.heard = now
 	g.floor = max(g.floor, w.Floor)
 	switch raftpb.MessageType(w.Type) {

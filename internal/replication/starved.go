@@ -27,6 +27,35 @@ func (s *Store) watchStarvation(score *lateness, due time.Time) {
 	s.starved.Store(*score > latePenalty)
 }
 
+// stutter is a run of long silences from a leader, with only moments between them, as from a throttled or
+// swapping machine. Such a leader is starved, but cannot be excused: no turn ends in a moment,
+// and its callers drop their connections in each silence.
+type stutter struct {
+	silences int
+	ended    tick // the last of them
+}
+
+const (
+	// longSilence is a little less than the transport bears.
+	longSilence tick = 10
+	// stutterAt silences in a row are no accident.
+	stutterAt = 3
+)
+
+// note runs at each message from the leader, whose last came at heard.
+func (s *stutter) note(heard, now tick) {
+	if now-heard >= longSilence {
+		s.silences, s.ended = s.silences+1, now
+	} else if now-s.ended > beat {
+		s.silences = 0
+	}
+}
+
+// stutters reports whether a leader does. A follower that is starved itself cannot tell.
+func (g *group) stutters(leader *peer) bool {
+	return leader.starved && leader.stutter.silences >= stutterAt && !g.store.starved.Load()
+}
+
 // census counts, at one tick, the busy shards that a node leads.
 type census struct{ prompt, late int }
 

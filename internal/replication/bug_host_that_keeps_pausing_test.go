@@ -1,0 +1,68 @@
+package replication_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/rig"
+)
+
+// pausing holds up a node's ticks, since each asks whether the node is fit.
+type pausing struct {
+	replication.Advisor
+	until *atomic.Int64
+}
+
+func (p pausing) Fit() bool {
+	time.Sleep(time.Until(time.Unix(0, p.until.Load())))
+	return true
+}
+
+// A leader runs for 30 ms between pauses. It says that it is starved, and each pause is shorter
+// than its followers then bear. But it is longer than its callers do, so they must elect another.
+func TestBugHostThatKeepsPausing(t *testing.T) {
+	for _, pause := range []time.Duration{1300 * time.Millisecond, 2500 * time.Millisecond} {
+		t.Run(fmt.Sprint(pause), func(t *testing.T) {
+			var until atomic.Int64
+			opened := 0
+			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) {
+				if opened++; opened == 1 {
+					c.Advisor = pausing{c.Advisor, &until}
+					c.MayPost = func(ident.Node) bool { return time.Now().UnixNano() >= until.Load() }
+				}
+			}}
+			inWorld(t, config, func(t *testing.T, w *world) {
+				host := w.Nodes[0]
+				w.Prefer(host, rig.Shard)
+				defer w.keepProposing()()
+				for range 10 { // so that it is starved from the start
+					until.Store(time.Now().Add(200 * time.Millisecond).UnixNano())
+					time.Sleep(230 * time.Millisecond)
+				}
+				stutter := func(d time.Duration) {
+					for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(30 * time.Millisecond) {
+						until.Store(time.Now().Add(pause).UnixNano())
+						time.Sleep(pause)
+					}
+				}
+
+				stutter(12 * time.Second)
+				heir := w.Nodes[1].Lead(rig.Shard)
+				if heir == nil {
+					heir = w.Nodes[2].Lead(rig.Shard)
+				}
+				if heir == nil {
+					t.Fatal("the followers have not replaced a leader that keeps pausing")
+				}
+				if stutter(30 * time.Second); heir.Over() {
+					t.Error("the shard moved again")
+				}
+				w.Leader(rig.Shard, host)
+			})
+		})
+	}
+}
