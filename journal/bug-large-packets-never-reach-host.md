@@ -1,12 +1,21 @@
-# Large messages do not reach a host to which large packets are lost
+# Large messages did not reach a host to which large packets were lost
 
-`large_packets_never_reach_host` is open. It is the other direction of [`large_packets_stall_shard`](bug-large-packets-stall-shard.md).
+`large_packets_never_reach_host`, the other direction of [`large_packets_stall_shard`](bug-large-packets-stall-shard.md).
 
-**How it shows.** Full-sized packets to one node are lost. A large message for one of its actors fails for as long as that lasts. Small ones are served, and nothing is lost.
+**How it showed.** Full-sized packets to one node were lost. A large message for one of its actors failed for as long as that lasted.
+With keys a handshake has large packets too, so callers that lost their connection got no other.
 
-**Cause.** The message never arrives, so the leader's log shows no trouble. Only the gateways see their connections fall silent, and a detour ends on the same link.
+**Cause.** The message never arrives, so the leader's log shows no trouble, and its heartbeats pass. A detour ends on the same link.
 
-**What it needs.** A node must find out for itself, by asking a few peers for a large answer and a small one, and be unfit if only the small ones come.
-That must not make every node unfit when the whole network has the fault. It has not been built.
+**Fix** (`internal/replication/reach.go`). Every 2 s a node connects to one of its replica peers and has 10 KiB echoed. A failure counts only if another peer passes meanwhile.
+Followers tell their leader of failures, and at the first it has all its followers try it. If no quorum is left without those that have failed three times, it steps aside.
+They go on trying, and hand the shard back when it passes. A fault of the whole network moves nothing. A starved node neither tries nor steps aside.
 
-**Test.** `TestBugLargePacketsNeverReachHost`, expected to fail.
+**Tests.** `TestBugLargePacketsNeverReachHost`, `TestHostThatCannotBeCalledGivesUpItsShardsUntilItCan` and `TestNetworkThatLosesAllLargePacketsMovesNoShard`.
+
+**Cost.** For each node, even at rest, a connection and 20 KiB every 2 s. A new kind of stream, and a field in heartbeats and their answers.
+
+**Tried.** Without standing back, the leader could never hand over if it had a large entry that it could not deliver.
+Trials on the connection for calls would hold up small messages wherever large packets are lost.
+
+**What is left.** The first failure comes by turns, so with many peers it now and then takes some seconds longer. Two nodes alone have nobody to compare with.

@@ -17,4 +17,4 @@ It then declines the shard, in its answers to heartbeats, for 30 s, doubling to 
 **Cost.** Hosting stays uneven for up to 16 minutes after the link is mended, and for 40 s after a busy host is cut off or paused twice in a minute. While the fault lasts, each new trial stops the shard for some seconds.
 An existing field is now set in one more kind of message.
 
-**What is left.** [Packets that are lost on their way to the host](bug-large-packets-never-reach-host.md).
+Packets that are lost on their way to the host have [a fix of their own](bug-large-packets-never-reach-host.md).

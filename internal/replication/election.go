@@ -87,7 +87,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 		g.endLead()
 	}
 	for _, p := range g.peers {
-		p.feed = feed{window: firstWindow, check: true}
+		p.feed, p.failedTrials = feed{window: firstWindow, check: true}, 0
 	}
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
@@ -216,8 +216,11 @@ func (g *group) tickLeader(now tick) {
 		g.remindHeir()
 	case !g.fit():
 		g.resign(g.candidates())
+	case g.outOfReach(now):
+		complainers := g.complainers(now) // they will not hand the shard back
+		g.stepAside(now, slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return !slices.Contains(complainers, n) }))
 	case g.limps(now):
-		g.stepAside(now)
+		g.stepAside(now, g.candidates())
 	case now%beat == 0:
 		g.yieldToPreferred(now)
 	}
@@ -261,7 +264,7 @@ func (g *group) yieldToPreferred(now tick) {
 		return
 	}
 	heir, _ := g.desc.on(line[0])
-	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].starved {
+	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].starved || g.store.reach.lacks(heir.Node) {
 		g.heirReady = 0
 	}
 	if g.heirReady >= 2 {

@@ -79,6 +79,8 @@ type peer struct {
 	starved  bool     // as it last said
 	stutter  stutter  // while it leads
 	lateness lateness // of its acknowledgements; a late replica is not made leader
+
+	failedTrials uint32 // of this replica, its leader, as it last said; see reach.go
 }
 
 // storage is a group as Raft reads it.
@@ -339,12 +341,12 @@ func (g *group) send(m *raftpb.Message) {
 		w.Window = uint32(g.window())
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
-		w.Starved = g.store.starved.Load()
+		w.Starved, w.FailedTrials = g.store.starved.Load(), g.mostFailedTrials()
 		w.FarBehind, w.Unhurried = g.farBehind(m, p), g.unhurried(m, p)
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
-		w.Limping = g.store.now() < g.gait.decline.until
+		w.Limping, w.FailedTrials = g.store.now() < g.gait.decline.until, g.store.reach.failed(p.node)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()
 	case raftpb.MsgTimeoutNow:
@@ -388,9 +390,12 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		p.beat, p.reply = tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
 		g.reassure(w)
 		g.mayKeepBack, p.starved = w.Unhurried, w.Starved
+		if w.FailedTrials > 0 {
+			g.store.reach.suspect(from)
+		}
 	case raftpb.MsgHeartbeatResp:
 		p.applied, p.echoed, p.reply = w.Applied, tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
-		p.feed.window, p.feed.check, p.starved = int(w.Window), true, w.Starved
+		p.feed.window, p.feed.check, p.starved, p.failedTrials = int(w.Window), true, w.Starved, w.FailedTrials
 		if g.lead != nil && len(w.Context) > 0 {
 			g.lead.barriers.heard(w.From)
 		}

@@ -213,13 +213,12 @@ func (g *group) standBack(now tick) {
 
 func (g *group) standsBack(now tick) bool { return now < g.gait.backUntil }
 
-// stepAside hands over to any other replica. The next in line might have the
+// stepAside hands over to any of the others. The next in line might have the
 // same trouble, and hand the shard straight back.
-func (g *group) stepAside(now tick) {
+func (g *group) stepAside(now tick, others []ident.Node) {
 	if g.gait.backUntil+standBackFor <= now { // not twice running: the others may be unable after all
 		g.standBack(now)
 	}
-	others := g.candidates()
 	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	g.resign(others)
 }

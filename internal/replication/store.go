@@ -53,6 +53,8 @@ type Config struct {
 	// CheckEvery is how often the node has some rows of a shard that it leads
 	// compared among the replicas. The default is 10 s, and see [restingPace].
 	CheckEvery time.Duration
+	// TrialEvery is how often the node tries whether it can call a peer. The default is 2 s, and see reach.go.
+	TrialEvery time.Duration
 }
 
 // Store is all of a node's replicas.
@@ -64,6 +66,7 @@ type Store struct {
 	pacer   pacer
 	lazy    lazyAppliers
 	bars    bars
+	reach   reach
 	metrics metrics
 
 	ctx    context.Context
@@ -98,6 +101,7 @@ func New(c Config) *Store {
 	c.CacheBytes = cmp.Or(c.CacheBytes, 32<<20)
 	c.Memory = cmp.Or(c.Memory, 64<<20)
 	c.CheckEvery = cmp.Or(c.CheckEvery, 10*time.Second)
+	c.TrialEvery = cmp.Or(c.TrialEvery, 2*time.Second)
 	s := &Store{
 		Config:     c,
 		self:       c.Disk.Node(),
@@ -108,6 +112,7 @@ func New(c Config) *Store {
 		checking:   make(slots, 2),
 		rebuilding: make(slots, 1),
 		groups:     map[ident.Shard]*group{},
+		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		bars:       bars{marks: map[ident.Node]uint64{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -123,6 +128,7 @@ func New(c Config) *Store {
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleCall(transport.KindFetch, s.serveFetch)
 	c.Transport.HandleStream(transport.KindSnapshot, s.receiveSnapshot)
+	c.Transport.HandleStream(transport.KindEcho, echo)
 	return s
 }
 
@@ -142,6 +148,7 @@ func (s *Store) Start() error {
 		s.started.Store(true)
 		s.tasks.Go(s.tickLoop)
 		s.tasks.Go(s.checkLoop)
+		s.tasks.Go(s.reachLoop)
 		return nil
 	})
 }

@@ -50,6 +50,7 @@ const (
 	KindDetour
 	KindQuarantine
 	KindFetch
+	KindEcho
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The

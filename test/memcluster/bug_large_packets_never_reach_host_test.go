@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -19,7 +17,7 @@ import (
 )
 
 // Full-sized packets are lost on their way to a host. It never sees the large messages, so it has
-// no sign of trouble and keeps its shard, although the two other replicas could take them.
+// no sign of trouble of its own. The two other replicas could take them, and must get the shard.
 func TestBugLargePacketsNeverReachHost(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		broken := map[string]*atomic.Bool{}

@@ -828,6 +828,9 @@ type Message struct {
 	// On a heartbeat or its answer: the sender is being kept waiting for a processor.
 	// On an answer also: the shards that it leads are late.
 	Starved bool `protobuf:"varint,25,opt,name=starved,proto3" json:"starved,omitempty"`
+	// On an answer to a heartbeat: how often in a row the sender has failed to call its leader.
+	// On a heartbeat: the most that a follower has lately said.
+	FailedTrials uint32 `protobuf:"varint,26,opt,name=failed_trials,json=failedTrials,proto3" json:"failed_trials,omitempty"`
 	// On a pre-vote or its answer: the sender's latest committed change of membership.
 	Decided *Decided `protobuf:"bytes,32,opt,name=decided,proto3" json:"decided,omitempty"`
 	// The highest sync number that the sender has seen from the receiver.
@@ -1044,6 +1047,13 @@ func (x *Message) GetStarved() bool {
 		return x.Starved
 	}
 	return false
+}
+
+func (x *Message) GetFailedTrials() uint32 {
+	if x != nil {
+		return x.FailedTrials
+	}
+	return 0
 }
 
 func (x *Message) GetDecided() *Decided {
@@ -1668,7 +1678,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xf9\x06\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\x9e\a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1697,7 +1707,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\tunhurried\x18\x16 \x01(\bR\tunhurried\x12\x16\n" +
 	"\x06window\x18\x17 \x01(\rR\x06window\x12:\n" +
 	"\bwithheld\x18\x18 \x01(\v2\x1e.keelhaul.replication.WithheldR\bwithheld\x12\x18\n" +
-	"\astarved\x18\x19 \x01(\bR\astarved\x127\n" +
+	"\astarved\x18\x19 \x01(\bR\astarved\x12#\n" +
+	"\rfailed_trials\x18\x1a \x01(\rR\ffailedTrials\x127\n" +
 	"\adecided\x18  \x01(\v2\x1d.keelhaul.replication.DecidedR\adecided\x12\x12\n" +
 	"\x04seen\x18( \x01(\x04R\x04seen\x12\x18\n" +
 	"\arefused\x18) \x01(\bR\arefused\x12\x16\n" +

@@ -757,6 +757,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.FailedTrials != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FailedTrials))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Starved {
 		i--
 		if m.Starved {
@@ -1772,6 +1779,9 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.Starved {
 		n += 3
+	}
+	if m.FailedTrials != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FailedTrials))
 	}
 	if m.Decided != nil {
 		l = m.Decided.SizeVT()
@@ -4035,6 +4045,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Starved = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedTrials", wireType)
+			}
+			m.FailedTrials = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedTrials |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 32:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Decided", wireType)
@@ -7275,6 +7304,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Starved = bool(v != 0)
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedTrials", wireType)
+			}
+			m.FailedTrials = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FailedTrials |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 32:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Decided", wireType)

@@ -1,0 +1,185 @@
+package replication
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+// Heartbeats are small, and travel on old connections. They go on arriving from a leader to which large
+// packets are lost, or no new connection can be made, and that leader never learns what it has missed.
+// So each node tries its peers in turn as a caller would: it connects, and has some large packets echoed.
+//
+// A failure counts only if another peer passed at the same time, so a fault of this node, or of the whole
+// network, moves no shard. A follower tells its leader of each failure to call it. The leader then has all
+// its followers try it, and hands over if no quorum is left without those that keep failing.
+
+const (
+	// trialBytes fill a jumbo frame.
+	trialBytes = 10 << 10
+	// trialTimeout leaves time to repeat a few lost packets.
+	trialTimeout = 1500 * time.Millisecond
+	// failedTrials in a row put a peer out of reach.
+	failedTrials = 3
+)
+
+// reach is what a node has found out about its peers.
+type reach struct {
+	asked chan struct{}
+
+	mu       sync.Mutex
+	failures map[ident.Node]uint32 // of the suspects, which are tried in every round
+}
+
+func (r *reach) failed(n ident.Node) uint32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.failures[n]
+}
+
+func (r *reach) lacks(n ident.Node) bool { return r.failed(n) >= failedTrials }
+
+// suspect has a peer tried at once.
+func (r *reach) suspect(n ident.Node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if _, known := r.failures[n]; !known {
+		r.failures[n] = 0
+		wake.Up(r.asked)
+	}
+}
+
+// choose returns the suspects, and one other of the peers to compare them with.
+func (r *reach) choose(peers []ident.Node, round int) []ident.Node {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(r.failures, func(n ident.Node, _ uint32) bool { return !slices.Contains(peers, n) })
+	chosen := slices.Sorted(maps.Keys(r.failures))
+	if others := slices.DeleteFunc(peers, func(n ident.Node) bool { return slices.Contains(chosen, n) }); len(others) > 0 {
+		chosen = append(chosen, others[round%len(others)])
+	}
+	return chosen
+}
+
+// note takes the results of a round, and reports whether a verdict is pending.
+func (r *reach) note(tried []ident.Node, passed []bool) (pending bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, n := range tried {
+		_, suspected := r.failures[n]
+		switch {
+		case passed[i]:
+			delete(r.failures, n)
+		case r.failures[n] >= failedTrials:
+		case slices.Contains(passed, true), len(tried) == 1 && !suspected:
+			r.failures[n]++
+			pending = pending || r.failures[n] < failedTrials
+		default:
+			delete(r.failures, n)
+		}
+	}
+	return pending
+}
+
+func (s *Store) reachLoop() {
+	pause := s.TrialEvery
+	for round := 0; ; round++ {
+		select {
+		case <-time.After(pause):
+		case <-s.reach.asked:
+		case <-s.ctx.Done():
+			return
+		}
+		pause = s.TrialEvery
+		peers := s.willingPeers()
+		alone := len(peers) < 2
+		next, _ := slices.BinarySearch(peers, s.self) // so that they do not all try the same at once
+		if tried := s.reach.choose(peers, next+round); !alone && !s.starved.Load() {
+			passed := make([]bool, len(tried))
+			var trials sync.WaitGroup
+			for i, n := range tried {
+				trials.Go(func() { passed[i] = s.try(n) })
+			}
+			trials.Wait()
+			if s.reach.note(tried, passed) {
+				pause = tickEvery
+			}
+		}
+	}
+}
+
+// willingPeers lists the other voters of this node's shards that would lead.
+func (s *Store) willingPeers() []ident.Node {
+	var nodes []ident.Node
+	for _, g := range s.all() {
+		g.mu.Lock()
+		nodes = append(nodes, g.desc.Voters()...)
+		g.mu.Unlock()
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(n ident.Node) bool { return n == s.self || !s.Advisor.Willing(n) })
+}
+
+// try uses a connection of its own, since a lost packet holds up all that follows it.
+func (s *Store) try(n ident.Node) (passed bool) {
+	ctx, cancel := context.WithTimeout(s.ctx, trialTimeout+3*s.Transport.Slack())
+	defer cancel()
+	conn, err := s.Transport.Stream(ctx, n, transport.KindEcho)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	data := make([]byte, trialBytes)
+	if _, err = conn.Write(data); err == nil {
+		_, err = io.ReadFull(conn, data)
+	}
+	return err == nil
+}
+
+func echo(_ ident.Node, conn net.Conn) {
+	_ = conn.SetDeadline(time.Now().Add(streamTimeout))
+	data := make([]byte, trialBytes)
+	if _, err := io.ReadFull(conn, data); err == nil {
+		_, _ = conn.Write(data) // if this fails, so does the trial
+	}
+}
+
+// complainers lists the followers that answer this leader, but cannot call it.
+func (g *group) complainers(now tick) (nodes []ident.Node) {
+	for _, r := range g.desc.Replicas {
+		if r.ID != g.id && !r.Learner && g.complains(r.ID, now) {
+			nodes = append(nodes, r.Node)
+		}
+	}
+	return nodes
+}
+
+func (g *group) complains(id uint64, now tick) bool {
+	return g.peers[id].failedTrials >= failedTrials && g.responsive(id, now)
+}
+
+// mostFailedTrials is what a leader passes on to all its followers.
+func (g *group) mostFailedTrials() (most uint32) {
+	for _, r := range g.desc.Replicas {
+		if r.ID != g.id && g.responsive(r.ID, g.store.now()) {
+			most = max(most, g.peers[r.ID].failedTrials)
+		}
+	}
+	return most
+}
+
+// outOfReach reports whether this leader has no quorum without them. If it is starved, that is excuse enough.
+func (g *group) outOfReach(now tick) bool {
+	return len(g.complainers(now)) > 0 && !g.store.starved.Load() && !g.desc.hasQuorum(func(id uint64) bool {
+		return id == g.id || g.responsive(id, now) && !g.complains(id, now)
+	})
+}
