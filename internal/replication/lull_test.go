@@ -12,7 +12,7 @@ import (
 
 // inLull runs a test on a quiet shard, whose nodes' beats are out of step.
 func inLull(t *testing.T, test func(t *testing.T, w *world, lead *replication.Lead)) {
-	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.CheckEvery = time.Hour }}
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.CheckEvery, c.TrialEvery = time.Hour, time.Hour }}
 	inWorld(t, config, func(t *testing.T, w *world) {
 		for _, n := range w.Nodes {
 			n.Crash()
