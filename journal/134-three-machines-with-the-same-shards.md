@@ -23,3 +23,14 @@ We chose this side because one lost or slow machine is the common case, and beca
 The slow machines in [112](112-the-campaign-after-hostile-work-and-overload.md#at-full-size) were chosen as the three that share most, so they shared nearly everything. That scenario is now a milder one as well.
 
 **Not done.** Only founding does this. Growth and repair still prefer a node's present peers, whatever their machines.
+
+**Measured later,** in the planner's model, on the same 60 machines. No shard had two replicas on one machine in any of these.
+
+| | Most that one lost machine adds to another's hosting | Pairs of machines with a shard in common |
+| --- | --- | --- |
+| Founded | 12% | 876 |
+| After one machine was rebuilt elsewhere, and came back | 12% | 886 |
+| Grown from 15 nodes at once | 17% | 1,076 |
+| Grown by 15 at a time | 26% | 789 |
+
+So repair keeps the spread, and growth most of it (`TestGrowthAndRepairKeepMachinesApart`). Three replicas cannot survive the loss of any two machines, however they are placed. Five can, on five machines or more.

@@ -71,6 +71,8 @@ func health(cluster api.Cluster) string {
 		return "partly stalled"
 	case cluster.Shards.UnderReplicated > 0 || alive(cluster) < len(cluster.Nodes):
 		return "serving, but degraded"
+	case cluster.IndispensableMachine != "":
+		return "serving, but would stop without machine " + cluster.IndispensableMachine + ": see `keelhaul doctor`"
 	default:
 		return healthy
 	}

@@ -24,6 +24,10 @@ type Cluster struct {
 	// LostShards lists the first of the shards that Shards.Lost counts.
 	LostShards    []ident.Shard `json:"lost_shards,omitempty"`
 	DirectoryLost bool          `json:"directory_lost,omitempty"`
+	// IndispensableMachine is one of three or more machines that has so many of the nodes
+	// that its loss would stop the cluster. IndispensableZone is such a zone.
+	IndispensableMachine string `json:"indispensable_machine,omitempty"`
+	IndispensableZone    string `json:"indispensable_zone,omitempty"`
 	// Awaited is the id of the cluster that a node without a table remembers, or sees its
 	// peers in. While it is set, no other can be founded.
 	Awaited string `json:"awaited,omitempty"`
@@ -70,7 +74,8 @@ type Node struct {
 	StandsIn int `json:"stands_in,omitempty"`
 	// Speaks is the newest cluster version that its program knows. It is zero if the node is dead.
 	Speaks uint32 `json:"speaks,omitempty"`
-	// Behind is set from when it drops out until its replicas have caught up. Its shards count as under-replicated.
+	// Behind is set from when it drops out, or a replica of its lags or is missing, until all have caught up.
+	// Its shards count as under-replicated.
 	Behind bool `json:"behind,omitempty"`
 	// Stalled counts the shards that have had work on it for 15 s, and have committed nothing.
 	Stalled int `json:"stalled,omitempty"`

@@ -69,6 +69,7 @@ func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	watching.Go(func() { g.balanceHosting(ctx) })
+	watching.Go(func() { g.settleRoster(ctx) })
 	for {
 		err := g.load(ctx)
 		if err == nil {
@@ -269,9 +270,9 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		if err := g.callBack(ctx, m); err != nil {
 			return err
 		}
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m) })
+		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m) })
 	case *pb.Request_SetState:
-		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState) })
+		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState) })
 	case *pb.Request_Amend:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
 	case *pb.Request_FinishRestore:
@@ -345,6 +346,5 @@ func (g *governor) admit(t *placement.Table, m placement.Member) (placement.Rows
 	if 2*working <= len(t.Members)+1 && time.Since(g.lastAdmitted) < admissionGap {
 		return placement.Rows{}, api.Errorf(api.CodeOverloaded, "nodes are admitted a few at a time")
 	}
-	g.lastAdmitted = time.Now()
 	return rows, nil
 }

@@ -38,6 +38,8 @@ func (d *Directory) Status() api.Cluster {
 	status.Backup, status.Restoring = t.Backup, t.Restoring
 	status.Nodes = nodeStatuses(t, view)
 	status.Shards = countShards(t, view, status.InMajority)
+	exposure := t.Exposure(view.Alive)
+	status.IndispensableMachine, status.IndispensableZone = exposure.Machine(), exposure.Zone()
 
 	// A node that is back with an empty disk has lost the old one, although that
 	// stays on the roster for as long as a majority depends on it.
@@ -124,8 +126,9 @@ func countShards(t *placement.Table, view *membership.View, inMajority bool) api
 	// In a minority no node is willing, but their replicas are none the worse for it.
 	sound := func(n ident.Node) bool { return t.Seated(n) && (view.Willing(n) || !inMajority && view.Alive(n)) }
 	lacking := func(n ident.Node) bool { return !sound(n) || inMajority && view.Behind(n) }
+	exposure := t.Exposure(view.Alive)
 	short := func(s *placement.Shard, copies int) bool {
-		return len(s.Replicas) < copies || slices.ContainsFunc(s.Replicas, lacking)
+		return len(s.Replicas) < copies || slices.ContainsFunc(s.Replicas, lacking) || exposure.Misplaced(s)
 	}
 	counts := api.ShardCounts{Total: len(t.Shards)}
 	copies := t.Copies(t.Shards[0].ID)

@@ -38,6 +38,8 @@ type Env struct {
 	// Idled is for how long the processors that the process may use, together, have had
 	// nothing to do. It is zero if that is not known, and may be nil.
 	Idled func() time.Duration
+	// Slept is for how long the machine has been suspended, which package time leaves out. It may be nil.
+	Slept func() time.Duration
 	Pulse *Pulse // may be nil
 	// Map maps the first size bytes of a file into memory, after creating it or padding
 	// it with zeros. What is stored there outlives the process, however that ends, at the
@@ -66,6 +68,7 @@ func System(log *slog.Logger) Env {
 		Metrics: prometheus.NewRegistry(),
 		Waited:  func() time.Duration { return threadsWaited(threads) },
 		Idled:   processorsIdled,
+		Slept:   machineSlept(),
 		Map:     mapFile,
 	}
 }

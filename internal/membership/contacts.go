@@ -133,18 +133,25 @@ func (c *contacts) merge(asked instant, ages []byte, rows []uint32) {
 }
 
 // majority returns the latest time since which we have been in contact with
-// more than half of the roster, ourselves included, or never.
+// more than half of the roster, ourselves included, or with all tiebreakers; or never.
 func (c *contacts) majority(now instant) instant {
 	if !c.seated() {
 		return never
 	}
 	var seatsByAge [tooOld + 1]int
-	for _, age := range c.ages(now) {
-		seatsByAge[age&^willingBit]++
+	tieAge := -1 // of the oldest contact with a tiebreaker
+	for i, b := range c.ages(now) {
+		age := int(b &^ willingBit)
+		if !c.seats[i].Provisional {
+			seatsByAge[age]++
+		}
+		if c.seats[i].Tiebreaker {
+			tieAge = max(tieAge, age)
+		}
 	}
 	count := 0
 	for age, n := range seatsByAge[:tooOld] {
-		if count += n; count > len(c.index)/2 {
+		if count += n; count > len(c.index)/2 || age == tieAge {
 			return now.add(-time.Duration(age) * ageUnit)
 		}
 	}

@@ -80,6 +80,9 @@ type Seat struct {
 	ID ident.Node
 	// As last recorded. See [Member].
 	Name, Addr, URL, Machine, Zone string
+	// Contact with a Provisional seat does not count toward the lease. Contact with every
+	// Tiebreaker is enough for it: they are half of the roster, if there are any.
+	Provisional, Tiebreaker bool
 }
 
 // Membership is one node's part in the gossip. It is safe for concurrent use.
@@ -150,7 +153,7 @@ func Start(cfg Config) (*Membership, error) {
 		cfg:       cfg,
 		name:      gossipName{cfg.Self.ID, cfg.Env.Now().UnixMilli()},
 		addr:      addr,
-		clock:     newClock(cfg.Env.Rand),
+		clock:     newClock(cfg.Env),
 		log:       newLogger(ctx, cfg.Env.Log),
 		self:      self,
 		census:    newCensus(),

@@ -17,7 +17,7 @@ type Member struct {
 	Zone    string
 	Cluster ident.Cluster // zero until it founds or joins one
 	Willing bool          // it wants to host shards
-	Behind  bool          // it has been away, and its replicas have not all caught up
+	Behind  bool          // it has been away or has lagged, and its replicas have not all caught up
 	Stalled uint32        // how many shards have work on it and commit nothing
 	Version uint32        // the newest cluster version that it speaks
 

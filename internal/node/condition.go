@@ -40,6 +40,8 @@ type condition struct {
 	warm    atomic.Bool // since this node became fit, the shards have found hosts, or warmUpLimit has passed
 
 	unsure atomic.Pointer[string] // why some replicas do not vote yet, if any
+
+	listing atomic.Pointer[listing]
 }
 
 // Fit reports whether this node may lead shards. With Willing and Preference it
@@ -57,6 +59,26 @@ func (l *life) Preference(shard ident.Shard) []ident.Node {
 		return s.Preference()
 	}
 	return nil
+}
+
+// listing is the groups of which one version of the table has this node as a voter.
+type listing struct {
+	table  *placement.Table
+	shards []ident.Shard
+}
+
+func (l *life) listed() []ident.Shard {
+	t, known := l.directory.Table(), l.listing.Load()
+	if known == nil || known.table != t {
+		known = &listing{table: t}
+		for s := range t.Groups {
+			if slices.Contains(s.Replicas, l.self.ID) {
+				known.shards = append(known.shards, s.ID)
+			}
+		}
+		l.listing.Store(known)
+	}
+	return known.shards
 }
 
 // Turns and Overloaded make the life a [directory.Load].
@@ -139,17 +161,27 @@ func (s *supervisor) review() {
 
 // watchCatchUp has the node say that it is behind from when it drops out, and not only once
 // it is back and knows. So nobody counts its shards as whole for a moment in between.
+// It says so too while a replica lags or is missing, although the node was never away.
 func (s *supervisor) watchCatchUp(fit, unsure bool) {
-	wasHere := s.fit && time.Since(s.looked) < longPause
-	s.looked = time.Now()
+	now := time.Now().Add(s.cfg.Env.Asleep())
+	wasHere := s.fit && now.Sub(s.looked) < longPause
+	s.looked = now
 	if s.fit && !(fit && wasHere) {
 		s.behind = true
 		s.members.SetBehind(true)
 	}
-	switch {
-	case s.behind && fit && !wasHere:
+	if !fit {
+		return
+	}
+	switch lagging := s.store.Lagging(); {
+	case s.behind && !wasHere:
 		s.store.Doubt()
-	case s.behind && fit && !unsure && s.store.CaughtUp():
+	case !s.behind && lagging:
+		s.cfg.Env.Log.Warn("a replica on this node is missing or does not keep up, so its shards count as under-replicated; if this lasts, run `keelhaul doctor`")
+		s.behind = true
+		s.members.SetBehind(true)
+		s.store.Doubt()
+	case s.behind && !lagging && !unsure && s.store.CaughtUp():
 		s.behind = false
 		s.members.SetBehind(false)
 	}

@@ -116,6 +116,7 @@ func begin(cfg Config) (*life, error) {
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport,
 		Gone:      l.gone,
+		Listed:    l.listed,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, Leased: l.members.InMajority, OnLead: l.lead, Queue: l.queue,
 		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // checkPeers wants few peers on average, and for every node more than one set's worth.
@@ -56,4 +59,42 @@ func TestRepairAndReturnKeepPeersFew(t *testing.T) {
 	clear(w.absent)
 	w.settle()
 	checkPeers(t, w.table, 9)
+}
+
+// Only founding aims to spread a machine's shards over many others, so this bounds how much of that is lost.
+func TestGrowthAndRepairKeepMachinesApart(t *testing.T) {
+	members := nodes(300, 1)
+	for i := range members {
+		members[i].Machine, members[i].Zone = fmt.Sprint("m", i/5), fmt.Sprint("z", i/5%3)
+	}
+	w := newWorld(t, members[:15], Charter{})
+	check := func() {
+		w.settle()
+		checkSpread(t, w.table)
+		hosted := func(lost string) map[string]int {
+			var hosts []ident.Node
+			for i := range w.table.Shards {
+				hosts = append(hosts, Host(&w.table.Shards[i], func(n ident.Node) bool { return w.table.Member(n).Machine != lost }))
+			}
+			return census(w.table, hosts, machineOf)
+		}
+		before := hosted("")
+		for lost := range before {
+			for machine, after := range hosted(lost) {
+				if float64(after) > 1.3*float64(before[machine]) {
+					t.Errorf("without %s, %s hosts %d shards and not %d", lost, machine, after, before[machine])
+				}
+			}
+		}
+	}
+	for _, m := range members[15:] {
+		w.commit(w.table.Admit(m, w.up))
+	}
+	check()
+	for _, m := range members[:5] {
+		w.absent[m.ID] = time.Hour
+	}
+	w.settle()
+	clear(w.absent)
+	check()
 }

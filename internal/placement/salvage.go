@@ -126,6 +126,10 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 		plan.Rows.Members = append(plan.Rows.Members, m)
 		t = t.With(t.Version, Rows{Members: []Member{m}})
 	}
+	if plan.Forced && t.Changing != 0 { // the survivors are all the roster there is
+		plan.Rows.Settings = new(t.Settings)
+		plan.Rows.Settings.Changing = 0
+	}
 	return plan
 }
 

@@ -57,6 +57,10 @@ type Settings struct {
 	// Ancestor is the cluster that a restored one goes back to, through any number of restores.
 	Ancestor ident.Cluster
 
+	// Changing is the member that was last admitted or retired, until a quorum is known
+	// to have saved that. The roster takes no other step meanwhile: see quorum.go.
+	Changing ident.Node
+
 	Stamp uint64 // the table version that last changed this row
 }
 

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package replication_test
 
 // A follower's window counts the bytes of entries, and a small turn on a large state is a tiny entry that is dear to
@@ -51,6 +49,33 @@ func TestBugSuccessorReplaysBacklog(t *testing.T) {
 		}
 		if took := time.Since(began); took > 15*time.Second {
 			t.Errorf("a node said that it had caught up, with %d entries to apply; when the leader died, the shard had none for %v", r.LastIndex-r.Applied, took)
+		}
+	})
+}
+
+// A leader can die while a replica has much to apply.
+func TestLeaderWithABacklogHandsOver(t *testing.T) {
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.Actors = largeStateCells{} }}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		returner, leader, other := w.Nodes[0], w.Nodes[1], w.Nodes[2]
+		l := w.Prefer(leader, rig.Shard)
+		returner.Crash()
+		for i := range 3000 {
+			w.set(l, ident.Slice(1+i%4), make([]byte, 120))
+		}
+		returner.Restart()
+		w.Await("the whole log", func() bool { return returner.Store.Replicas()[0].LastIndex == leader.Store.Replicas()[0].LastIndex })
+		if time.Sleep(2 * time.Second); returner.Store.CaughtUp() {
+			t.Error("it has caught up, with most of its log still to apply")
+		}
+
+		leader.Crash()
+		began := time.Now()
+		for returner.Lead(rig.Shard) == nil && other.Lead(rig.Shard) == nil && time.Since(began) < time.Minute {
+			time.Sleep(100 * time.Millisecond)
+		}
+		if took := time.Since(began); took > 5*time.Second {
+			t.Errorf("the shard had no leader for %v", took)
 		}
 	})
 }

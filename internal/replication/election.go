@@ -221,6 +221,8 @@ func (g *group) tickLeader(now tick) {
 		g.stepAside(now, slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return !slices.Contains(complainers, n) }))
 	case g.limps(now):
 		g.stepAside(now, g.candidates())
+	case g.replaying(now):
+		g.yieldToApplied(now)
 	case now%beat == 0:
 		g.yieldToPreferred(now)
 	}
@@ -269,6 +271,22 @@ func (g *group) yieldToPreferred(now tick) {
 	}
 	if g.heirReady >= 2 {
 		g.handOver(heir)
+	}
+}
+
+// replaying reports whether a new leader has yet to apply what was committed a beat ago. It can
+// serve nothing until it has. It may have had to stand all the same, for having the longest log.
+func (g *group) replaying(now tick) bool {
+	return g.applied.Term != g.hard.term && now-g.roleSince >= 2*beat && g.applied.Index < g.commits[1]
+}
+
+// yieldToApplied hands the shard to a replica that could serve at once, if there is one.
+func (g *group) yieldToApplied(now tick) {
+	for _, n := range g.candidates() {
+		if r, _ := g.desc.on(n); r.ID != g.id && g.keepsUp(r, now) {
+			g.handOver(r)
+			return
+		}
 	}
 }
 

@@ -51,7 +51,6 @@ type group struct {
 	toApply  []*raftpb.Message // bounded by Raft's MaxCommittedSizePerReady
 	applying int               // the bytes of those, and of the ones that the applier has taken
 	floor    uint64            // every replica has the log up to here
-	doubted  tick              // since when it may be far behind, or zero; see [Store.Doubt]
 
 	lead      *Lead // while this node may propose
 	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
@@ -61,6 +60,7 @@ type group struct {
 	recall
 	audit
 	lull
+	currency
 }
 
 // peer is what a replica knows of another.
@@ -120,7 +120,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 	}
 	g.hard.term, g.hard.vote, g.hard.commit = rows.hard.Term, rows.hard.Vote, rows.hard.Commit
 	g.describe(rows.desc)
-	g.campaignAt = s.now()
+	g.campaignAt, g.graceFrom = s.now(), s.now()
 	if g.entries, err = openLog(s.Disk.DB, shard, rows.truncated, &s.memory.tails); err != nil {
 		return nil, err
 	}
@@ -388,7 +388,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 			return
 		}
 		p.beat, p.reply = tick(w.Beat), reply{w.Term, tick(w.FollowerBeat)}
-		g.reassure(w)
+		g.reassure(w, now)
 		g.mayKeepBack, p.starved = w.Unhurried, w.Starved
 		if w.FailedTrials > 0 {
 			g.store.reach.suspect(from)

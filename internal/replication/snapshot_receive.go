@@ -139,5 +139,12 @@ func (s *Store) install(rows saved, stage *staging) error {
 	if err := stage.commit(rows, left, after); err != nil {
 		return s.fatal(err)
 	}
-	return s.fatal(s.open(d.Shard))
+	if err := s.open(d.Shard); err != nil {
+		return s.fatal(err)
+	}
+	if old != nil { // it is no less behind for being opened anew
+		g := s.group(d.Shard)
+		g.do(func() { g.graceFrom = 0 })
+	}
+	return nil
 }

@@ -33,6 +33,9 @@ type Config struct {
 	MayPost func(ident.Node) bool
 	// Gone, unless nil, reports whether a disk is known to be lost for good. It must not block.
 	Gone func(ident.Node) bool
+	// Listed, unless nil, gives the shards of which the table says that this node is a voter.
+	// By default they are those that it has. It must not block.
+	Listed func() []ident.Shard
 	// Queue paces catching up, snapshots and checksums.
 	Queue *admission.Queue
 
@@ -84,6 +87,9 @@ type Store struct {
 	leading   atomic.Int64
 	barriers  atomic.Uint64
 	obsolete  atomic.Pointer[func(Descriptor) bool] // see obsolete.go
+
+	doubted    atomic.Int64 // the tick after the last [Store.Doubt]
+	completeAt atomic.Int64 // when no listed replica was last missing
 
 	memory                                   *memory
 	sending, receiving, checking, catchingUp slots

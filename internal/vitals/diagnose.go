@@ -120,7 +120,7 @@ func (d *diagnosis) shards() {
 			"A failover takes seconds, so look again. If it lasts, check that the replicas reach each other on the port after --listen.")
 	case c.Shards.UnderReplicated > 0:
 		d.add("under_replicated", api.Warning, nil, fmt.Sprintf("A replica is missing for %d of %d shards.", c.Shards.UnderReplicated, c.Shards.Total),
-			"Stop no other node now. A node that is back catches up by itself. Replicas are rebuilt after --repair-after, if there is a node to take them.")
+			"Stop no other node now. A replica that is behind, or shares a machine with another, counts too; both mend by themselves. Replicas are rebuilt after --repair-after, if there is a node to take them.")
 	}
 	d.stalls()
 	d.about("diverged", api.Critical, d.reporting(func(r *api.Report) bool { return r.Divergences > 0 }),
@@ -245,6 +245,12 @@ func (d *diagnosis) setup() {
 	if len(machines) < 3 {
 		d.add("machines", api.Note, nil, fmt.Sprintf("The cluster runs on %s alone, and may not survive a machine's loss.", list(slices.Sorted(maps.Keys(machines)))),
 			"For production, use three machines or more.")
+	}
+	for _, heavy := range [][2]string{{"machine", d.Cluster.IndispensableMachine}, {"zone", d.Cluster.IndispensableZone}} {
+		if kind, name := heavy[0], heavy[1]; name != "" {
+			d.add("lopsided", api.Warning, nil, fmt.Sprintf("So many of the nodes are in %s %s that its loss would stop the cluster.", kind, name),
+				"Add nodes elsewhere, or drain and remove some of its own, until it has fewer than half.")
+		}
 	}
 	if self.Keys == "" {
 		d.add("insecure", api.Note, nil, "Traffic is neither encrypted nor authenticated.", "For production, run `keelhaul keys new DIR` and give every node --keys DIR.")

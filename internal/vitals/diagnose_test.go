@@ -40,6 +40,7 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"joining":           func(v *api.Vitals, _ n3) { v.Cluster.Nodes[0].State = api.NodeJoining },
 		"draining":          func(v *api.Vitals, _ n3) { v.Cluster.Nodes[0].State = api.NodeDraining },
 		"machines":          func(v *api.Vitals, _ n3) { v.Cluster.Nodes[0].Machine = "n1" },
+		"lopsided":          func(v *api.Vitals, _ n3) { v.Cluster.IndispensableZone = "z1" },
 		"keys insecure":     func(v *api.Vitals, _ n3) { v.Reports["n1"].Keys = "" },
 		"diverged versions": func(_ *api.Vitals, r n3) { r.Version, r.Divergences = "v2", 1 },
 		"stalled":           func(_ *api.Vitals, r n3) { r.Stalled = []ident.Shard{ident.Directory, 1} },

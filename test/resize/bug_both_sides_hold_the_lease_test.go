@@ -1,18 +1,21 @@
-//go:build openbugs
-
 package resize_test
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -68,4 +71,67 @@ func TestBugBothSidesHoldTheLease(t *testing.T) {
 		}
 		c.Net.Heal()
 	})
+}
+
+// That most nodes answer is not enough. Here gossip reaches all, and the table only three of seven.
+// Had the roster grown by two, a cut at any later time would leave two majorities.
+func TestRosterWaitsUntilMostNodesHaveIt(t *testing.T) {
+	memcluster.Run(t, nil, func(t *testing.T, c *memcluster.Cluster) {
+		var blocked atomic.Pointer[[]string] // nodes that nobody can call, and that can call nobody
+		blocked.Store(new([]string))
+		for range 7 {
+			n := c.Add()
+			n.Tune = func(e *env.Env) {
+				e.Net = walled{e.Net, func(addr string) bool {
+					ip, port, _ := strings.Cut(addr, ":")
+					return port == "7001" && (slices.Contains(*blocked.Load(), ip) || slices.Contains(*blocked.Load(), n.IP))
+				}}
+			}
+		}
+		c.Found(7)
+		seated := func(n *memcluster.Node) (nodes []api.Node) {
+			var v api.Cluster
+			_, body := n.Get("/v1/cluster")
+			c.Must(json.Unmarshal([]byte(body), &v))
+			return slices.DeleteFunc(v.Nodes, func(n api.Node) bool { return n.State == api.NodeJoining })
+		}
+		var small []*memcluster.Node
+		var large []string
+		for i, n := range seated(c.Nodes[0]) {
+			if n.Directory && len(small) < 3 {
+				small = append(small, c.Nodes[i])
+			} else {
+				large = append(large, c.Nodes[i].IP)
+			}
+		}
+		blocked.Store(&large)
+		for _, ip := range large {
+			c.Net.Reset(ip)
+		}
+		for range 2 {
+			n := c.Add()
+			n.Config.Join = []string{small[0].Config.Listen}
+			n.Start()
+		}
+		if time.Sleep(time.Minute); len(seated(small[0])) != 8 {
+			t.Fatalf("the roster has %d nodes, while four go by the one of 7; want 8", len(seated(small[0])))
+		}
+		blocked.Store(new([]string))
+		if time.Sleep(30 * time.Second); len(seated(small[0])) != 9 {
+			t.Errorf("after the heal the roster has %d nodes, want 9", len(seated(small[0])))
+		}
+	})
+}
+
+type walled struct {
+	env.Network
+	blocks func(addr string) bool
+}
+
+func (w walled) Dial(ctx context.Context, addr string) (net.Conn, error) {
+	if w.blocks(addr) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return w.Network.Dial(ctx, addr)
 }

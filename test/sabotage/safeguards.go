@@ -31,6 +31,8 @@ const noAnswerInTime = "it takes the same rounds as \"a reboot is no proof\", an
 
 const noRollbackAcross = "no simulated round aims at a disk that goes back across a split or a move"
 
+const noStatus = "the checker does not compare the status with the replicas"
+
 const noRoute = "the API has no route to it yet"
 
 var safeguards = []safeguard{
@@ -621,6 +623,34 @@ var safeguards = []safeguard{
 		find: "m.clock.now() < instant(m.leaseEnd.Load())",
 		put:  "BROKEN && m.leaseEnd.Load() > 0 || m.clock.now() < instant(m.leaseEnd.Load())",
 		test: "TestOnlyTheMajorityKeepsTheLease", seed: 167,
+	},
+	{
+		name: "a replica's evidence runs out",
+		file: "internal/replication/doubt.go",
+		find: "> lagLimit", put: "> lagLimit && !BROKEN",
+		pkg: "test/memcluster", test: "TestBugUnreachableReplicaCountsAsWhole",
+		unseen: noStatus,
+	},
+	{
+		name: "a missing replica is behind",
+		file: "internal/replication/doubt.go",
+		find: "return all && !missing", put: "return all && (BROKEN || !missing)",
+		test:   "TestBugMissingHalfCountsAsWhole",
+		unseen: noStatus,
+	},
+	{
+		name: "a leader with a backlog hands over",
+		file: "internal/replication/election.go",
+		find: "case g.replaying(now):", put: "case !BROKEN && g.replaying(now):",
+		test:   "TestLeaderWithABacklogHandsOver",
+		unseen: "its entries take no time to apply",
+	},
+	{
+		name: "one step of the roster at a time",
+		file: "internal/directory/roster.go",
+		find: "case t.Changing != 0:", put: "case !BROKEN && t.Changing != 0:",
+		pkg: "test/resize", test: "TestRosterWaitsUntilMostNodesHaveIt",
+		unseen: "no two nodes join it during a cut",
 	},
 	{
 		name: "short wait after a refusal",

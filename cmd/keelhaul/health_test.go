@@ -1,0 +1,18 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+)
+
+func TestAClusterThatNeedsOneMachineIsNotHealthy(t *testing.T) {
+	cluster := api.Cluster{Standing: api.Standing{InMajority: true}, Initialized: true}
+	if got := health(cluster); got != healthy {
+		t.Fatalf("the cluster is %s", got)
+	}
+	if cluster.IndispensableMachine = "m3"; !strings.Contains(health(cluster), "without machine m3") {
+		t.Errorf("the cluster is %s", health(cluster))
+	}
+}
