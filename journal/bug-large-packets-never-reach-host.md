@@ -19,3 +19,6 @@ They go on trying, and hand the shard back when it passes. A fault of the whole 
 Trials on the connection for calls would hold up small messages wherever large packets are lost.
 
 **What is left.** The first failure comes by turns, so with many peers it now and then takes some seconds longer. Two nodes alone have nobody to compare with.
+
+**A bug that this brought.** Two replicas with a slow link between them each failed the other's trials. When the third died, they handed the shard back and forth for good, and
+committed nothing. A leader now hands over only to a follower that it has not found out of reach itself. `TestBugSnapshotEndsDoubt` shows it: its last write never ended.

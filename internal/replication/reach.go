@@ -153,10 +153,11 @@ func echo(_ ident.Node, conn net.Conn) {
 	}
 }
 
-// complainers lists the followers that answer this leader, but cannot call it.
+// complainers lists the followers that answer this leader, but cannot call it. It leaves out those that
+// it cannot call either, though it could call others: that is their link, and they would hand the shard back.
 func (g *group) complainers(now tick) (nodes []ident.Node) {
 	for _, r := range g.desc.Replicas {
-		if r.ID != g.id && !r.Learner && g.complains(r.ID, now) {
+		if r.ID != g.id && !r.Learner && g.complains(r.ID, now) && !g.store.reach.lacks(r.Node) {
 			nodes = append(nodes, r.Node)
 		}
 	}
