@@ -13,3 +13,5 @@ all that any survivor has. After the recovery, an old replica that fits no row b
 **Tests.** `TestBugRecoveryWithUnheardSplit` hits the moment in most runs. `TestSalvageCutsARowToFitSplitsThatTheTableMissed` does in all.
 
 **Cost.** A survey says of each holding whether it is a remnant.
+
+**Attacked.** An independent reviewer tried a split that no survivor had applied, in a shard that kept its majority. [That went wrong](bug-recovery-forgets-pending-split.md), and is fixed.

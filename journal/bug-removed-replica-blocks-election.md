@@ -18,3 +18,5 @@ has missed a promotion which a learner knows of.
 **Test.** `TestBugRemovedReplicaBlocksElection` in `internal/replication`.
 
 **Cost.** A new field of about ten bytes on pre-votes and their answers. Nothing while a group has a leader.
+
+**Attacked.** An independent reviewer read it for a follower, a candidate and a learner, a peer with a later term, a truncated log and an old disk, and found nothing. The heartbeat keeps the term, and so the vote. No new test was written.

@@ -19,3 +19,5 @@ another a log from a condemned store; we did not build that. The plan names thes
 `TestSetAsideReplicaIsOfferedWhereNoLiveOneCoversIt`.
 
 **Cost.** Up to two more shards for each damaged stretch, for good, since shards never merge. The plan has the new fields `start`, `end` and `part_of`.
+
+**Attacked.** An independent reviewer checked the changed test of the plan. The old one did require a loss, and the new one pins more. Nothing was found in `sources`.

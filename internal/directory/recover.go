@@ -141,7 +141,7 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer) error {
 	}
 	for i, r := range slices.Concat(replicas, remnants) {
 		a.Holdings = append(a.Holdings, encodeHolding(placement.Holding{
-			Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Remnant: i >= len(replicas),
+			Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, SplitTo: r.SplitTo, Remnant: i >= len(replicas),
 		}))
 	}
 	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)

@@ -15,6 +15,8 @@ type Holding struct {
 	Report
 	LastTerm, LastIndex uint64
 	Commit              uint64 // as far as it knows
+	// SplitTo, unless zero, is the upper half of a split that is in its log, and may yet be committed.
+	SplitTo ident.Shard
 	// Remnant says that it is only some slices of a replica, and takes part in no group.
 	Remnant bool
 

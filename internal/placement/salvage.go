@@ -204,7 +204,7 @@ func (t *Table) lastNumber(all []survivor) shardNumbers {
 		last = max(last, s.ID, s.SplitTo)
 	}
 	for _, f := range all {
-		last = max(last, f.Shard)
+		last = max(last, f.Shard, f.SplitTo)
 	}
 	return shardNumbers(last)
 }
@@ -212,6 +212,7 @@ func (t *Table) lastNumber(all []survivor) shardNumbers {
 // caughtUp adds to the table what the survivors' replicas know and it does not. The directory may
 // have been unable to record the groups' last changes, and the tables that ordered a split may all
 // be lost. Such a row is cut to fit the replicas. A part that none of them names is guessed.
+// A split that is only in their logs is ordered again, since the group may still commit it.
 func (t *Table) caughtUp(all []survivor, numbers *shardNumbers) (_ *Table, guessed map[ident.Shard]bool) {
 	write := func(rows []Shard) {
 		if len(rows) > 0 {
@@ -245,6 +246,13 @@ func (t *Table) caughtUp(all []survivor, numbers *shardNumbers) (_ *Table, guess
 			}
 			write([]Shard{lower, upper})
 			write(t.Absorb(f.Report))
+		}
+	}
+	for _, f := range replicas {
+		if row := t.Shard(f.Shard); f.SplitTo != 0 && row != nil && row.SplitTo == 0 && row.Range == f.Range && f.Compare(row) == 0 {
+			ordered := *row
+			ordered.SplitTo, ordered.Target = f.SplitTo, nil
+			write([]Shard{ordered})
 		}
 	}
 	return t, guessed

@@ -43,7 +43,8 @@ type raftLog struct {
 	// truncated away.
 	terms   []entryID
 	changes []uint64 // the entries that change the membership
-	large   []sized  // the entries that are over pieceBytes
+	splits  []loggedSplit
+	large   []sized // the entries that are over pieceBytes
 	last    uint64
 	bytes   int // roughly, on disk
 
@@ -133,6 +134,8 @@ func (l *raftLog) note(e *raftpb.Entry) {
 	}
 	if e.GetType() != raftpb.EntryNormal {
 		l.changes = append(l.changes, l.last)
+	} else if split := splitIn(e.Data); split != nil {
+		l.splits = append(l.splits, loggedSplit{l.last, split})
 	}
 	if e.GetTerm() != l.lastTerm() {
 		l.terms = append(l.terms, entryID{e.GetIndex(), e.GetTerm()})
@@ -160,6 +163,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 		l.terms = slices.DeleteFunc(l.terms, func(id entryID) bool { return id.index >= first })
 		l.changes = slices.DeleteFunc(l.changes, func(index uint64) bool { return index >= first })
 		l.large = slices.DeleteFunc(l.large, func(e sized) bool { return e.index >= first })
+		l.splits = slices.DeleteFunc(l.splits, func(s loggedSplit) bool { return s.index >= first })
 		for n := len(l.tail); n > 0 && l.tail[n-1].GetIndex() >= first; n-- {
 			l.hold(-entrySize(l.tail[n-1]))
 			l.tail[n-1], l.tail = nil, l.tail[:n-1]
@@ -236,6 +240,7 @@ func (l *raftLog) truncate(index uint64) entryID {
 	l.bytes -= l.bytesUpTo(index)
 	l.changes = slices.DeleteFunc(l.changes, func(change uint64) bool { return change <= index })
 	l.large = slices.DeleteFunc(l.large, func(e sized) bool { return e.index <= index })
+	l.splits = slices.DeleteFunc(l.splits, func(s loggedSplit) bool { return s.index <= index })
 	l.terms = l.terms[l.run(index):]
 	l.terms[0].index = index
 	return l.terms[0]

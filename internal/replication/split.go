@@ -43,3 +43,30 @@ func (g *group) applySplit(tx *Tx, split *pb.Split) (effect, error) {
 		g.reviewLead()
 	}}, err
 }
+
+// A loggedSplit is a split in the log, and its place there.
+type loggedSplit struct {
+	index uint64
+	*pb.Split
+}
+
+// splitIn gives the split that a command is, or nil. It decodes no other kind, since every entry passes here.
+func splitIn(command []byte) *pb.Split {
+	const splitTag = 2<<3 | 2 // the field's number, and that it has a length
+	if len(command) == 0 || command[0] != splitTag {
+		return nil
+	}
+	var c pb.Command
+	_ = c.UnmarshalVT(command) // an entry that does not decode fails the disk when it is applied
+	return c.GetSplit()
+}
+
+// pendingSplit is the shard that the log would split off if all of it were committed, or zero.
+func (g *group) pendingSplit() ident.Shard {
+	for _, s := range g.entries.splits {
+		if s.index > g.applied.Index && s.Generation == g.desc.Generation {
+			return ident.Shard(s.Right)
+		}
+	}
+	return 0
+}

@@ -282,6 +282,8 @@ type Status struct {
 	LastTerm, LastIndex   uint64
 	// Trailed is set if some other replica, perhaps a dead one, lacks what was committed a beat ago.
 	Trailed bool
+	// SplitTo, unless zero, is the upper half of a split that is in the log and not applied.
+	SplitTo ident.Shard
 }
 
 // Replicas reports on this node's replicas, by shard.
@@ -315,7 +317,7 @@ func (g *group) status() Status {
 	defer g.mu.Unlock()
 	st := Status{
 		Descriptor: g.desc, Term: g.hard.term, Commit: g.hard.commit, Applied: g.applied.Index,
-		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor < g.commits[1],
+		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor < g.commits[1], SplitTo: g.pendingSplit(),
 	}
 	if g.leader == g.id {
 		st.Leader = g.store.self

@@ -901,6 +901,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "a recovery orders again a split that is in a log",
+		file: "internal/placement/salvage.go",
+		find: "f.SplitTo != 0 && row != nil", put: "!BROKEN && f.SplitTo != 0 && row != nil",
+		pkg: "internal/directory", test: "TestBugRecoveryForgetsPendingSplit",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "a removed node may be the keeper",
 		file: "internal/placement/salvage.go",
 		find: "if s.ID != ident.Directory && slices.Contains(returning, f.node) {", put: "if !BROKEN && s.ID != ident.Directory && slices.Contains(returning, f.node) {",

@@ -1170,6 +1170,7 @@ type Holding struct {
 	Unreadable    []*Range               `protobuf:"bytes,6,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
 	Remnant       bool                   `protobuf:"varint,7,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	SplitTo       uint32                 `protobuf:"varint,9,opt,name=split_to,json=splitTo,proto3" json:"split_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,6 +1257,13 @@ func (x *Holding) GetRemnant() bool {
 func (x *Holding) GetCommit() uint64 {
 	if x != nil {
 		return x.Commit
+	}
+	return 0
+}
+
+func (x *Holding) GetSplitTo() uint32 {
+	if x != nil {
+		return x.SplitTo
 	}
 	return 0
 }
@@ -1418,7 +1426,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\x95\x02\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xb0\x02\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1430,7 +1438,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"unreadable\x18\x06 \x03(\v2\x19.keelhaul.directory.RangeR\n" +
 	"unreadable\x12\x18\n" +
 	"\aremnant\x18\a \x01(\bR\aremnant\x12\x16\n" +
-	"\x06commit\x18\b \x01(\x04R\x06commit\"/\n" +
+	"\x06commit\x18\b \x01(\x04R\x06commit\x12\x19\n" +
+	"\bsplit_to\x18\t \x01(\rR\asplitTo\"/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03endB=Z;github.com/keelhaul/keelhaul/internal/directory/directorypbb\x06proto3"

@@ -1084,6 +1084,11 @@ func (m *Holding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SplitTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitTo))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Commit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commit))
 		i--
@@ -1695,6 +1700,9 @@ func (m *Holding) SizeVT() (n int) {
 	}
 	if m.Commit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commit))
+	}
+	if m.SplitTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4433,6 +4441,25 @@ func (m *Holding) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Commit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitTo", wireType)
+			}
+			m.SplitTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitTo |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7301,6 +7328,25 @@ func (m *Holding) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Commit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitTo", wireType)
+			}
+			m.SplitTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitTo |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
