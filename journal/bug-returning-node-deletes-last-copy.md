@@ -23,3 +23,6 @@ Three relatives are mended too:
 
 **Cost.** A new call between nodes. A move takes one more call and one more fsync on each voter, off the path of turns; not measured. A replica that has moved away
 keeps its room for as long as its shard has a voter down. If it also missed a split, the upper half cannot be placed on that node meanwhile.
+
+**Attacked.** An independent reviewer found that the last copy was of no use on [a node that had been removed](bug-removed-node-cannot-be-keeper.md), which is fixed.
+`TestDrawnRecoveriesLoseOnlyWhatTheirPlansSay` loses nodes under load while shards split and move, reboots the survivors, and brings the lost ones back with their own disks, older ones or none. Its flag `-recoveries` draws more stories.
