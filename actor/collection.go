@@ -112,24 +112,37 @@ func (c Collection[S, K, V]) Len(t *Turn[S]) int {
 //
 // If limit is over [MaxScan], the turn's own message is refused.
 func (c Collection[S, K, V]) Scan(t *Turn[S], from K, limit int) iter.Seq2[K, V] {
-	var rows []app.Row
 	if limit > MaxScan {
 		t.refusal = fmt.Errorf("cannot scan %d items of %q in one go: take up to %d, and go on from the last", limit, string(c), MaxScan)
-	} else if limit > 0 && c.held(t) {
-		t.misread(t.rows.Scan(app.ItemRow(string(c), string(from)), app.ItemRow(string(c), app.AfterKeys), func(r app.Row) bool {
-			rows = append(rows, r)
-			return len(rows) < limit
-		}))
 	}
-	keyAt := len(app.ItemRow(string(c), ""))
+	if limit > MaxScan || limit <= 0 || !c.held(t) {
+		return func(func(K, V) bool) {}
+	}
+	asOfCall := t.rows.Over(t.rows.Below) // the rows below do not change during a turn
+	keyAt, end := len(app.ItemRow(string(c), "")), app.ItemRow(string(c), app.AfterKeys)
 	return func(yield func(K, V) bool) {
-		for _, r := range rows {
-			if !yield(K(r.Name[keyAt:]), c.decode(t, r.Value)) {
+		for next, left := app.ItemRow(string(c), string(from)), limit; left > 0; {
+			var page []app.Row
+			size := 0
+			t.misread(asOfCall.Scan(next, end, func(r app.Row) bool {
+				page, size = append(page, r), size+len(r.Name)+len(r.Value)
+				return len(page) < left && size < scanPage
+			}))
+			for _, r := range page {
+				if !yield(K(r.Name[keyAt:]), c.decode(t, r.Value)) {
+					return
+				}
+			}
+			if size < scanPage {
 				return
 			}
+			next, left = page[len(page)-1].Name+"\x00", left-len(page)
 		}
 	}
 }
+
+// scanPage is how far a scan reads ahead of its loop, in bytes. Any number of turns may scan at once.
+const scanPage = 16 << 10
 
 // held reports whether the actor's type has this collection, and fails the turn if not.
 func (c Collection[S, K, V]) held(t *Turn[S]) bool {

@@ -100,3 +100,22 @@ func Apply(old, delta []byte, limit int) ([]byte, error) {
 	}
 	return text, nil
 }
+
+// Length is that of the text which [Apply] would make, without making it. It is at most limit, even for a malformed delta.
+func Length(delta []byte, limit int) (length int) {
+	number := func() int {
+		n, size := binary.Uvarint(delta)
+		if size <= 0 {
+			size = len(delta)
+		}
+		delta = delta[size:]
+		return int(min(n, uint64(limit)))
+	}
+	for len(delta) > 0 && length < limit {
+		literal := number()
+		delta = delta[min(literal, len(delta)):]
+		number() // where the copy begins
+		length += literal + number()
+	}
+	return min(length, limit)
+}

@@ -23,6 +23,9 @@ func roundTrip(t *testing.T, old, text []byte) []byte {
 	if got, err := Apply(old, delta, len(text)); err != nil || !bytes.Equal(got, text) {
 		t.Fatalf("from %q, %q came back as %q, %v", old, text, got, err)
 	}
+	if got := Length(delta, 2*len(text)); got != len(text) {
+		t.Fatalf("a delta for %d bytes says that it makes %d", len(text), got)
+	}
 	return delta
 }
 
@@ -68,6 +71,9 @@ func FuzzDelta(f *testing.F) {
 		roundTrip(t, old, other)
 		if text, _ := Apply(old, other, 1000); len(text) > 1000 { // as a damaged delta
 			t.Errorf("it made %d bytes", len(text))
+		}
+		if length := Length(other, 1000); length < 0 || length > 1000 {
+			t.Errorf("it says that it makes %d bytes", length)
 		}
 	})
 }

@@ -40,6 +40,7 @@ type note struct {
 	SlowUntil           time.Time
 	Errand              *errand
 	Repeat              int    // writes the line so many times more
+	Padding             string `json:",omitzero"` // only makes the message large
 	Forms               []form `json:",omitempty"`
 }
 

@@ -25,14 +25,18 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 	case j.id != "":
 		return a.screenClient(j)
 	case j.from != "":
-		return a.screenMail(j)
+		owed, err = a.screenMail(j)
 	case j.order != nil:
-		return a.screenOrder(j)
+		owed, err = a.screenOrder(j)
 	case j.attempt != nil:
 		return false, a.noteAttempt(j)
 	default:
-		return a.screenTimer(j, now)
+		owed, err = a.screenTimer(j, now)
 	}
+	if owed { // The message of a timer, a sequel or an order has only now been read, and may yet wait for its run.
+		err = a.reserve(j, len(j.body)+len(j.result.GetData()))
+	}
+	return owed && err == nil, err
 }
 
 func (a *activation) screenClient(j *job) (owed bool, err error) {

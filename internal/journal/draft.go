@@ -100,6 +100,9 @@ func (d *Draft) Append(done func(error)) {
 		}
 		b.entry.Turns = append(b.entry.Turns, d.turn)
 		b.appends = append(b.appends, appended{d.rows, done})
+		if d.turn.KeepsState { // which replicas read and write all the same
+			return d.size + len(d.state.Data)
+		}
 		return d.size
 	})
 }

@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/delta"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
@@ -173,9 +175,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	at, changed := a.headAt[key]
 	var stored *pb.Head
 	if !changed && (!known || needsOldState(t)) {
-		stored = new(pb.Head)
-		a.key = o.appendKey(a.key[:0], kindHead, nil, nil)
-		if _, err := get(a.Read, a.key, stored); err != nil {
+		if stored, err = a.readHead(o); err != nil {
 			return nil, err
 		}
 		last = tip{stored.Position, stored.Activation}
@@ -195,7 +195,36 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	}
 	head := a.heads[at]
 	head.Position, head.Activation, head.Names = t.Position, t.Activation, t.Names
+	if len(t.StateDelta) > 0 {
+		a.Hold(stateCopies * max(delta.Length(t.StateDelta, limits.Change)-len(head.State), 0))
+	}
 	return nil, errors.Join(applyState(&head.Head, t), a.rows(o, t))
+}
+
+// stateCopies is how many times a replica has a state in memory as it applies a turn: as it
+// was read, as the turn leaves it, encoded, and in the batch.
+const stateCopies = 4
+
+// readHead reads an actor's head, and has the memory for its state counted. The size is known only once the
+// row is found. If there is no room then, it lets go of the row while it waits.
+func (a *appender) readHead(o owner) (*pb.Head, error) {
+	a.key = o.appendKey(a.key[:0], kindHead, nil, nil)
+	head := new(pb.Head)
+	value, closer, err := a.Read.Get(a.key)
+	if errors.Is(err, disk.ErrNotFound) {
+		return head, nil
+	} else if err != nil {
+		return nil, err
+	}
+	need := stateCopies * len(value)
+	if a.TryHold(need) {
+		defer closer.Close()
+		return head, decode(a.key, value, head)
+	}
+	closer.Close()
+	a.Hold(need)
+	_, err = get(a.Read, a.key, head)
+	return head, err
 }
 
 func (a *appender) rows(o owner, t *pb.Turn) error {

@@ -106,6 +106,8 @@ type effect struct {
 func (g *group) apply(e *raftpb.Entry) error {
 	db := g.store.Disk.DB
 	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &g.desc, Meta: g.applied.Meta, Cache: g.cache, CacheBytes: g.store.share(g.store.CacheBytes)}
+	tx.room.memory = g.store.memory
+	defer tx.room.release()
 	defer tx.Write.Close()
 	eff, err := g.run(&tx, e)
 	if err != nil {
@@ -120,6 +122,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	if err := tx.Write.Commit(); err != nil {
 		return err
 	}
+	tx.room.release() // before anything that takes a lock
 
 	if eff.born != 0 {
 		if err := g.store.open(eff.born); err != nil {

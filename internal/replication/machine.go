@@ -30,7 +30,15 @@ type Tx struct {
 	CacheBytes int
 
 	purgesLog bool
+	room      applyRoom
 }
+
+// Hold counts memory that Apply needs beyond the command's own bytes, until its writes have
+// landed. It waits if the node's other replicas have taken the room.
+func (tx *Tx) Hold(bytes int) { tx.room.take(bytes, true) }
+
+// TryHold is [Tx.Hold], but reports false where that would wait.
+func (tx *Tx) TryHold(bytes int) bool { return tx.room.take(bytes, false) }
 
 // Purge asks that what has been replaced or deleted in some spans should leave the disk:
 // see [disk.Batch.Purge]. The log has it too. So that is truncated up to this command, and

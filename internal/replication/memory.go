@@ -9,23 +9,69 @@ import (
 
 // memory divides [Config.Memory] in five, between all that holds entries or rows.
 //
-// An entry may be larger than a pool, and then has it to itself. So the bound is that
-// memory and three of the largest entries, with the copies that are made in passing.
+// An entry may be larger than a pool, and then has it to itself. So the bound is that memory and
+// three of the largest entries, with the copies that are made in passing, and the rows that one entry changes.
 type memory struct {
 	forWindows int // appends that leaders send unasked
 	forTails   int // the logs' last entries
 	tails      atomic.Int64
 
 	// A holder of in may wait for read, here or on another node, and one of out for another
-	// node's in. A holder of read waits for nothing. So there is no cycle.
+	// node's in. A holder of read may wait for overdraft, whose holder waits only for the disk. So there is no cycle.
 	in   pool // fetched entries, and snapshots being received
 	out  pool // snapshots being sent
-	read pool // entries read from the disk, to be applied or sent
+	read pool // entries read from the disk, to be applied or sent, and the rows that entries are changing
+
+	overdraft chan struct{} // full while an entry is applied whose rows did not fit in read
 }
 
 func newMemory(bytes int) *memory {
 	part := bytes / 5
-	return &memory{forWindows: part, forTails: part, in: newPool(part), out: newPool(part), read: newPool(part)}
+	return &memory{forWindows: part, forTails: part, in: newPool(part), out: newPool(part), read: newPool(part), overdraft: make(chan struct{}, 1)}
+}
+
+// smallApply is what a replica may use to apply an entry without asking. Most need no more.
+const smallApply = 32 << 10
+
+// applyRoom is the memory that one entry has for the rows that it changes. A tiny entry may change
+// a large row, and learns that only halfway, when it can neither give up nor wait for a pool of which
+// it holds a part. So what does not fit is overdrawn, by one entry at a time. The zero value has no limit.
+type applyRoom struct {
+	memory    *memory
+	used      int // of smallApply
+	reserved  int // of memory.read
+	overdrawn bool
+}
+
+func (r *applyRoom) take(bytes int, wait bool) bool {
+	switch {
+	case r.memory == nil || r.overdrawn:
+	case r.used+bytes <= smallApply:
+		r.used += bytes
+	case r.memory.read.free.TryAcquire(int64(bytes)):
+		r.reserved += bytes
+	case wait:
+		r.memory.overdraft <- struct{}{}
+		r.overdrawn = true
+	default:
+		select {
+		case r.memory.overdraft <- struct{}{}:
+			r.overdrawn = true
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+func (r *applyRoom) release() {
+	if r.reserved > 0 {
+		r.memory.read.free.Release(int64(r.reserved))
+	}
+	if r.overdrawn {
+		<-r.memory.overdraft
+	}
+	*r = applyRoom{}
 }
 
 // pool is bytes that are waited for in turn.
