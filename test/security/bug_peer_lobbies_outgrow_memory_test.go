@@ -6,6 +6,7 @@ package security_test
 // No share of --memory has room for that, so what they hold must be negligible: less than the smallest share.
 
 import (
+	"bytes"
 	"io"
 	"runtime"
 	"testing"
@@ -36,8 +37,15 @@ func TestBugPeerLobbiesOutgrowMemory(t *testing.T) {
 				defer c.Close()
 			}
 		})
+		// The tap on the nodes' wires has a copy of all that the strangers send, which is not the node's.
+		untaped := func() int64 {
+			w.wire.mu.Lock()
+			w.wire.buffer = bytes.Buffer{}
+			w.wire.mu.Unlock()
+			return inUse()
+		}
 		crowd := func(addrs ...string) int64 {
-			before := inUse()
+			before := untaped()
 			for _, addr := range addrs {
 				for range env.MaxLobby {
 					c, err := w.net.Host(strangerIP).Dial(w.ctx, addr)
@@ -48,10 +56,12 @@ func TestBugPeerLobbiesOutgrowMemory(t *testing.T) {
 				}
 			}
 			time.Sleep(100 * time.Millisecond)
-			return inUse() - before
+			return untaped() - before
 		}
 		rig := crowd(idle, idle)
-		if held := crowd(w.nodes[0].ip+gossipPort, w.nodes[0].ip+transportPort) - rig; held > node.KeptMemory/32 {
+		held := crowd(w.nodes[0].ip+gossipPort, w.nodes[0].ip+transportPort) - rig
+		w.Logf("strangers hold %d KiB", held>>10)
+		if held > node.KeptMemory/32 {
 			w.Errorf("strangers hold %d MiB that no share of --memory has", held>>20)
 		}
 	})
