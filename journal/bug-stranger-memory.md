@@ -15,7 +15,7 @@ The console's files, which strangers may fetch, were copied for each request. Th
 **Test.** `TestAStrangersEndlessHandshakeIsCutShort`. For the ration after the handshake, `TestAStrangersEndlessMessageAfterTheHandshakeIsCutShort`.
 
 **Cost.** A client whose handshake is over 8 KiB cannot connect. The API reads at most 20 KiB at a time; not measured.
-The lobbies of the two ports between nodes are still in no share of `--memory`. With 1,000 strangers on each port, all stopping just short of the ration,
-an idle node with 256 MiB went from 36 to 155 MiB (one run). So on a small node that is full already, they can still take it past its limit.
+The lobbies of the two ports between nodes were still in no share of `--memory`. With 1,000 strangers on each port, all stopping just short of the ration,
+an idle node with 256 MiB went from 36 to 155 MiB (one run). So on a small node that is full already, they could still take it past its limit.
 
-**Attacked.** Each test fails with its ration undone. A node's certificate for its peers has one name, so `--api-hosts` cannot take its handshake past the ration. The two lobbies are [an open bug](bug-peer-lobbies-outgrow-memory.md).
+**Attacked.** Each test fails with its ration undone. A node's certificate for its peers has one name, so `--api-hosts` cannot take its handshake past the ration. The two lobbies have [a fix of their own](bug-peer-lobbies-outgrow-memory.md).

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"iter"
 	"maps"
 	"sync/atomic"
 )
@@ -24,6 +25,9 @@ func (h *Holder) bell() *bell {
 	}
 	return &h.shrunk
 }
+
+// Held is the sum of its claims.
+func (h *Holder) Held() int64 { return h.held.Load() }
 
 // Weight is what must stay free for the holder to grow.
 func (h *Holder) Weight() int {
@@ -140,6 +144,15 @@ func (c *Claim) counted(n int) int {
 // change, such as the names of tokens, and forgets none. The zero value is ready.
 type Accounts[K comparable, A any] struct {
 	all atomic.Pointer[map[K]*A] // replaced whole
+}
+
+// All yields the accounts, in no order.
+func (as *Accounts[K, A]) All() iter.Seq[*A] {
+	var all map[K]*A
+	if latest := as.all.Load(); latest != nil {
+		all = *latest
+	}
+	return maps.Values(all)
 }
 
 // Of returns a key's account, which begins as the zero A.

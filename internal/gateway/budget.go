@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -23,14 +24,18 @@ type account struct {
 	small, bulk admission.Holder
 	reports     admission.Holder
 	refused     admission.LastRefusal
+	wants       atomic.Pointer[want] // see [shares]
+	bodies      bodies
 	gathering   sync.Mutex // its scrapes take turns, since each needs about a MiB until it is encoded
 }
 
 // footprint is the memory of one request. Nothing waits for it: a queue in front of an
-// overloaded node would only make every answer late. The zero value has no limit.
+// overloaded node would only make every answer late.
 type footprint struct {
-	queue *admission.Queue // is told of refusals
-	small admission.Claim
+	queue   *admission.Queue // is told of refusals
+	shares  *shares
+	account *account
+	small   admission.Claim
 
 	mu     sync.Mutex // answers arrive on other goroutines, and perhaps too late
 	bulk   admission.Claim
@@ -41,11 +46,12 @@ type footprint struct {
 func (g *Gateway) openFootprint(x *exchange) {
 	a := g.accounts.Of(x.caller.Token)
 	x.memory.queue, x.memory.small, x.memory.bulk = g.Queue, g.Memory.Claim(&a.small), g.Memory.Claim(&a.bulk)
+	x.memory.shares, x.memory.account = &g.shares, a
 	x.memory.report = g.reports.Claim(&a.reports)
 }
 
 // grow claims n bytes for the request itself.
-func (f *footprint) grow(n int) *api.Error { return f.judge(f.small.Grow(n)) }
+func (f *footprint) grow(n int) *api.Error { return f.judge(f.shares.grow(f.account, &f.small, n)) }
 
 // growBulk claims n bytes for a batch, a large body or an answer.
 func (f *footprint) growBulk(n int) *api.Error {
@@ -54,7 +60,7 @@ func (f *footprint) growBulk(n int) *api.Error {
 	if f.over {
 		return admission.ErrMemory
 	}
-	return f.judge(f.bulk.Grow(n))
+	return f.judge(f.shares.grow(f.account, &f.bulk, n))
 }
 
 // hasRoom claims an answer's bytes as it arrives.

@@ -72,6 +72,19 @@ func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 	if x.r.ContentLength > int64(limit) {
 		return nil, tooLarge("the request's body", limit)
 	}
+	bodies := &x.memory.account.bodies
+	u := bodies.begin(func() { _ = http.NewResponseController(x.w).SetReadDeadline(time.Now()) })
+	body, err := x.receiveBody(limit, u)
+	if bodies.end(u) {
+		x.w.Header().Set("Connection", "close")
+		return nil, errBodyCut
+	}
+	return body, err
+}
+
+var errBodyCut = api.Errorf(api.CodeOverloaded, "the request's body was slow, and another token needed its memory; nothing was applied")
+
+func (x *exchange) receiveBody(limit int, u *upload) ([]byte, *api.Error) {
 	// One spare byte lets a read report the end, or show that there is too much.
 	most := limit + 1
 	if x.r.ContentLength >= 0 {
@@ -92,6 +105,7 @@ func (x *exchange) readBody(limit int) ([]byte, *api.Error) {
 				return nil, err
 			}
 			body = append(make([]byte, 0, size), body...)
+			u.bytes.Store(int64(requestCost + size))
 		}
 		n, err := x.r.Body.Read(body[len(body):cap(body)])
 		body = body[:len(body)+n]

@@ -75,8 +75,8 @@ type Config struct {
 // Gateway is the API's handler.
 type Gateway struct {
 	Config
-	accounts admission.Accounts[string, account] // by token
-	id       atomic.Pointer[[]string]            // see clusterID
+	shares
+	id       atomic.Pointer[[]string] // see clusterID
 	reports  *admission.Budget
 	watchers watchers
 	demand   demand
@@ -89,6 +89,7 @@ type Gateway struct {
 func New(c Config) *Gateway {
 	c.Memory, c.Watchers = cmp.Or(c.Memory, admission.NewBudget(defaultBudget)), cmp.Or(c.Watchers, 1024)
 	g := &Gateway{Config: c, reports: admission.NewBudget(c.Memory.Limit() / reportsPart)}
+	g.budget = c.Memory
 	g.metrics = newMetrics(c.Env.Metrics, c.Memory, g.reports)
 	g.routes = g.newRoutes()
 	return g

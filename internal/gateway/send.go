@@ -89,7 +89,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		}
 		s.Caller, s.AfterRefusal = x.caller, s.After != "" && g.accounts.Of(x.caller.Token).refused.Recent()
 		order.mark(i, s)
-		g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
+		g.Actors.Send(s, x.memory.deadline(s, x.work), func(r api.Result) { f.record(i, r) })
 	}
 
 	timer := time.NewTimer(time.Until(x.answer))
@@ -122,7 +122,7 @@ func (g *Gateway) sendAgain(x *exchange, f *flight, order *chains, i int, s *api
 		f.record(i, api.Result{Err: err})
 		return
 	}
-	g.Actors.Send(s, x.work, func(r api.Result) { f.record(i, r) })
+	g.Actors.Send(s, x.memory.deadline(s, x.work), func(r api.Result) { f.record(i, r) })
 }
 
 // flight gathers the results of one request's sends, and wakes its goroutine

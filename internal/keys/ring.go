@@ -197,6 +197,23 @@ func (r *Ring) Seal(packet []byte) []byte {
 	return r.state.Load().authorities[0].gossip.Seal(nonce, nonce, packet, nil)
 }
 
+// Prove answers a challenge, in [Overhead] bytes that only a node can make. They are no sealed packet, whatever the challenge.
+func (r *Ring) Prove(challenge []byte) []byte {
+	nonce := make([]byte, chacha20poly1305.NonceSizeX, Overhead)
+	rand.Read(nonce)
+	return r.state.Load().authorities[0].gossip.Seal(nonce, nonce, nil, append([]byte(proofLabel), challenge...))
+}
+
+// Proves reports whether a node made proof, and for that very challenge.
+func (r *Ring) Proves(proof, challenge []byte) bool {
+	return len(proof) == Overhead && slices.ContainsFunc(r.state.Load().authorities, func(a authority) bool {
+		_, err := a.gossip.Open(nil, proof[:chacha20poly1305.NonceSizeX], proof[chacha20poly1305.NonceSizeX:], append([]byte(proofLabel), challenge...))
+		return err == nil
+	})
+}
+
+const proofLabel = "challenge"
+
 // Unseal appends a sealed packet's content to dst, if a node sealed it.
 func (r *Ring) Unseal(dst, sealed []byte) ([]byte, bool) {
 	if len(sealed) < Overhead {

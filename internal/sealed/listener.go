@@ -17,9 +17,11 @@ const handshakeTimeout = 5 * time.Second
 // so that strangers take none of the places that its user keeps for peers.
 type listener struct {
 	net.Listener
-	network  *network
-	lobby    *Lobby
-	arrivals chan arrival
+	network   *network
+	lobby     *Lobby
+	onTrust   chan struct{} // has a place for each handshake that began without a [challenge]
+	examiners examiners
+	arrivals  chan arrival
 
 	ctx     context.Context // ends at Close
 	cancel  context.CancelFunc
@@ -36,7 +38,7 @@ func (n *network) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{Listener: inner, network: n, lobby: NewLobby(n.env.Files.Lobby(), tlsGrace), arrivals: make(chan arrival)}
+	l := &listener{Listener: inner, network: n, lobby: NewLobby(n.env.Files.Lobby(), tlsGrace), onTrust: make(chan struct{}, trustedHandshakes), arrivals: make(chan arrival)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.running.Go(l.run)
 	return l, nil
@@ -50,11 +52,19 @@ func (l *listener) run() {
 			continue
 		}
 		l.lobby.Enter(raw)
-		l.running.Go(func() { l.admit(raw) })
+		select {
+		case l.onTrust <- struct{}{}:
+			l.running.Go(func() { l.admit(raw, func() { <-l.onTrust }) })
+		default:
+			if l.examiners.add(ask(raw)) {
+				l.running.Go(l.examine)
+			}
+		}
 	}
 }
 
-func (l *listener) admit(raw net.Conn) {
+// admit calls shaken when the handshake is over.
+func (l *listener) admit(raw net.Conn, shaken func()) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)
 	defer cancel()
 	below := &rationed{raw, handshakeRation}
@@ -62,6 +72,7 @@ func (l *listener) admit(raw net.Conn) {
 	err := c.HandshakeContext(ctx)
 	below.left = unrationed
 	l.lobby.Leave(raw)
+	shaken()
 	if err == nil && l.deliver(arrival{conn: c}) {
 		return
 	}

@@ -48,7 +48,7 @@ func (n *network) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &conn{Conn: tls.Client(raw, n.ring.PeerConfig()), ring: n.ring}, nil
+	return &conn{Conn: tls.Client(&answering{Conn: raw, ring: n.ring}, n.ring.PeerConfig()), ring: n.ring}, nil
 }
 
 var errRetired = errors.New("the key that this connection was opened with has been rotated out")

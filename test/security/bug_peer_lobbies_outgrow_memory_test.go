@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package security_test
 
 // Strangers who stop halfway through a handshake fill the lobbies of the two ports between nodes.

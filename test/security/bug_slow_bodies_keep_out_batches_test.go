@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package security_test
 
 // One token that begins bodies and never ends them must not keep out another token's legal batch.
