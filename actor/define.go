@@ -61,6 +61,7 @@ func Define[S any](name string, parts ...Part[S]) Definition {
 			Name: name, Handlers: k.handlers, View: k.state.view, ViewItem: k.viewItem,
 			State: reflect.TypeFor[S](), Collections: map[string]reflect.Type{},
 		}
+		_, t.Binary = any(new(S)).(schema.Binary)
 		for name, c := range k.collections {
 			t.Collections[name] = c.value
 		}

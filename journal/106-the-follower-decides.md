@@ -64,5 +64,5 @@ That is noise, and wants repeating on a quiet machine.
 Doubt stays, since a busy node may still be behind for long. Its two thresholds in entries are gone: a replica is behind if it lacks what was committed a beat ago.
 For the same reason a stopping node still waits for a peer that is catching up, and a node that is behind is still ready once it can pass sends on.
 
-**Not done.** Elections still fail when a round trip takes over a second. A leader's answers to fetches are bounded by its followers' memory once they are in the transport's queue, not by its own.
+**Not done.** Elections still fail when a round trip takes over a second. A leader's answers to fetches are bounded by its followers' memory once they are in the transport's queue, not by its own ([mended since](bug-fetch-answers-outgrow-memory.md)).
 Nothing limits snapshots on a narrow link now but TCP. None of this has been run at full size.

@@ -22,7 +22,9 @@ type Type struct {
 	Handlers map[string]*Handler // by message name
 	// View renders stored state as JSON for a reader. Empty state is the zero state.
 	View func(State) ([]byte, error)
-	// ViewItem does the same for a value of one of the Collections.
+	// Binary says that the state is not stored as JSON, and so may be far larger when it is shown.
+	Binary bool
+	// ViewItem is View for a value of one of the Collections.
 	ViewItem func(collection string, value []byte) ([]byte, error)
 	// State is the state's Go type. It serves [Names] and the API's schemas.
 	State reflect.Type

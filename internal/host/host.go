@@ -97,6 +97,7 @@ type Host struct {
 
 	workspace workspace
 	forecasts map[*app.Handler]*forecast
+	views     map[string]*views // by type
 	clients   admission.Accounts[api.Caller, client]
 	refusals  admission.Accounts[string, admission.LastRefusal] // by token
 	reads     chan struct{}                                     // see [journal.Config]
@@ -144,11 +145,14 @@ func New(c Config) *Host {
 	}
 	h := &Host{
 		Config: c, services: map[string]service{},
-		workspace: newWorkspace(c.Workspace), forecasts: map[*app.Handler]*forecast{},
+		workspace: newWorkspace(c.Workspace), forecasts: map[*app.Handler]*forecast{}, views: map[string]*views{},
 		reads:     make(chan struct{}, cmp.Or(c.Reads, 32)),
 		complaint: rate.Sometimes{Interval: time.Second}, callComplaint: rate.Sometimes{Interval: time.Second},
 	}
 	for _, typ := range c.Types {
+		if typ.Binary {
+			h.views[typ.Name] = newViews(max(int(c.Workspace/workspacePerRun), 1))
+		}
 		for _, handler := range typ.Handlers {
 			h.forecasts[handler] = newForecast(max(int(c.Workspace/workspacePerRun), 1))
 		}

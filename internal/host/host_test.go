@@ -92,6 +92,7 @@ type world struct {
 	memory    int64 // for messages; zero for the default
 	closeHost func()
 	providers []actor.Provider
+	moreTypes []actor.Definition
 	mended    bool // the next host's program does not panic when asked to
 }
 
@@ -106,7 +107,7 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 
 // moveTo makes n the host. It can be that once for each start.
 func (w *world) moveTo(n *rig.Node) {
-	types, err := actor.Registry(actor.Define("diary", actor.On[note]("note"), actor.OnQuestion[query]("query"), actor.OnAnswer[sequel]("sequel")))
+	types, err := actor.Registry(append(w.moreTypes, actor.Define("diary", actor.On[note]("note"), actor.OnQuestion[query]("query"), actor.OnAnswer[sequel]("sequel")))...)
 	w.Must(err)
 	services, err := actor.Services(w.providers...)
 	w.Must(err)

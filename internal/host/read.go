@@ -32,7 +32,7 @@ func (h *Host) Read(a ident.Actor, who api.Caller, deadline time.Time, done func
 	} else if held, err := h.AdmitRead(who, false); err != nil {
 		done(api.State{}, err)
 	} else {
-		r := &stateRead{shard: sh, actor: a, deadline: deadline, held: held, done: done}
+		r := &stateRead{shard: sh, actor: a, deadline: deadline, held: held, views: h.views[a.Type], done: done}
 		sh.session.Log.AfterBarrier(deadline, r.start)
 	}
 }
@@ -45,6 +45,8 @@ type stateRead struct {
 	barred   error           // why the barrier was not passed
 	held     admission.Claim // what it was admitted at
 	work     admission.Claim // on the workspace
+	views    *views
+	placed   bool // among those
 	done     func(api.State, error)
 }
 
@@ -60,11 +62,7 @@ func (r *stateRead) perform(w *worker) bool {
 		r.answer(api.State{}, readError(r.barred))
 		return true
 	}
-	var position ident.Position
-	state, err := readWithRoom(sh.quit, r.deadline, sh.Host, &r.work, func() (state app.State, size int, err error) {
-		position, state, err = sh.session.ReadApplied(r.actor)
-		return state, len(state.Data), err
-	})
+	position, state, err := r.load()
 	if err != nil {
 		r.answer(api.State{}, err)
 		return true
@@ -76,13 +74,38 @@ func (r *stateRead) perform(w *worker) bool {
 	shown, err := w.run(sh, r)
 	if err == errOverran {
 		return false
-	} else if err != nil && sh.session.Context().Err() != nil {
+	}
+	r.views.note(len(state.Data), len(shown.Output.Reply))
+	if err != nil && sh.session.Context().Err() != nil {
 		err = ErrNotHost // a sandbox's call ends with the session
 	} else {
 		shown, err = sh.checkView(r.actor, "state", shown, err)
 	}
 	r.answer(api.State{Position: position, State: shown.Output.Reply}, err)
 	return true
+}
+
+// load reads the state, and returns with room for its JSON and leave to make that.
+func (r *stateRead) load() (position ident.Position, _ app.State, _ error) {
+	sh := r.shard
+	for {
+		state, err := readWithRoom(sh.quit, r.deadline, sh.Host, &r.work, func() (state app.State, size int, err error) {
+			position, state, err = sh.session.ReadApplied(r.actor)
+			return state, r.views.size(len(state.Data)), err
+		})
+		if err != nil || r.views == nil {
+			return position, state, err
+		}
+		if r.placed = r.views.begin(); sh.workspace.reserve(&r.work, nil, r.views.size(len(state.Data))) {
+			return position, state, nil
+		}
+		r.leavePlace() // the forecast has grown meanwhile
+	}
+}
+
+func (r *stateRead) leavePlace() {
+	r.views.end(r.placed)
+	r.placed = false
 }
 
 func (r *stateRead) hangs(int) {}
@@ -99,6 +122,7 @@ func (r *stateRead) takeOver(why error) {
 func (r *stateRead) answer(state api.State, err error) {
 	r.held.Release()
 	r.done(state, err)
+	r.leavePlace()
 	r.work.Release() // only now has the state been counted by whoever takes it on
 }
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -134,7 +135,7 @@ func (g *group) needs(id, index uint64) bool {
 }
 
 // serveFetch answers a [pb.Fetch]. It leaves the connection's reader first, since it may read the disk.
-func (s *Store) serveFetch(from ident.Node, payload []byte, answer func([]byte)) {
+func (s *Store) serveFetch(from ident.Node, payload []byte, answer func([]byte, func())) {
 	var ask pb.Fetch
 	if ask.UnmarshalVT(payload) == nil {
 		// Close stops each replica before it waits for the tasks, so none is added too late.
@@ -142,10 +143,10 @@ func (s *Store) serveFetch(from ident.Node, payload []byte, answer func([]byte))
 			return
 		}
 	}
-	answer(nil)
+	answer(nil, func() {})
 }
 
-func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
+func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func())) {
 	s, first := g.store, ask.After+1
 	// While that holds the entries are the ones asked for: a leader never overwrites its own log.
 	ifValid := func(f func()) (valid bool) {
@@ -167,7 +168,8 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
 		entries []*raftpb.Entry
 		w       *pb.Message
 	)
-	defer func() { answer(reply) }()
+	gone := func() {}
+	defer func() { answer(reply, gone) }()
 	if !ifValid(func() {
 		needed = g.needs(ask.From, first)
 		hi, bytes = g.entries.piece(first)
@@ -183,6 +185,13 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte)) {
 	if !needed {
 		s.Queue.Yield()
 	}
+	ctx, cancel := context.WithTimeout(s.ctx, streamTimeout) // as long as the follower waits
+	defer cancel()
+	sent, err := s.memory.answers.reserve(ctx, from, bytes)
+	if err != nil {
+		return
+	}
+	gone = sent
 	release, err := s.memory.read.reserve(s.ctx, bytes)
 	if err != nil {
 		return

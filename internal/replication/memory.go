@@ -2,32 +2,66 @@ package replication
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // memory divides [Config.Memory] in five, between all that holds entries or rows.
 //
 // An entry may be larger than a pool, and then has it to itself. So the bound is that memory and
-// three of the largest entries, with the copies that are made in passing, and the rows that one entry changes.
+// three of the largest entries, with the copies that are made in passing, the rows that one entry changes, and three [answers].
 type memory struct {
 	forWindows int // appends that leaders send unasked
 	forTails   int // the logs' last entries
 	tails      atomic.Int64
 
 	// A holder of in may wait for read, here or on another node, and one of out for another
-	// node's in. A holder of read may wait for overdraft, whose holder waits only for the disk. So there is no cycle.
+	// node's in. A holder of answers may wait for read and for the network, and is waited for by another node's in.
+	// A holder of read may wait for overdraft, whose holder waits only for the disk. So there is no cycle.
 	in   pool // fetched entries, and snapshots being received
 	out  pool // snapshots being sent
 	read pool // entries read from the disk, to be applied or sent, and the rows that entries are changing
+
+	answers answers // shares a fifth with out
 
 	overdraft chan struct{} // full while an entry is applied whose rows did not fit in read
 }
 
 func newMemory(bytes int) *memory {
 	part := bytes / 5
-	return &memory{forWindows: part, forTails: part, in: newPool(part), out: newPool(part), read: newPool(part), overdraft: make(chan struct{}, 1)}
+	return &memory{
+		forWindows: part, forTails: part, in: newPool(part), out: newPool(part / 2), read: newPool(part),
+		answers: answers{all: newPool(part / 2)}, overdraft: make(chan struct{}, 1),
+	}
+}
+
+// answers are those to fetches, until they have been written to their connections. A follower has at most
+// a third of the pool, however large its answer. So two that are slow or have stopped hold up nobody else.
+type answers struct {
+	all        pool
+	byFollower sync.Map // of pool, by ident.Node
+}
+
+func (a *answers) reserve(ctx context.Context, to ident.Node, bytes int) (release func(), err error) {
+	third := a.all.size / 3
+	own, known := a.byFollower.Load(to)
+	if !known {
+		own, _ = a.byFollower.LoadOrStore(to, newPool(third))
+	}
+	releaseOwn, err := own.(pool).reserve(ctx, bytes)
+	if err != nil {
+		return nil, err
+	}
+	releaseAll, err := a.all.reserve(ctx, min(bytes, third))
+	if err != nil {
+		releaseOwn()
+		return nil, err
+	}
+	return func() { releaseAll(); releaseOwn() }, nil
 }
 
 // smallApply is what a replica may use to apply an entry without asking. Most need no more.

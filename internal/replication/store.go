@@ -132,7 +132,7 @@ func New(c Config) *Store {
 	c.Transport.HandlePoster(s.connected)
 	c.Transport.HandlePost(transport.KindRaft, s.receive)
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
-	c.Transport.HandleCall(transport.KindFetch, s.serveFetch)
+	c.Transport.HandleBulkCall(transport.KindFetch, streamTimeout, s.serveFetch)
 	c.Transport.HandleStream(transport.KindSnapshot, s.receiveSnapshot)
 	c.Transport.HandleStream(transport.KindEcho, echo)
 	return s

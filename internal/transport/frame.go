@@ -47,7 +47,8 @@ type frame struct {
 	id      uint64
 	cluster ident.Cluster
 	payload []byte
-	corked  bool // see [Cork]; not on the wire
+	corked  bool   // see [Cork]; not on the wire
+	gone    func() // see [Transport.HandleBulkCall]; may be nil
 }
 
 // errProtocol marks bytes that no healthy node would send.
@@ -200,6 +201,7 @@ type batch struct {
 	inEarlier int
 	bytes     []byte
 	claim     admission.Claim // for its answers
+	gone      []func()        // its frames'
 	frames    int
 	signalled bool
 	borrowed  *[borrowedBuffer]byte
@@ -215,7 +217,17 @@ func (b *batch) add(f frame) {
 		b.bytes = make([]byte, 0, max(size, 2*borrowedBuffer))
 	}
 	b.bytes = f.appendTo(b.bytes)
-	b.frames++
+	if b.frames++; f.gone != nil {
+		b.gone = append(b.gone, f.gone)
+	}
+}
+
+// release is for a batch that has been written, or never will be.
+func (b *batch) release() {
+	b.claim.Release()
+	for _, gone := range b.gone {
+		gone()
+	}
 }
 
 // signal tells the writer that there are frames, unless it has been told.
@@ -241,7 +253,7 @@ func (b batch) flush(w io.Writer, m *metrics) error {
 		return nil
 	}
 	defer spareBuffers.Put(b.borrowed)
-	defer b.claim.Release()
+	defer b.release()
 	m.writes.Inc()
 	m.frames.Add(float64(b.frames))
 	m.bytes.Add(float64(b.size()))

@@ -86,6 +86,13 @@ func (in *inbound) read() error {
 }
 
 func (in *inbound) call(k Kind, id uint64, payload []byte) {
+	if bulk := in.t.onBulkCall[k]; bulk.handle != nil {
+		bulk.handle(in.from, payload, func(answer []byte, gone func()) {
+			late := time.AfterFunc(bulk.patience, func() { in.conn.SetDeadline(time.Now()) })
+			in.send(frame{typ: frameAnswer, kind: k, id: id, payload: answer, gone: func() { late.Stop(); gone() }})
+		})
+		return
+	}
 	handle := in.t.onCall[k]
 	if handle == nil {
 		in.send(frame{typ: frameUnhandled, id: id})
@@ -127,6 +134,10 @@ func (in *inbound) send(f frame) {
 		in.enqueue(frame{typ: frameAnswerDropped, id: f.id})
 	default:
 		in.enqueue(f)
+		return
+	}
+	if f.gone != nil {
+		f.gone()
 	}
 }
 
@@ -166,7 +177,7 @@ func (in *inbound) write(ctx context.Context) {
 
 func (in *inbound) close() {
 	in.mu.Lock()
-	in.queue.claim.Release()
+	in.queue.release()
 	in.closed, in.queue = true, batch{}
 	in.mu.Unlock()
 	in.conn.Close()

@@ -115,12 +115,13 @@ type Transport struct {
 	peers     sync.Map      // ident.Node to *peer
 
 	// Written only before Start.
-	onPost   [256]func(ident.Node, []byte)
-	onCall   [256]func(ident.Node, []byte, func([]byte))
-	onStream [256]func(ident.Node, net.Conn)
-	onPoster func(ident.Node)
-	started  chan struct{}
-	places   Places
+	onPost     [256]func(ident.Node, []byte)
+	onBulkCall [256]bulkHandler
+	onCall     [256]func(ident.Node, []byte, func([]byte))
+	onStream   [256]func(ident.Node, net.Conn)
+	onPoster   func(ident.Node)
+	started    chan struct{}
+	places     Places
 
 	ctx     context.Context // ends on Close, and every connection with it
 	cancel  context.CancelFunc
@@ -162,6 +163,18 @@ func (t *Transport) HandlePoster(h func(from ident.Node)) { t.onPoster = h }
 // blocks.
 func (t *Transport) HandleCall(k Kind, h func(from ident.Node, payload []byte, answer func([]byte))) {
 	t.onCall[k] = h
+}
+
+// HandleBulkCall is [Transport.HandleCall] for a handler that counts the memory of its answers itself. An
+// answer's gone is called once the transport has let go of its copy, and must not block. That is within
+// patience: a connection that has not taken the answer by then is broken, so that a peer cannot keep that memory.
+func (t *Transport) HandleBulkCall(k Kind, patience time.Duration, h func(from ident.Node, payload []byte, answer func(b []byte, gone func()))) {
+	t.onBulkCall[k] = bulkHandler{h, patience}
+}
+
+type bulkHandler struct {
+	handle   func(ident.Node, []byte, func([]byte, func()))
+	patience time.Duration
 }
 
 // HandleStream registers the handler for streams of one kind. Each runs on a

@@ -1849,6 +1849,27 @@ var safeguards = []safeguard{
 		unseen: "its clients have one token",
 	},
 	{
+		name: "views: a binary state's JSON is reserved",
+		file: "internal/host/host.go",
+		find: "if typ.Binary {", put: "if typ.Binary && !BROKEN {",
+		pkg: "internal/host", test: "TestBugBinaryViewsOutgrowMemory",
+		unseen: "it does not measure memory",
+	},
+	{
+		name: "fetches: answers are counted until written",
+		file: "internal/replication/feed.go",
+		find: "gone = sent\n", put: "if BROKEN {\nsent()\n} else {\ngone = sent\n}\n",
+		pkg: "internal/replication", test: "TestBugFetchAnswersOutgrowMemory",
+		unseen: "it does not measure memory",
+	},
+	{
+		name: "fetches: an answer that is not taken is given up",
+		file: "internal/transport/inbound.go",
+		find: "time.AfterFunc(bulk.patience, func() {", put: "time.AfterFunc(bulk.patience, func() {\nif BROKEN {\nreturn\n}\n",
+		pkg: "internal/replication", test: "TestTheRoomForAnswersIsTakenBackFromFollowersThatStop",
+		unseen: "its entries are small",
+	},
+	{
 		name: "memory: a handler's first run is waited for",
 		file: "internal/host/forecast.go",
 		find: "<-f.tried", put: "if !BROKEN { <-f.tried }",
