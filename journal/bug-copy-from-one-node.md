@@ -11,3 +11,6 @@ The tests are `TestBugCopyFromOneNode` and `TestCopyFromOneNodeAfterAReboot`. Th
 If the machine has rebooted and no other node is in reach, the copy still passes. It then looks exactly like a cluster of one whose `--join` names nodes that were
 never started, and that must come back from a power cut with no operator. To wait for the `--join` addresses would break that, and would not help a node that has none.
 This stays open as `copy_from_one_node_alone`.
+
+**Attacked.** The proof holds: the copy was made before any other node existed, so nothing on it can differ from a cluster of one that never grew. To save the `--join` list
+and wait when it has changed would catch only some. But the harm outlasted the absence of the others, which is [now fixed](bug-copy-from-one-node-keeps-its-fork.md).

@@ -9,3 +9,5 @@ by itself. It is rebuilt if a majority is up without it, and otherwise waits. `/
 The tests are `TestClusterWhoseDisksAllWentBackWaitsForAnOperator` and `TestClusterThatWasRestoredAsAWholeIsNotSetAside`.
 
 It costs one `vouch` a node after a restore of folders, in a cluster of one too. If the machines have also rebooted, no evidence is left, and they serve as before.
+
+**Attacked.** To put the newer folders back, as `/readyz` advises, [did not end the wait](bug-true-disk-is-taken-for-old.md). That is fixed.

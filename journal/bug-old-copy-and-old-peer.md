@@ -17,3 +17,5 @@ vouches. So does any restart of a node that has no page. In return, a process th
 The page has eight more bytes, and the disk one more row. A designation in an older folder is ignored.
 
 To let the grant expire, or to take it only from a peer that never restarted, was considered. Each narrows the window, and a peer that was merely frozen passes both.
+
+**Attacked.** The count of claims let an old copy [discredit the true disk](bug-true-disk-is-taken-for-old.md), which is fixed. The wait after a planned reboot [is necessary](bug-reboot-on-three-nodes.md).

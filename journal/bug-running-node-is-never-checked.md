@@ -14,3 +14,8 @@ It costs up to 9 bytes and three map reads for each message; the time was not me
 
 If every replica that it reaches has missed all its later writes, a reverted machine still votes. It is then exactly like one that was paused, and that must go on.
 To treat each pause or cut as a reboot would stop a shard whenever one replica is down and another stutters. This stays open as `reverted_without_a_witness`.
+
+**Attacked.** The proof holds. Replicas B and C reach each other, C was cut off until now, and A has just failed. Either B was reverted and has lost turns that it
+committed with A, or there were no such turns. B's memory and disk are the same in both cases, and so are C's. In the second, promise 5 has them go on.
+A clock does not help, since a revert may set it back too. Only the hypervisor knows. Some tell the guest by a generation id, which Keelhaul does not read.
+The window is a little wider than was said: a reverted node that makes as many syncs as it lost, before it meets a witness, passes too.

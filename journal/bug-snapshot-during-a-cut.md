@@ -27,7 +27,7 @@ again votes for a log behind the longest, or stands with one.
 | After a loss of all power nobody is sure. | Unsure peers may answer, if all voters do. |
 | Of five replicas, two that went back clear each other. | Short of all, it takes a majority that is sure, with its leader. |
 | The answer names an entry that a crash then takes back, and nobody can be elected. | An answer waits for a sync. |
-| The longest log is a learner's, with the same result. | Only replicas that could be elected set the bar. |
+| The longest log is a learner's, with the same result. | A replica that could not be elected answers only for what it knows to be committed. |
 | The copy names voters that have since been replaced. | Answers carry descriptors, and the newest counts. A replica that was dropped gives none. |
 | The copy lacks a shard that was split off or moved here, and gets it anew. | A replica starts unsure if its split is no later than the recalled log, or if it comes by a snapshot before the node holds all that the table gives it. |
 
@@ -56,8 +56,12 @@ two disks of three would then go on in silence without their turns.
 ## What is left
 
 - If every disk that had a turn goes back and reboots, and no mark convicts any, nothing is left to tell.
-- The bar ignores a replica that has not yet learnt that it votes, or no longer does. To insist on its log could leave a group without a leader for good after an
-  honest loss of power. A turn is at risk if only that replica and the copy had it, and it heard nothing more. That is within about 100 ms of the change.
-- Of five replicas, a candidate that is paused across the whole reboot, and that none of the three who answer has heard, may hold a lost vote.
 - [A machine reverted with its memory](bug-running-node-is-never-checked.md) and [a copy from a cluster of one](bug-copy-from-one-node.md)
   each have a case with no evidence in reach.
+
+**Attacked.** Some 7,000 random runs of the replication layer moved, split and copied shards under cuts, slow disks and slow appliers, and then cut all power.
+Where every disk came back, every group went on within 15 s. Where one came back old, no write was lost; without the recall, one run in 25 lost one.
+Stories written for the narrow windows found three bugs, now fixed: [`old_disk_during_a_change`](bug-old-disk-during-a-change.md), [`lost_vote_counts`](bug-lost-vote-counts.md)
+and [`copy_from_one_node_keeps_its_fork`](bug-copy-from-one-node-keeps-its-fork.md). Run 34 of `make promises` found [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md).
+Run 33 met the cost above: all lose power, one disk is convicted, and the others wait for `vouch`. To let the convicted disk answer their recall was considered.
+Of two old copies, the newer would then convict the older and pass, beside a replica that lags. So the wait stays, and the run now has an operator.

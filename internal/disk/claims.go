@@ -85,14 +85,17 @@ func (d *Disk) saveClaims() {
 			key := binary.BigEndian.AppendUint64(slices.Clone(claimPrefix), uint64(peer))
 			b.Set(key, encodePair(c.Syncs, c.Page))
 		}
-		if len(saving) > 0 {
+		counts := len(saving) > 0 && d.Origin().Verdict == PageAgrees
+		if counts {
 			d.lineage.rulings++
 			b.Set(rulingsKey, binary.BigEndian.AppendUint64(nil, d.lineage.rulings))
 		}
 		if errors.Join(d.sync(b, d.Trusted() && d.Cluster() != 0), b.Close()) != nil {
 			return // the disk has failed
 		}
-		d.lineage.page.rulings.Store(d.lineage.rulings)
+		if counts {
+			d.lineage.page.rulings.Store(d.lineage.rulings)
+		}
 		for _, retry := range cs.saved(saving) {
 			retry()
 		}

@@ -324,7 +324,12 @@ func (d *Disk) NewTable() (path string, t *Table, err error) {
 
 // Close saves the marks and releases the folder. Everything else must have
 // stopped using the disk.
-func (d *Disk) Close() error { return errors.Join(d.closeStore(), d.folder.close()) }
+func (d *Disk) Close() (err error) {
+	if errors.Is(d.Err(), ErrStale) {
+		err = d.folder.setAlone(false) // only a peer can show that, so it is a copy from before the cluster grew
+	}
+	return errors.Join(err, d.closeStore(), d.folder.close())
+}
 
 func (d *Disk) isWedged() bool {
 	select {

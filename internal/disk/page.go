@@ -21,7 +21,8 @@ type page struct {
 	id    atomic.Uint64
 	syncs atomic.Uint64 // zero until the first numbered sync
 	// rulings counts the syncs that saved claims. Those of a disk that is not trusted take no
-	// number, yet a copy from before one would grant a peer's number a second time.
+	// number, yet a copy from before one would grant a peer's number a second time. Only a
+	// disk that agrees with the page counts them, so that an old copy leaves no trace against the original.
 	rulings atomic.Uint64
 }
 
@@ -53,7 +54,7 @@ type lineage struct {
 	unmap func() // nil if the page is ordinary memory
 
 	origin  Origin
-	rulings uint64 // on the disk; belongs to [Disk.saveClaims]
+	rulings uint64 // on the disk; changed only by [Disk.saveClaims], and only if the page agrees
 	unsaved []byte // the row; guarded by Disk.order
 }
 
@@ -79,14 +80,11 @@ func (l *lineage) open(d *Disk, path string) error {
 		p.id.Store(d.env.Rand.Uint64() | 1)
 		p.node.Store(uint64(d.node))
 	}
-	if p.rulings.Load() > l.rulings {
-		raise(&p.syncs, d.Syncs()+1) // where more rulings cannot make up for it
-		p.rulings.Store(l.rulings)
-	}
-	switch seen := p.syncs.Load(); {
-	case seen > d.Syncs():
+	seen := p.syncs.Load()
+	switch ranHere := seen > 0 && lastPage == p.id.Load(); {
+	case seen > d.Syncs(), ranHere && p.rulings.Load() > l.rulings:
 		l.origin.Verdict = PageAhead
-	case seen > 0 && lastPage == p.id.Load():
+	case ranHere:
 		l.origin.Verdict = PageAgrees
 	}
 	l.origin.Claim = Claim{Syncs: d.Syncs(), Page: p.id.Load()}
@@ -116,6 +114,9 @@ func (l *lineage) drain(b *Batch) {
 	l.unsaved = nil
 	if l.origin.Verdict == PageAhead { // trusted in spite of it, so the count goes on from here
 		l.page.syncs.Store(min(l.page.syncs.Load(), l.origin.Claim.Syncs))
+	}
+	if l.origin.Verdict != PageAgrees {
+		l.page.rulings.Store(l.rulings)
 	}
 	b.Set(lineageKey, row)
 }

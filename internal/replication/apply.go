@@ -172,7 +172,7 @@ func (g *group) run(tx *Tx, e *raftpb.Entry) (eff effect, err error) {
 		if len(e.Data) > 0 {
 			return eff, errors.New("it is of a kind that this version does not know; upgrade this node")
 		}
-		eff.adopt = func() { // a new leader's first entry
+		eff.adopt = func() { // a new leader's first entry, or the one of [group.confirmed]
 			g.reviewLead()
 			g.reachedTerm()
 		}

@@ -69,7 +69,7 @@ func (g *group) feed(id uint64, cued bool) {
 	if g.role != raft.StateLeader || p == nil {
 		return
 	}
-	f, last := &p.feed, g.entries.last
+	f, last := &p.feed, g.feedLimit(p)
 	pr, ok := g.progress(id)
 	probing, check := pr.State == tracker.StateProbe, cued && f.check
 	if !ok || pr.State == tracker.StateSnapshot || probing && !check {
@@ -85,6 +85,7 @@ func (g *group) feed(id uint64, cued bool) {
 	}
 
 	entries, bytes := g.entries.recent(f.sent+1, f.window-f.flying)
+	entries = upTo(entries, last)
 	offer := len(entries) == 0 && f.flying == 0 && f.sent < last && !probing
 	if len(entries) == 0 && !check && (!offer || f.offered == f.sent+1) {
 		return
@@ -103,6 +104,22 @@ func (g *group) feed(id uint64, cued bool) {
 	if !g.store.postBy(by, p.node, w) {
 		g.raft.ReportUnreachable(id)
 	}
+}
+
+// feedLimit is the last entry that a follower may be sent. One that is being promoted or removed gets
+// none beyond that change until it is in force, for it could not answer for them in a recall.
+func (g *group) feedLimit(p *peer) uint64 {
+	if p.change.term == g.hard.term && p.change.index > g.applied.Index {
+		return min(p.change.index, g.entries.last)
+	}
+	return g.entries.last
+}
+
+func upTo(entries []*raftpb.Entry, last uint64) []*raftpb.Entry {
+	for len(entries) > 0 && entries[len(entries)-1].GetIndex() > last {
+		entries = entries[:len(entries)-1]
+	}
+	return entries
 }
 
 // appendAfter makes an append of entries that follow an index in the log.
@@ -201,6 +218,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 		entries, err = g.entries.load(first, hi, bytes)
 	}
 	if ifValid(func() {
+		entries = upTo(entries, g.feedLimit(g.peers[ask.From]))
 		if w = g.appendAfter(ask.After, ask.From, entries); err != nil {
 			g.fail(err)
 		} else if len(entries) > 0 {

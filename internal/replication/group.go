@@ -72,6 +72,8 @@ type peer struct {
 	copyAt  tick    // the earliest time for another
 	catchUp catchUp // from its last snapshot
 	feed    feed    // of entries, while this replica leads it
+	change  entryID // the last that this replica proposed to its place in the group
+	ballot  ballot
 
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
@@ -166,6 +168,9 @@ func startRaft(c *raft.Config) (node *raft.RawNode, err error) {
 // describe adopts a descriptor.
 func (g *group) describe(d Descriptor) {
 	g.desc = d
+	if g.role == raft.StateLeader && g.applied.Term < g.hard.term {
+		g.inherited = entryID{term: g.hard.term}
+	}
 	for _, r := range d.Replicas {
 		if r.ID != g.id {
 			g.peer(r.ID, r.Node)
@@ -277,8 +282,9 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 		g.entries.append(m.Entries)
 	}
 	// The commit index is saved with a change of membership, so that a restarted
-	// replica never has two in its log that both look undecided.
-	if voted || slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }) {
+	// replica never has two in its log that both look undecided. And with the entries
+	// after one, so that a newcomer whose copy of them counts still knows that it votes.
+	if voted || len(m.Entries) > 0 && g.changeIsDue() || slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }) {
 		w.hard = g.hardState()
 	}
 	if !w.mustSync() && (g.writing == 0 || len(m.Responses) == 0) {
@@ -349,6 +355,8 @@ func (g *group) send(m *raftpb.Message) {
 		w.Limping, w.FailedTrials = g.store.now() < g.gait.decline.until, g.store.reach.failed(p.node)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()
+	case raftpb.MsgVoteResp:
+		w.Boots = g.knownBoots()
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
 	}
@@ -356,6 +364,10 @@ func (g *group) send(m *raftpb.Message) {
 }
 
 func (g *group) receive(from ident.Node, w *pb.Message) {
+	if g.hasForgotten(w.From) {
+		g.fail(fmt.Errorf("%w: the shard has a replica on node %v, which this disk must have admitted and does not know", disk.ErrStale, from))
+		return
+	}
 	p := g.peer(w.From, from)
 	if p.node != from {
 		return
@@ -403,6 +415,10 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		p.feed.window, p.feed.check = int(w.Window), w.Reject
 	case raftpb.MsgPreVote:
 		g.canvassed(w.From, now)
+	case raftpb.MsgVoteResp:
+		if !g.countsVote(p, w) {
+			return
+		}
 	}
 	if w.Limping {
 		p.lateness = maxLateness

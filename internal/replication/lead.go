@@ -45,7 +45,7 @@ type proposal struct {
 // reviewLead begins or ends the Lead as the facts demand.
 func (g *group) reviewLead() {
 	s := g.store
-	may := !g.stopped && g.role == raft.StateLeader && g.applied.Term == g.hard.term && g.fit() && !g.handingOver()
+	may := !g.stopped && g.role == raft.StateLeader && g.applied.Term == g.hard.term && g.fit() && !g.handingOver() && g.confirmed()
 	if !may {
 		g.endLead()
 	} else if g.lead == nil {

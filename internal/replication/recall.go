@@ -30,6 +30,10 @@ import (
 // The voters are those of the newest descriptor that any answer has. That is enough, though the
 // group may have changed again. A majority meets the majorities of the next membership too, and a
 // replica that has the change after that in its log has applied the next before it answers.
+//
+// To insist on a log whose holder cannot be elected would end the group. So a learner, or a voter
+// that knows of its removal, answers only for what it knows to be committed. Nothing more may
+// rest on its word, and so it is sent no entry beyond a change of its own place: see [group.feedLimit].
 
 const (
 	// recallBriskly is for how long the silent are asked at every tick, and not at every beat.
@@ -45,6 +49,8 @@ type recall struct {
 	nonce   uint64                      // of its questions
 	openAt  tick                        // when it was opened
 	answers map[uint64]*pb.Recollection // while it is unsure
+
+	inherited entryID // the last term in which it led and applied an earlier leader's change; see [group.confirmed]
 }
 
 func (g *group) unsure() bool { return g.recalled.GetBoot() != g.store.Disk.Boot() }
@@ -71,6 +77,56 @@ func (g *group) heeds(w *pb.Message) bool {
 		return g.mayStand()
 	}
 	return !g.unsure()
+}
+
+// confirmed reports whether a leader's present voters have its log. What it committed along with an
+// inherited change was counted by the former ones, whom a recall may not ask. So it commits one more entry.
+func (g *group) confirmed() bool {
+	at := &g.inherited
+	if at.term != g.hard.term {
+		return true
+	}
+	if at.index == 0 && g.raft.Propose(nil) == nil {
+		at.index = g.entries.last + 1
+	}
+	return at.index != 0 && g.applied.Index >= at.index
+}
+
+// ballot is what a candidate knows of a peer's vote.
+//
+// A candidate that a recall did not reach may hold a vote that has since been lost. It still needs
+// the vote of one that did answer the recall, and so every vote names the boots that its sender knows of.
+type ballot struct {
+	term, syncs uint64 // of the last vote that the peer gave
+	boot        uint64 // the first sync number of its latest boot, by any voter's word
+}
+
+func (g *group) knownBoots() (boots []*pb.Boot) {
+	for _, r := range g.desc.Replicas {
+		if start := disk.BootStart(g.store.Disk.Mark(r.Node)); start > 0 {
+			boots = append(boots, &pb.Boot{Replica: r.ID, Start: start})
+		}
+	}
+	return boots
+}
+
+// countsVote reports whether an election may go on. It may not once any of its votes is from an earlier boot.
+func (g *group) countsVote(from *peer, w *pb.Message) bool {
+	if w.Reject || w.Term != g.hard.term {
+		return true
+	}
+	from.ballot.term, from.ballot.syncs = w.Term, w.Syncs
+	for _, b := range w.Boots {
+		if p := g.peers[b.Replica]; p != nil {
+			p.ballot.boot = max(p.ballot.boot, b.Start)
+		}
+	}
+	for _, p := range g.peers {
+		if p.ballot.term == w.Term && p.ballot.syncs < p.ballot.boot {
+			return false
+		}
+	}
+	return true
 }
 
 // tickRecall asks for the answers that an unsure replica lacks.
@@ -100,16 +156,25 @@ func (g *group) tickRecall(now tick) {
 // answerRecall answers once all that it says is synced. An entry that a crash could still take
 // back would leave the asker waiting for a log that nobody has.
 func (g *group) answerRecall(to ident.Node, question *pb.Message) {
-	due := func(change uint64) bool { return g.applied.Index < change && change <= g.hard.commit }
-	if slices.ContainsFunc(g.entries.changes, due) && !g.removed {
+	if g.changeIsDue() && !g.removed {
 		return // its descriptor is about to change, and it will be asked again
 	}
+	last := g.entries.last
+	if g.removed || !g.desc.votes(g.store.self) {
+		last = g.hard.commit
+	}
+	lastTerm, _ := g.entries.Term(last) // it is in the log
 	answer := answerTo(question, &pb.Recollection{
-		Desc: g.desc.proto(), Term: g.hard.term, LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last,
-		Sure: g.mayStand(), Leads: g.role == raft.StateLeader, Electable: g.desc.votes(g.store.self) && !g.removed,
+		Desc: g.desc.proto(), Term: g.hard.term, LastTerm: lastTerm, LastIndex: last,
+		Sure: g.mayStand(), Leads: g.role == raft.StateLeader,
 	})
 	g.writing++
 	g.store.writer.add(write{g: g, hard: g.hardState(), synced: func() { g.store.post(to, answer) }})
+}
+
+// changeIsDue reports whether a change of membership is committed and not yet applied.
+func (g *group) changeIsDue() bool {
+	return slices.ContainsFunc(g.entries.changes, func(change uint64) bool { return g.applied.Index < change && change <= g.hard.commit })
 }
 
 func answerTo(question *pb.Message, r *pb.Recollection) *pb.Message {
@@ -183,8 +248,7 @@ func (g *group) weighAnswers() (ended bool) {
 		if r.Spent = max(r.Spent, a.GetTerm()); a.GetLeads() {
 			leadersTerm = max(leadersTerm, a.Term)
 		}
-		// To insist on a log whose holder cannot be elected would end the group.
-		if a.GetElectable() && (a.LastTerm > r.LastTerm || a.LastTerm == r.LastTerm && a.LastIndex > r.LastIndex) {
+		if a != nil && (a.LastTerm > r.LastTerm || a.LastTerm == r.LastTerm && a.LastIndex > r.LastIndex) {
 			r.LastTerm, r.LastIndex, r.Holder = a.LastTerm, a.LastIndex, uint64(replica.Node)
 		}
 	}

@@ -86,6 +86,9 @@ func (l *Lead) remove(r Replica) bool {
 
 // change proposes one change of membership. The group is then not yet settled.
 func (l *Lead) change(kind raftpb.ConfChangeType, r Replica, next Descriptor) bool {
+	if p := l.g.peers[r.ID]; p != nil {
+		p.change = entryID{term: l.g.hard.term, index: l.g.entries.last + 1}
+	}
 	return l.proposeChange(&raftpb.ConfChange{Type: &kind, NodeId: &r.ID, Context: codec.Encode(next.proto())})
 }
 

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -49,4 +50,13 @@ func (s *Store) bothCurrent(from ident.Node, w *pb.Message) bool {
 		return true
 	}
 	return false
+}
+
+// hasForgotten reports whether a replica's very id shows that this disk has gone back. If the
+// other voters are no majority, none is added before this replica has the change in its log.
+// That finds out a copy from when a group had one voter, though it has since gone its own way.
+func (g *group) hasForgotten(id uint64) bool {
+	d := &g.desc
+	return id >= d.NextReplica && !d.hasQuorum(func(other uint64) bool { return other != g.id }) &&
+		!slices.ContainsFunc(g.entries.changes, func(change uint64) bool { return change > g.applied.Index })
 }

@@ -742,7 +742,7 @@ var safeguards = []safeguard{
 	{
 		name: "old disk: the recalled log",
 		file: "internal/replication/recall.go",
-		find: "if a.GetElectable() &&", put: "if !BROKEN && a.GetElectable() &&",
+		find: "if a != nil && (a.LastTerm", put: "if !BROKEN && a != nil && (a.LastTerm",
 		test:   "TestRecalledLogOutlivesItsWitnessAndARestart",
 		unseen: noAnswerInTime,
 	},
@@ -780,6 +780,20 @@ var safeguards = []safeguard{
 		find: "case s.Disk.Settled():", put: "case BROKEN || s.Disk.Settled():",
 		test:   "TestReplicaThatWasLostFromADiskComesBackUnsure",
 		unseen: noRollbackAcross,
+	},
+	{
+		name: "old disk: no entries beyond a change of place",
+		file: "internal/replication/feed.go",
+		find: "if p.change.term == g.hard.term", put: "if !BROKEN && p.change.term == g.hard.term",
+		test:   "TestBugOldDiskBesideANewVoter",
+		unseen: noRollbackAcross,
+	},
+	{
+		name: "old disk: a vote from an earlier boot",
+		file: "internal/replication/recall.go",
+		find: "if p.ballot.term == w.Term", put: "if !BROKEN && p.ballot.term == w.Term",
+		test:   "TestBugLostVoteCounts",
+		unseen: "no simulated disk goes back in the middle of a split vote",
 	},
 	{
 		name: "old disk: a running node is told",

@@ -838,8 +838,10 @@ type Message struct {
 	// Instead of an answer: the receiver's message had too low a sync number.
 	Refused bool `protobuf:"varint,41,opt,name=refused,proto3" json:"refused,omitempty"`
 	// Instead of a message of Raft: an unsure replica's nonce, on its question and on the answer.
-	Recall        uint64        `protobuf:"fixed64,42,opt,name=recall,proto3" json:"recall,omitempty"`
-	Recollection  *Recollection `protobuf:"bytes,43,opt,name=recollection,proto3" json:"recollection,omitempty"`
+	Recall       uint64        `protobuf:"fixed64,42,opt,name=recall,proto3" json:"recall,omitempty"`
+	Recollection *Recollection `protobuf:"bytes,43,opt,name=recollection,proto3" json:"recollection,omitempty"`
+	// On a vote: the latest boots that the sender knows of the other replicas' disks.
+	Boots         []*Boot `protobuf:"bytes,44,rep,name=boots,proto3" json:"boots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,23 +1093,82 @@ func (x *Message) GetRecollection() *Recollection {
 	return nil
 }
 
+func (x *Message) GetBoots() []*Boot {
+	if x != nil {
+		return x.Boots
+	}
+	return nil
+}
+
+type Boot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       uint64                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	Start         uint64                 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"` // its first sync number
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Boot) Reset() {
+	*x = Boot{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Boot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Boot) ProtoMessage() {}
+
+func (x *Boot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Boot.ProtoReflect.Descriptor instead.
+func (*Boot) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Boot) GetReplica() uint64 {
+	if x != nil {
+		return x.Replica
+	}
+	return 0
+}
+
+func (x *Boot) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // Recollection is how a replica stands, all of it synced. It is empty if the replica has yet to be made.
 type Recollection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Sure          bool                   `protobuf:"varint,5,opt,name=sure,proto3" json:"sure,omitempty"` // it has all that it ever acknowledged
-	Leads         bool                   `protobuf:"varint,6,opt,name=leads,proto3" json:"leads,omitempty"`
-	Electable     bool                   `protobuf:"varint,7,opt,name=electable,proto3" json:"electable,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Desc  *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Its last entry or, if it cannot be elected, the last that it knows to be committed.
+	LastTerm      uint64 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Sure          bool   `protobuf:"varint,5,opt,name=sure,proto3" json:"sure,omitempty"` // it has all that it ever acknowledged
+	Leads         bool   `protobuf:"varint,6,opt,name=leads,proto3" json:"leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recollection) Reset() {
 	*x = Recollection{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1180,7 @@ func (x *Recollection) String() string {
 func (*Recollection) ProtoMessage() {}
 
 func (x *Recollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[12]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1193,7 @@ func (x *Recollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recollection.ProtoReflect.Descriptor instead.
 func (*Recollection) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Recollection) GetDesc() *Descriptor {
@@ -1177,13 +1238,6 @@ func (x *Recollection) GetLeads() bool {
 	return false
 }
 
-func (x *Recollection) GetElectable() bool {
-	if x != nil {
-		return x.Electable
-	}
-	return false
-}
-
 // Decided names a committed entry.
 type Decided struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1196,7 +1250,7 @@ type Decided struct {
 
 func (x *Decided) Reset() {
 	*x = Decided{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1262,7 @@ func (x *Decided) String() string {
 func (*Decided) ProtoMessage() {}
 
 func (x *Decided) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[13]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1275,7 @@ func (x *Decided) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decided.ProtoReflect.Descriptor instead.
 func (*Decided) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{13}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Decided) GetIndex() uint64 {
@@ -1255,7 +1309,7 @@ type Withheld struct {
 
 func (x *Withheld) Reset() {
 	*x = Withheld{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1321,7 @@ func (x *Withheld) String() string {
 func (*Withheld) ProtoMessage() {}
 
 func (x *Withheld) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[14]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1334,7 @@ func (x *Withheld) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withheld.ProtoReflect.Descriptor instead.
 func (*Withheld) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{14}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Withheld) GetBytes() uint32 {
@@ -1312,7 +1366,7 @@ type Fetch struct {
 
 func (x *Fetch) Reset() {
 	*x = Fetch{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1378,7 @@ func (x *Fetch) String() string {
 func (*Fetch) ProtoMessage() {}
 
 func (x *Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[15]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1391,7 @@ func (x *Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetch.ProtoReflect.Descriptor instead.
 func (*Fetch) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{15}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Fetch) GetShard() uint32 {
@@ -1393,7 +1447,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1459,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[16]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1472,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{16}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Offer) GetDesc() *Descriptor {
@@ -1445,7 +1499,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1511,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[17]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1524,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{17}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Verdict) GetRefusal() string {
@@ -1498,7 +1552,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1564,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[18]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1577,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{18}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Chunk) GetKeys() [][]byte {
@@ -1559,7 +1613,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1625,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[19]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1638,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{19}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -1678,7 +1732,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\x9e\a\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xd0\a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1713,7 +1767,11 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x04seen\x18( \x01(\x04R\x04seen\x12\x18\n" +
 	"\arefused\x18) \x01(\bR\arefused\x12\x16\n" +
 	"\x06recall\x18* \x01(\x06R\x06recall\x12F\n" +
-	"\frecollection\x18+ \x01(\v2\".keelhaul.replication.RecollectionR\frecollection\"\xdc\x01\n" +
+	"\frecollection\x18+ \x01(\v2\".keelhaul.replication.RecollectionR\frecollection\x120\n" +
+	"\x05boots\x18, \x03(\v2\x1a.keelhaul.replication.BootR\x05boots\"6\n" +
+	"\x04Boot\x12\x18\n" +
+	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x04R\x05start\"\xbe\x01\n" +
 	"\fRecollection\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1721,8 +1779,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x12\n" +
 	"\x04sure\x18\x05 \x01(\bR\x04sure\x12\x14\n" +
-	"\x05leads\x18\x06 \x01(\bR\x05leads\x12\x1c\n" +
-	"\telectable\x18\a \x01(\bR\telectable\"N\n" +
+	"\x05leads\x18\x06 \x01(\bR\x05leads\"N\n" +
 	"\aDecided\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1765,7 +1822,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil),   // 0: keelhaul.replication.Descriptor
 	(*Replica)(nil),      // 1: keelhaul.replication.Replica
@@ -1779,14 +1836,15 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Split)(nil),        // 9: keelhaul.replication.Split
 	(*Check)(nil),        // 10: keelhaul.replication.Check
 	(*Message)(nil),      // 11: keelhaul.replication.Message
-	(*Recollection)(nil), // 12: keelhaul.replication.Recollection
-	(*Decided)(nil),      // 13: keelhaul.replication.Decided
-	(*Withheld)(nil),     // 14: keelhaul.replication.Withheld
-	(*Fetch)(nil),        // 15: keelhaul.replication.Fetch
-	(*Offer)(nil),        // 16: keelhaul.replication.Offer
-	(*Verdict)(nil),      // 17: keelhaul.replication.Verdict
-	(*Chunk)(nil),        // 18: keelhaul.replication.Chunk
-	(*Checksum)(nil),     // 19: keelhaul.replication.Checksum
+	(*Boot)(nil),         // 12: keelhaul.replication.Boot
+	(*Recollection)(nil), // 13: keelhaul.replication.Recollection
+	(*Decided)(nil),      // 14: keelhaul.replication.Decided
+	(*Withheld)(nil),     // 15: keelhaul.replication.Withheld
+	(*Fetch)(nil),        // 16: keelhaul.replication.Fetch
+	(*Offer)(nil),        // 17: keelhaul.replication.Offer
+	(*Verdict)(nil),      // 18: keelhaul.replication.Verdict
+	(*Chunk)(nil),        // 19: keelhaul.replication.Chunk
+	(*Checksum)(nil),     // 20: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
@@ -1797,17 +1855,18 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	9,  // 5: keelhaul.replication.Command.split:type_name -> keelhaul.replication.Split
 	10, // 6: keelhaul.replication.Command.check:type_name -> keelhaul.replication.Check
 	6,  // 7: keelhaul.replication.Message.entries:type_name -> keelhaul.replication.Entry
-	14, // 8: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
-	13, // 9: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
-	12, // 10: keelhaul.replication.Message.recollection:type_name -> keelhaul.replication.Recollection
-	0,  // 11: keelhaul.replication.Recollection.desc:type_name -> keelhaul.replication.Descriptor
-	0,  // 12: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
-	4,  // 13: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 8: keelhaul.replication.Message.withheld:type_name -> keelhaul.replication.Withheld
+	14, // 9: keelhaul.replication.Message.decided:type_name -> keelhaul.replication.Decided
+	13, // 10: keelhaul.replication.Message.recollection:type_name -> keelhaul.replication.Recollection
+	12, // 11: keelhaul.replication.Message.boots:type_name -> keelhaul.replication.Boot
+	0,  // 12: keelhaul.replication.Recollection.desc:type_name -> keelhaul.replication.Descriptor
+	0,  // 13: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
+	4,  // 14: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1826,7 +1885,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
