@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io/fs"
@@ -123,6 +124,24 @@ func rewindCold(r *rand.Rand) {
 	}
 	newSend(key).try(v, 6000)
 	told(v)
+	heal()
+	vouchIfConvicted(v)
+}
+
+// vouchIfConvicted is the operator. If the old disk was found out, the others have lost the one witness that theirs
+// are not old too, and must wait. It vouches only for those, once they have named that disk for 3 s, and never for v.
+func vouchIfConvicted(v *node) {
+	for _, n := range except(v) {
+		waits := func() bool {
+			return bytes.Contains(ask(n, "GET", "/readyz", "", 1000).raw, []byte("it waits for the former disk of "+v.name+";"))
+		}
+		if !waits() {
+			continue
+		}
+		if sleep(3); waits() {
+			say("  vouch for %s: %d", n, ask(n, "POST", "/v1/cluster/vouch", "{}", 5000).Status)
+		}
+	}
 }
 
 // oldDisks starts several nodes at once on old copies. They may wait, and must not serve what is stale.
