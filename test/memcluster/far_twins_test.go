@@ -63,6 +63,9 @@ func TestNodeThatMissedManyMovesFollowsThem(t *testing.T) {
 			nodes[i%2] = twinsOf(c, nodes[i%2])[0]
 			nodes[i%2].Config.Join = []string{nodes[1-i%2].Config.Listen}
 			nodes[i%2].Start()
+			time.Sleep(2 * time.Second)
+			oldDisksSays(t, nodes[i%2], "none yet from n3;") // a move is a reboot, and a replica is down
+			oldDisksCall(c, nodes[i%2], "/v1/cluster/vouch", "{}")
 			ours.check("after a move", nodes[:2]...)
 			time.Sleep(2 * time.Second)
 		}
