@@ -82,7 +82,9 @@ func (l *lineage) open(d *Disk, path string) error {
 	}
 	seen := p.syncs.Load()
 	switch ranHere := seen > 0 && lastPage == p.id.Load(); {
-	case seen > d.Syncs(), ranHere && p.rulings.Load() > l.rulings:
+	case seen > d.Syncs():
+		l.origin.Verdict = PageAhead
+	case ranHere && p.rulings.Load() > l.rulings:
 		l.origin.Verdict = PageAhead
 	case ranHere:
 		l.origin.Verdict = PageAgrees
