@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -51,9 +50,10 @@ type calls struct {
 	running sync.WaitGroup
 }
 
-// caller works through one service's agenda.
+// caller works through one service's agenda. An attempt has a slot only while the service has it. What
+// it found may then wait long for a slow actor, and counts only against that actor's [lane].
 type caller struct {
-	*timers
+	*firing
 	service  service
 	underWay sync.Map // of journal.Firing, which the agenda lists until the attempt is journaled
 }
@@ -87,41 +87,43 @@ func (c *calls) callerOf(name journal.Agenda) *caller {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.callers != nil && c.callers[name] == nil {
-		fresh := &caller{timers: newTimers(c.shard, name), service: c.service(string(name))}
-		c.callers[name] = fresh
-		c.running.Go(func() { fresh.watch(fresh.begin) })
+		fresh := &caller{firing: newFiring(newTimers(c.shard, name)), service: c.service(string(name))}
+		c.callers[name], fresh.begin = fresh, fresh.attempt
+		c.running.Go(fresh.follow)
 	}
 	return c.callers[name]
 }
 
-// begin starts an attempt once the service has a slot free.
-func (c *caller) begin(f journal.Firing) {
+// attempt starts one once the service has a slot free.
+func (c *caller) attempt(f journal.Firing, ended func()) {
 	if _, begun := c.underWay.LoadOrStore(f, nil); begun {
-		return
-	}
-	select {
-	case c.service.slots <- struct{}{}:
-	case <-c.session.Context().Done():
+		ended()
 		return
 	}
 	end := func() {
 		c.underWay.Delete(f)
-		<-c.service.slots
+		ended()
+	}
+	select {
+	case c.service.slots <- struct{}{}:
+	case <-c.session.Context().Done():
+		end()
+		return
 	}
 	call, _ := c.session.Timer(f.Actor, f.Name) // an error ends the session
 	if !awaits(call, f.DueMs) {
+		<-c.service.slots
 		end()
 		return
 	}
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
 		found := c.try(c.service, f.Actor, f.Name, call, false)
-		c.accept(f.Actor, admission.Promised, &job{timer: f.Name, attempt: found, done: func(_ api.Ack, err error) {
-			end()
-			if err != nil {
-				c.fail(f)
-			}
-		}})
+		if found.err == nil { // a result that finds no room must be asked for again, so large ones make the lanes narrow
+			c.bulk.Store(max(2*int64(len(found.result.Data)), c.bulk.Load()*7/8))
+		}
+		c.deliver(f, &job{timer: f.Name, attempt: found}, end)
+		<-c.service.slots
 	}()
 }
 

@@ -2,6 +2,7 @@ package host
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -27,8 +28,11 @@ func fairShare(pool, claimants int) int { return 1 + min(pool/max(claimants, 1),
 // reads them again for itself, at its own pace. What waits stays on the disk.
 type firing struct {
 	*timers
+	// begin is given what is due, and calls ended once its actor is done with that.
+	begin      func(timer journal.Firing, ended func())
 	scan       admission.Puller
 	catchingUp sync.WaitGroup
+	bulk       atomic.Int64 // what a job may be expected to hold beyond its overhead
 
 	mu    sync.Mutex
 	lanes map[ident.Actor]*lane
@@ -45,13 +49,22 @@ type lane struct {
 }
 
 func newFiring(t *timers) *firing {
-	return &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, lanes: map[ident.Actor]*lane{}}
+	f := &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, lanes: map[ident.Actor]*lane{}}
+	f.begin = func(timer journal.Firing, ended func()) {
+		f.deliver(timer, &job{timer: timer.Name, setAt: timer.SetAt}, ended)
+	}
+	return f
 }
 
 func (f *firing) run() {
 	if f.session.FirstDue(f.expect) == nil {
-		f.watch(f.due)
+		f.follow()
 	}
+}
+
+// follow works through the agenda until the session ends.
+func (f *firing) follow() {
+	f.watch(f.due)
 	f.catchingUp.Wait()
 }
 
@@ -97,7 +110,8 @@ func (f *firing) join(timer journal.Firing) (l *lane, passed bool) {
 
 // claim counts one more timer in a lane, if that is within its share. The caller holds the lock.
 func (f *firing) claim(l *lane) bool {
-	if l.out >= fairShare(f.sharedFirings(), int(f.nLanes.Load())) {
+	pool := f.sharedFirings() * jobOverhead / (jobOverhead + int(f.bulk.Load()))
+	if l.out >= fairShare(pool, int(f.nLanes.Load())) {
 		return false
 	}
 	l.out++
@@ -114,19 +128,27 @@ func (f *firing) closeIfIdle(l *lane) {
 
 // fire hands on a timer that its lane has counted.
 func (f *firing) fire(l *lane, timer journal.Firing) {
-	f.nFiring.Add(1)
-	f.accept(l.actor, admission.Promised, &job{timer: timer.Name, setAt: timer.SetAt, done: func(_ api.Ack, err error) {
-		f.nFiring.Add(-1)
-		f.Memory.Wake() // the job's memory went back while pull still counted it
-		if err != nil {
-			f.fail(timer)
-		}
+	f.begin(timer, func() {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		l.out--
 		wake.Up(l.room)
 		f.closeIfIdle(l)
-	}})
+	})
+}
+
+// deliver puts a timer's job in its actor's mailbox.
+func (f *firing) deliver(timer journal.Firing, j *job, ended func()) {
+	f.nFiring.Add(1)
+	j.done = func(_ api.Ack, err error) {
+		f.nFiring.Add(-1)
+		f.Memory.Wake() // the job's memory went back while pull still counted it
+		ended()         // first, or a scan might pass the failed one over as still under way
+		if err != nil {
+			f.fail(timer)
+		}
+	}
+	f.accept(timer.Actor, admission.Promised, j)
 }
 
 // catchUp fires what the scan has passed over. It finishes each lap before it goes

@@ -70,6 +70,9 @@ const jobOverhead = 2 << 10
 // cost is the memory that a job is admitted at.
 func (j *job) cost() int {
 	bytes := len(j.body) + jobOverhead
+	if j.attempt != nil {
+		bytes += len(j.attempt.result.Data)
+	}
 	for _, p := range j.after[min(len(j.after), 1):] { // the overhead allows for one
 		bytes += idCost(p.ID)
 	}

@@ -232,24 +232,38 @@ func (p *parking) survey(retry bool) error {
 		if at, count = next, count+len(page); !retry {
 			continue
 		}
-		tried := make(chan struct{}, len(page))
+		ids := map[ident.Actor][]string{}
+		var actors sync.WaitGroup
 		for _, item := range page {
-			if item.Stuck.Doubtful {
-				tried <- struct{}{}
-				continue
+			if !item.Stuck.Doubtful {
+				ids[item.Actor] = append(ids[item.Actor], idOf(item.Stuck))
 			}
-			p.accept(item.Actor, admission.Promised, &job{order: &order{id: idOf(item.Stuck)}, done: func(api.Ack, error) { tried <- struct{}{} }})
 		}
-		for range page {
-			select {
-			case <-tried:
-			case <-p.session.Context().Done():
-				return journal.ErrEnded
+		for _, item := range page { // not the map, whose order would differ from run to run
+			if own := ids[item.Actor]; own != nil {
+				delete(ids, item.Actor)
+				actors.Go(func() { p.retry(item.Actor, own) })
 			}
+		}
+		if actors.Wait(); p.session.Context().Err() != nil {
+			return journal.ErrEnded
 		}
 	}
 	p.count.Store(int64(count))
 	return nil
+}
+
+// retry gives an actor its parked messages one at a time. Each may overrun, and its sound messages must not wait for them all.
+func (p *parking) retry(actor ident.Actor, ids []string) {
+	tried := make(chan struct{}, 1)
+	for _, id := range ids {
+		p.accept(actor, admission.Promised, &job{order: &order{id: id}, done: func(api.Ack, error) { tried <- struct{}{} }})
+		select {
+		case <-tried:
+		case <-p.session.Context().Done():
+			return
+		}
+	}
 }
 
 func idOf(p *pb.Stuck) string { return journal.IDOf(p) }

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package misuse_test
 
 import (
@@ -11,9 +9,9 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// A parked message is to hold up nothing but its sender's later ones. But its retries, at each
-// new host and every 5 minutes, go into the actor's mailbox 64 at a time, ahead of all sound work.
-// One that was parked for overrunning takes 2 s, so 20 of them stop the actor for 40 s after a failover.
+// A parked message is to hold up nothing but its sender's later ones. So its retries, at each
+// new host and every 5 minutes, must not go into the actor's mailbox together, ahead of all sound work.
+// One that was parked for overrunning takes 2 s, so 20 of them would stop the actor for 40 s.
 func TestBugParkedRetriesStopActor(t *testing.T) {
 	memcluster.Run(t, alarms, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 1`)

@@ -1,9 +1,8 @@
-//go:build openbugs
-
 package misuse_test
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -38,9 +37,9 @@ func (m paid) Resume(t *actor.Turn[payer], _ string, _ error) error {
 	return nil
 }
 
-// An attempt at a call keeps its place in the service's Concurrency until its result has been
-// through its actor's mailbox. So one slow actor with many calls holds all of a node's places,
-// while the service is idle, and no other actor's call leaves that node for minutes.
+// An attempt at a call must not keep its place in the service's Concurrency until its result has been
+// through its actor's mailbox. One slow actor with many calls would hold all of a node's places,
+// while the service is idle, and no other actor's call would leave that node for minutes.
 func TestBugSlowActorHoldsCallSlots(t *testing.T) {
 	types := []actor.Definition{actor.Define("payer", actor.On[pay]("pay"), actor.OnAnswer[paid]("paid"))}
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
@@ -65,6 +64,42 @@ func TestBugSlowActorHoldsCallSlots(t *testing.T) {
 		}
 		if waited := time.Since(saved); waited > 15*time.Second {
 			t.Errorf("beside one slow actor, another's call to a service that answers in 1 ms left %v after its turn was saved", waited)
+		}
+	})
+}
+
+const bulkyBank actor.Service[int, string] = "bulky"
+
+type fetch struct{ Calls int }
+
+func (m fetch) Apply(t *actor.Turn[payer]) error {
+	for i := range m.Calls {
+		actor.Call(t, bulkyBank, i, paid{200 * time.Millisecond})
+	}
+	return nil
+}
+
+// More results are to be had than a mailbox takes. Each call gets its one sequel, and the service is not asked over and over.
+func TestLargeResultsReachASlowActor(t *testing.T) {
+	types := []actor.Definition{actor.Define("payer", actor.On[fetch]("fetch"), actor.OnAnswer[paid]("paid"))}
+	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
+		const calls = 150
+		var attempts atomic.Int64
+		services, err := actor.Services(bulkyBank.Provide(func(context.Context, string, int) (string, error) {
+			attempts.Add(1)
+			return strings.Repeat("x", 200<<10), nil
+		}, actor.Limits{Concurrency: 4}))
+		c.Must(err)
+		for range 3 {
+			n := c.Add()
+			n.Config.Services, n.Config.Memory = services, 256<<20
+		}
+		c.Found(3, `"shards": 1`)
+		c.Must(client.Send(t.Context(), c.Client, "all", "slow", fetch{calls}))
+		time.Sleep(2 * time.Minute)
+		var read struct{ State payer }
+		if getJSON(t, c, "/v1/actors/payer/slow", &read); read.State.Paid != calls || attempts.Load() > 2*calls {
+			t.Errorf("%d calls have had %d sequels, after %d attempts", calls, read.State.Paid, attempts.Load())
 		}
 	})
 }
