@@ -3,10 +3,18 @@
 `successor_of_repeat_overtakes`. **Open.** It is what [the fix for repeats in a chain](bug-after-repeated-id.md) leaves.
 
 **How it shows.** Z, A and B are separate requests, each naming only the one before, and A repeats an old id. B is applied before Z if the host has no link from A to Z when B arrives.
-`TestBugSuccessorOfRepeatOvertakes` shows four ways: B comes first; the link has ended with A's time-out; it has died with its host; or A names a second repeat, which comes after A did.
-By reading, there is a fifth: a message follows links to at most 64 ids.
+`TestBugSuccessorOfRepeatOvertakes` shows four ways. For each, there is a sound sender that shows the host the very same, and whose B must be applied.
 
-**Why the first has no fix.** The host has seen exactly what it sees when a sender sends A, gets its 200 and sends B after A, and that B must be applied.
-Links on the disk, to known ids as well, would mend the others. But a Z that was given up would then stop A's successors for good, and the sender would still need the rule below.
+| The way | The sender that looks the same |
+| --- | --- |
+| B comes first. | It sends A, gets its 200, and sends B after A. |
+| A names a second repeat Y, and Y after Z has not come yet. | It sends Y, then A after Y, twice, and then B after A. |
+| The link has ended with A's time-out, or with its host. | Its chain is A, B, Z, A. B and Z are lost on the way, the second A gets through, and the sender retries one message at a time, in order. It sends no Z until B has its 200. |
+
+So links on the disk, which we designed and did not build, are no fix. One that lasts for ever stops the third sender for ever, as `TestARepeatWhosePredecessorNeverComesBlocksNobodyForGood` forbids, and one that ends lets a later Z be overtaken.
+Links to ids that are known would catch the second way when Y happens to come before B, as it does in the test. But they would cost a link for every retry, and make no sender safe, since none decides which request arrives first.
+Nor can the repeat be kept from its answer until Z comes: it is owed its first answer, and B looks only for its id.
+
+**A fifth way is fixed.** A message followed links to at most 64 ids, and left out the rest in silence. It now gets 429 until they are fewer, and so does a repeat (`TestSuccessorOfManyLinksIsNotLetThrough`).
 
 **To avoid it,** name every earlier message that has had no answer, or keep the chain in one batch. The Go client is safe by default.

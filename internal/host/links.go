@@ -33,6 +33,9 @@ const linkOverhead = 512
 
 var errPredecessorRepeated = api.Errorf(api.CodePredecessorRepeated, "what this message comes after is a repeat, and its own predecessors must be named")
 
+// errTooManyLinked passes, as those messages are applied and the links end.
+var errTooManyLinked = api.Errorf(api.CodeOverloaded, "by way of repeats, this message comes after more than %d that the actor has not had; send those, and retry", api.MaxAfter)
+
 // firstMissing returns an id that a new message must still wait for, or "". It says whether that is from a link.
 func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 	for ; len(j.after) > 0; j.after = j.after[1:] {
@@ -41,7 +44,9 @@ func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 		case receipt == nil:
 			return p.ID, false, err
 		case p.Request == 0:
-			j.linked = a.followLinks(j.linked, p.ID, j.id)
+			if j.linked = a.followLinks(j.linked, p.ID, j.id); len(j.linked) > api.MaxAfter {
+				return "", false, errTooManyLinked
+			}
 		case p.Request != receipt.Request:
 			return "", false, errPredecessorRepeated
 		}
@@ -54,13 +59,13 @@ func (a *activation) firstMissing(j *job) (id string, linked bool, err error) {
 	return "", false, nil
 }
 
-// followLinks adds what the repeats of id were to come after, except for self.
+// followLinks adds what the repeats of id were to come after, except for self. It stops at one more than a job may hold.
 func (a *activation) followLinks(ids []string, id, self string) []string {
 	a.shard.mu.Lock()
 	defer a.shard.mu.Unlock()
 	for _, l := range a.links[id] {
 		for _, missing := range l.missing {
-			if missing != self && len(ids) < api.MaxAfter && !slices.Contains(ids, missing) {
+			if missing != self && len(ids) <= api.MaxAfter && !slices.Contains(ids, missing) {
 				ids = append(ids, missing)
 			}
 		}
@@ -70,12 +75,14 @@ func (a *activation) followLinks(ids []string, id, self string) []string {
 
 // leaveLink is for a repeat, which gets its answer whatever it comes after.
 func (a *activation) leaveLink(j *job) error {
-	var named, missing []string
+	var named, linked, missing []string
 	for _, p := range j.after {
-		named = a.followLinks(append(named, p.ID), p.ID, j.id)
+		if named, linked = append(named, p.ID), a.followLinks(linked, p.ID, j.id); len(linked) > api.MaxAfter {
+			return errTooManyLinked
+		}
 	}
 	bytes := linkOverhead
-	for _, id := range named {
+	for _, id := range append(named, linked...) {
 		if receipt, err := a.journal.Receipt(id); err != nil {
 			return err
 		} else if receipt == nil {

@@ -207,3 +207,28 @@ func TestARepeatWhosePredecessorNeverComesBlocksNobodyForGood(t *testing.T) {
 		c.want("A", "B")
 	})
 }
+
+// Two repeats come after 80 messages between them, which is more than their successor can keep track of. It must not leave any out.
+func TestSuccessorOfManyLinksIsNotLetThrough(t *testing.T) {
+	inChains(t, func(c chained) {
+		c.send(200, "first")
+		c.send(200, "P")
+		c.send(200, "Q")
+		want, last := []string{"first", "P", "Q"}, "first"
+		var late []map[string]any
+		for _, repeat := range []string{"P", "Q"} {
+			for i := range 40 {
+				id := fmt.Sprint(repeat, i)
+				late, want, last = append(late, c.entry(id, last)), append(want, id), id
+			}
+			c.send(200, repeat, want[len(want)-40:]...)
+		}
+		c.mustBatch(late[:79]...)
+		if status := c.batch(c.entry("B", "P", "Q"))[0]; status == http.StatusOK {
+			t.Error("B has overtaken")
+		}
+		c.mustBatch(late[79])
+		c.insist(c.Nodes[1], c.entry("B", "P", "Q"))
+		c.want(append(want, "B")...)
+	})
+}
