@@ -1,12 +1,25 @@
-# With only two clocks, one that is wrong makes timers late
+# With only two clocks, one that was behind stopped all timers
 
-`two_clocks_delay_timers`. **Open.**
+`two_clocks_delay_timers`, and `two_clocks_after_outage`, which is **open**.
 
-**How it shows.** One node of three is down, and the other two restart, one with its clock a day behind. No timer fires until the third is back, the clock is set, or the day has passed.
-`TestBugTwoClocksDelayTimers` shows it. A cluster on two machines is always so placed. If the wrong clock is ahead, it is the timers that its turns set that are late.
+**How it showed.** One node of three was down, and the other two restarted, one with its clock a day behind. No timer fired until the third was back, the clock was set, or the day had passed.
+A cluster on two machines is always so placed.
 
-**The cause.** [The time is the median of the machines' clocks](bug-clock-ahead-fires-early.md), and neither node [remembers a third](bug-wrong-clock-beside-dead-node.md). Timers wait for both, so as not to be early.
+**The cause.** [The time is the median of the machines' clocks](bug-clock-ahead-fires-early.md), and neither node [remembered a third](bug-wrong-clock-beside-dead-node.md). Timers waited for both, so as not to be early.
 
-**Left to try.** A node could save the last time that most clocks had reached, which convicts a clock that is behind it. That cannot convict one that is ahead: the nodes may have been down for that long.
+**The fix.** A node remembers the last time that was reached, carries it on by its monotonic clock, and saves it with its next sync. Between two clocks that differ, timers go by that.
+It is made to run a little slow, so it is never ahead of the true time, and clocks that agree overrule it.
+
+**Tests.** `TestBugTwoClocksDelayTimers`, `TestTwoClocksGoOnFromWhatWasReached`.
+
+**Cost.** One more row on each disk, written at most once a second, by a sync that happens anyway.
+
+**Not taken.** Believing the later clock once the earlier has gone backwards. If the later is a day ahead, and a sound one is set back by a minute, a day's timers would fire early.
+
+## What is left, and why it has no fix
+
+Timers are still late by the time from their host's last sync to its restart, or by the clock's error if that is less, and by 21 s more for each day that the clock stays behind. `TestBugTwoClocksAfterOutage` shows it: after two hours down, one clock
+is an hour behind. The nodes see the same disks and the same clocks after one hour down with the other clock an hour ahead, and there the timer must not fire. Only a third clock can tell.
+Likewise a turn on a clock that is ahead sets its timers late: to give it the earlier time would have them set early whenever the other clock is the wrong one.
 
 **To avoid it,** run on three machines or more, and watch their clocks.

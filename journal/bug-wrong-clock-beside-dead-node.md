@@ -16,4 +16,4 @@ A node with two votes takes that as a third. It does not pass it on, so an error
 
 **Cost.** Ten bytes in each answer to a beat, and a sort of up to seven numbers. Not measured.
 
-**Attacked.** An independent reviewer restarted the sound node in place of the wrong one, and timers kept time. The test fails with the fix undone. What is left is [an open bug](bug-two-clocks-delay-timers.md).
+**Attacked.** An independent reviewer restarted the sound node in place of the wrong one, and timers kept time. The test fails with the fix undone. What was left is [a bug of its own](bug-two-clocks-delay-timers.md).

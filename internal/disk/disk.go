@@ -41,6 +41,7 @@ var (
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
 	homePrefix  = []byte{KindDisk, 'o'} // followed by a peer's identity
+	passedKey   = []byte{KindDisk, 'T'} // see [Disk.Passed]
 	placesKey   = []byte{KindDisk, 'm'} // see [Disk.Arrive]
 
 	replayKey       = []byte{KindDisk, 'p'} // see [replayStart]
@@ -77,6 +78,7 @@ type Disk struct {
 	durable  atomic.Uint64
 	trusted  atomic.Bool
 	homes    homes
+	passed   passed
 	marks    marks
 	claims   claims
 	lineage  lineage
@@ -232,7 +234,7 @@ func (d *Disk) load() error {
 			return err
 		}
 	}
-	if err := d.homes.load(d); err != nil {
+	if err := errors.Join(d.homes.load(d), d.get(passedKey, d.passed.decode)); err != nil {
 		return err
 	}
 	d.numbered, d.node = id.Syncs, id.Node

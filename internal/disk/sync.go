@@ -45,6 +45,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	}
 	d.marks.drain(b)
 	d.homes.drain(b)
+	d.passed.drain(b)
 	if numbered {
 		d.numbered = max(d.numbered, d.Boot()<<bootShift) + 1
 		d.lineage.drain(b)

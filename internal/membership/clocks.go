@@ -23,8 +23,22 @@ const clocksKept = 6
 //
 // Two votes decide nothing. But the one peer may remember a third machine, which died before we
 // started, so its median is then a third vote. That is never passed on, so no error can go round.
+// Failing that, the time cannot be earlier than one that had been reached before, so a clock that is behind that holds nothing up.
 type wallClocks struct {
 	readings atomic.Pointer[[]reading] // oldest first; replaced whole
+	passed   atomic.Pointer[moment]    // nil until there is one
+}
+
+// moment says that a time of day, in Unix nanoseconds, had come by an instant.
+type moment struct {
+	wall int64
+	at   instant
+}
+
+// by is a time that has come by a later instant, even if our [clock] runs 240 millionths fast.
+func (m *moment) by(now instant) int64 {
+	since := int64(now.since(m.at))
+	return m.wall + since - since>>12
 }
 
 // reading says that a machine's wall clock, in Unix nanoseconds, is from least to most more than our [clock].
@@ -86,6 +100,10 @@ func (w *wallClocks) middle(own int64, before, after instant) (lower, upper int6
 		votes = append(votes, readings[0].vote(readings[0].toMedian, own, before, after))
 	}
 	slices.Sort(votes)
+	if passed := w.passed.Load(); len(votes) == 2 && passed != nil {
+		// Not simply the later one: if a sound clock has been set back a little, that may be a day ahead.
+		votes[0] = min(max(votes[0], passed.by(before)), votes[1])
+	}
 	return votes[(len(votes)-1)/2], votes[len(votes)/2]
 }
 
@@ -128,6 +146,19 @@ func (m *Membership) noteWallClock(from ident.Node, wall, median int64, asked, h
 		return
 	}
 	if machine := m.contacts.seats[i].machine(); machine != m.cfg.Self.Machine {
+		m.recallPassed()
 		m.wallClocks.note(machine, wall, median, asked, heard)
+		_, reached := m.Time()
+		m.wallClocks.passed.Store(&moment{reached.UnixNano(), m.clock.now()})
+		if m.cfg.Passed != nil {
+			m.cfg.Passed.SetPassed(reached.Unix())
+		}
+	}
+}
+
+// recallPassed goes on from the time that an earlier life saved. Nothing says how long the node was down since.
+func (m *Membership) recallPassed() {
+	if m.wallClocks.passed.Load() == nil && m.cfg.Passed != nil {
+		m.wallClocks.passed.Store(&moment{m.cfg.Passed.Passed() * int64(time.Second), m.clock.origin})
 	}
 }

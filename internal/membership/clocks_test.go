@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -88,5 +89,25 @@ func TestOfTwoClocksTheEarlierHasBeenReached(t *testing.T) {
 				t.Errorf("node %d tells %v and has reached %v, at %v", i, now, reached, time.Now())
 			}
 		}
+	}, steppable(steps))
+}
+
+// Of two clocks, one that falls behind holds nothing up. Nor is the other believed on that account.
+func TestTwoClocksGoOnFromWhatWasReached(t *testing.T) {
+	steps := make([]atomic.Int64, 2)
+	settled(t, 2, func(c *cluster) {
+		reachedNow := func() bool {
+			return !slices.ContainsFunc(c.nodes, func(n *node) bool {
+				_, reached := n.Time()
+				return time.Since(reached) < 0 || time.Since(reached) > 200*time.Millisecond
+			})
+		}
+		steps[0].Store(int64(-24 * time.Hour))
+		c.throughout(time.Minute, "beside a clock that is behind, the true time is reached", reachedNow)
+		steps[1].Store(int64(24 * time.Hour))
+		c.throughout(time.Minute, "and when the other is ahead", reachedNow)
+		steps[0].Store(int64(-time.Hour))
+		steps[1].Store(int64(-time.Hour))
+		c.within(5*time.Second, "clocks that agree are followed, even back", c.nodes.tellTime(-time.Hour))
 	}, steppable(steps))
 }

@@ -52,6 +52,12 @@ type Config struct {
 	// Homes is the disk. Without one, nothing is remembered from life to life.
 	Homes Homes
 
+	// Passed, if set, remembers from life to life a time of day that has certainly come. Neither method may block.
+	Passed interface {
+		Passed() (unix int64)
+		SetPassed(unix int64)
+	}
+
 	// Stamp, if set, is put on every lease packet and handed to the receiver's
 	// Heard, several times a second, between random pairs of nodes. Neither may
 	// block. Packets can be late, so a stamp may be older than the one before.

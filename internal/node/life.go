@@ -96,7 +96,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	l.members, err = membership.Start(membership.Config{
-		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d,
+		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d, Passed: d,
 		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, NoLease: cfg.NoLease, Lie: cfg.Lie,
 	})
 	if err != nil {

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package misuse_test
 
 import (
