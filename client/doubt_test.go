@@ -180,6 +180,7 @@ type pausedNode struct {
 }
 
 func (p *pausedNode) RoundTrip(r *http.Request) (*http.Response, error) {
+	r.Header.Del("Keelhaul-Attempt") // so that the cluster cannot bar the copy, and the order is the client's to keep
 	switch {
 	case r.URL.Path != "/v1/batch":
 	case p.batch.Load() == nil:
