@@ -29,16 +29,16 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []out
 		GetConn: func(string) { count(1) },
 		GotConn: func(httptrace.GotConnInfo) { count(0); connected.Store(new(time.Now())) },
 	})
-	body, cutOffs := encodeBatch(calls), 0
+	body, cutOffs, attempt := encodeBatch(calls), 0, api.Attempt{Sender: c.name, Number: c.requests.Add(1)}
 	for _, k := range calls {
-		cutOffs = max(cutOffs, k.cutOffs)
+		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.uncertain
 	}
 	upload := uploadTime(len(body), cutOffs)
 	var answer []byte
 	var advice advice
 	err := c.hail(n, upload, cutOffs)
 	if err == nil {
-		answer, advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload)
+		answer, advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt)
 	}
 	count(0)
 	// A node that has had all of a batch answers 200, whatever becomes of its sends.
@@ -136,6 +136,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 		Reply     jsontext.Value `json:"reply"`
 		Code      api.Code       `json:"code"`
 		Detail    string         `json:"detail"`
+		Settled   bool           `json:"settled"`
 	}
 	document := struct {
 		Results []flatResult `json:"results"`
@@ -149,7 +150,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 	for i, r := range document.Results {
 		if r.Status == http.StatusOK {
 			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, Reply: []byte(r.Reply)}
-		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position}); problem.Genuine(r.Status) {
+		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled}); problem.Genuine(r.Status) {
 			outcomes[i].err = problem
 		} else {
 			return fmt.Errorf("a send got status %d and code %q, which no Keelhaul node would give it", r.Status, r.Code)

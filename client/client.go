@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,7 +70,9 @@ type Client struct {
 	maxPending     int
 	attemptTimeout time.Duration
 	jitter         jitter
-	queued         delay         // in nodes' queues, by their answers
+	queued         delay  // in nodes' queues, by their answers
+	name           string // and requests: see [api.Attempt]
+	requests       atomic.Uint64
 	lateReads      chan struct{} // a slot for each that is under way
 
 	ctx     context.Context // ends at Close
@@ -108,6 +111,7 @@ func New(config Config) (*Client, error) {
 		maxPending:     cmp.Or(config.MaxPendingBytes, 64<<20),
 		attemptTimeout: cmp.Or(config.AttemptTimeout, 1400*time.Millisecond),
 		jitter:         rand.Int64N,
+		name:           strconv.FormatUint(rand.Uint64(), 36),
 		lateReads:      make(chan struct{}, maxLateReads),
 		ordered:        map[ident.Actor]*line{},
 		lines:          map[*line]struct{}{},

@@ -49,10 +49,11 @@
 // after its successors.
 //
 // For the same reason a message stays if one attempt is in doubt and a later one is
-// rejected, as when its handler hangs or kills its host. Its caller gets the rejection
+// rejected, as when its token has been revoked. Its caller gets the rejection
 // and [ErrUnknown]. Each later message to that actor has it tried again first, and
 // fails with a [BlockedError] while it is still rejected. To go on, mend the cause, or
-// give up its order with [Client.Forget].
+// give up its order with [Client.Forget]. A handler that fails or hangs blocks nothing:
+// the cluster bars the earlier copies, and the message is then certainly not applied.
 //
 // # How it works
 //

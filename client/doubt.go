@@ -10,8 +10,11 @@ import (
 // a saved turn ends the doubt. A rejection does not, since the copy may meet another
 // token, program or state than the attempt that was rejected.
 //
-// Such a message can neither leave its line nor be sent in a loop, for its handler
-// may fail for ever. So it blocks the line: every caller there gets an error, and
+// A handler that fails may do so for ever, so there the cluster helps. Each request has
+// a number, and one with a message in doubt asks that a failure bar the earlier copies; see [api.Attempt].
+//
+// After any other rejection, the message can neither leave its line nor be sent in a loop, for it
+// may be rejected for ever. So it blocks the line: every caller there gets an error, and
 // nothing is sent until the actor's next message has it tried once more.
 
 // reject handles an answer that ends a call without taking the actor's turn.
@@ -64,7 +67,7 @@ func (c *Client) setBlocked(l *line, blocked bool) {
 // but if a delayed copy is applied after all, that may be after them.
 //
 // It is the way past a [BlockedError] whose cause cannot be mended, such as a
-// message that always makes its handler fail. For any other id it does nothing.
+// message that the program no longer has. For any other id it does nothing.
 func (c *Client) Forget(actorType, key, id string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -54,7 +54,7 @@ func adviceOf(h http.Header) advice {
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration) ([]byte, advice, error) {
+func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, attempt api.Attempt) ([]byte, advice, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := c.patience(n)
@@ -79,6 +79,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	c.credentials.Load().Authorize(req)
 	if body != nil {
 		req.Header.Set("Content-Type", "application/json")
+		req.Header.Set(api.HeaderAttempt, attempt.String())
 	}
 	resp, err := c.roundTrip(n, req)
 	if err != nil {
@@ -145,7 +146,7 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
-	answer, advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, 0)
+	answer, advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, 0, api.Attempt{})
 	if err != nil {
 		return advice.retryAfter, err
 	}

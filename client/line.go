@@ -266,6 +266,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	problem, _ := o.err.(*api.Error)
 	if problem != nil && problem.Code == api.CodeHandlerFailed {
 		k.handlerFailures++
+		k.uncertain = k.uncertain && !problem.Settled
 	}
 	switch {
 	case o.err == nil, problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeIDReused):

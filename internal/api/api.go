@@ -104,6 +104,8 @@ type Send struct {
 	Caller Caller `json:"-"`
 	// AfterRefusal is too. It says that the caller has just had a 429, perhaps for the send named by After.
 	AfterRefusal bool `json:"-"`
+	// Attempt is too.
+	Attempt Attempt `json:"-"`
 	// MoreAfter has the ids beyond the first, if the send comes after several.
 	MoreAfter []string `json:"-"`
 	// Request tells this copy of the message from all others. The router draws one if it is zero.

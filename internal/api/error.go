@@ -84,6 +84,9 @@ type Error struct {
 	// Position is that of the turn that refused the message or, for a history that
 	// has expired, of the oldest turn that it can still give.
 	Position ident.Position `json:"position,omitempty"`
+	// Settled says of a handler's failure that the message is not applied, and that no
+	// copy which the same client has sent so far ever will be.
+	Settled bool `json:"settled,omitempty"`
 }
 
 // Errorf makes an error whose detail says what failed and what to do. That may

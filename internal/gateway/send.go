@@ -64,12 +64,16 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 // dispatch hands on the sends, in order, and returns when each has a result or
 // it is time to answer. A nil send has its result already.
 func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, results []api.Result) {
+	attempt, bad := attemptOf(x)
 	f := &flight{memory: &x.memory, results: results, landed: make(chan struct{})}
 	if order != nil {
 		f.again = make(chan int, len(sends))
 	}
 	for i, s := range sends {
-		if s != nil {
+		if s != nil && bad != nil {
+			results[i].Err = bad
+		} else if s != nil {
+			s.Attempt = attempt
 			results[i].Err = errTimedOut // until we hear better
 			f.missing++
 		}
@@ -110,6 +114,14 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		atHosts = max(atHosts, r.Waited)
 	}
 	x.waited, x.shed = x.waited+atHosts, len(f.shed) > 0
+}
+
+func attemptOf(x *exchange) (api.Attempt, *api.Error) {
+	text, err := optionalHeader(x.r.Header, api.HeaderAttempt)
+	if err != nil {
+		return api.Attempt{}, err
+	}
+	return api.ParseAttempt(text)
 }
 
 // sendAgain hands on a send that came after a repeat, with the names of what is ahead of that.

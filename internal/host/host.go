@@ -302,7 +302,7 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 		return
 	}
 	sh.accept(s.Actor(), admission.Client, &job{
-		message: s.Message, body: s.Body, trace: s.Trace,
+		message: s.Message, body: s.Body, trace: s.Trace, sentIn: s.Attempt,
 		id: s.ID, after: s.Predecessors(), afterRefusal: s.AfterRefusal, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
 	})
 }

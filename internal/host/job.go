@@ -32,6 +32,7 @@ type job struct {
 	linked       []string          // what it must wait for besides; see [link]
 	afterRefusal bool              // see [api.Send]
 	request      uint64
+	sentIn       api.Attempt
 	deadline     time.Time
 	began        time.Time // its run
 

@@ -119,7 +119,7 @@ func (a *activation) turnAway(j *job, why error) {
 		return
 	} else if j.id != "" {
 		sh.untold.keep(a.actor, j, failure)
-		a.answerWhenConfirmed(j, why) // a failure may come of an old state, or quote an unsaved one
+		a.tellFailure(j, failure)
 		return
 	}
 	p := j.parked

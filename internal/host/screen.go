@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -66,11 +67,31 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		return false, nil
 	}
 
+	if barred, err := a.journal.Barred(j.id, j.sentIn); barred || err != nil {
+		return false, cmp.Or(err, errBarred)
+	}
 	missing, linked, err := a.firstMissing(j)
 	if missing == "" || err != nil {
 		return err == nil, err
 	}
 	return false, a.postpone(&wait{job: j, id: missing, linked: linked})
+}
+
+// errBarred promises nothing, since a later request may have been applied, and so it needs no confirming.
+var errBarred error = api.Errorf(api.CodeUnavailable, "this copy is older than its sender's last, whose handler failed; retry with the same id")
+
+// tellFailure answers a client whose handler has failed. A failure may come of an old
+// state, or quote an unsaved one, so it takes a majority's word or a commit. The caller must be the worker.
+func (a *activation) tellFailure(j *job, failure *api.Error) {
+	if !j.sentIn.Settle || failure.Code != api.CodeHandlerFailed {
+		a.answerWhenConfirmed(j, failure)
+		return
+	}
+	settled := *failure
+	settled.Settled = true
+	if a.aside(j, journal.Bar(j.id, j.sentIn), func() { a.shard.answer(j, api.Ack{}, &settled) }) != nil {
+		a.shard.answer(j, api.Ack{}, ErrNotHost)
+	}
 }
 
 func (a *activation) screenMail(j *job) (owed bool, err error) {

@@ -90,7 +90,7 @@ func (a *activation) retell(j *job) (answered bool) {
 		return false
 	}
 	if failure := a.shard.untold.take(a.actor, j); failure != nil {
-		a.answerWhenConfirmed(j, failure)
+		a.tellFailure(j, failure)
 		return true
 	}
 	j.began = time.Now()

@@ -95,6 +95,7 @@ func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	send := &pb.Send{
 		Message: s.Message, Id: s.ID, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace,
 		MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, Request: cmp.Or(s.Request, r.Env.Rand.Uint64()),
+		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle,
 	}
 	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
 	r.start(request, deadline, func(a *pb.Answer) {
@@ -193,5 +194,5 @@ func errorOf(a *pb.Answer) *api.Error {
 		return nil
 	}
 	code := api.Code(a.Code)
-	return &api.Error{Status: code.Status(), Code: code, Detail: a.Detail, Position: ident.Position(a.Position)}
+	return &api.Error{Status: code.Status(), Code: code, Detail: a.Detail, Position: ident.Position(a.Position), Settled: a.Settled}
 }

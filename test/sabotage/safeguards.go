@@ -565,6 +565,13 @@ var safeguards = []safeguard{
 		unseen: "its chains have no old ids",
 	},
 	{
+		name: "a delayed copy is barred",
+		file: "internal/journal/barred.go",
+		find: "if at.Number == 0 {", put: "if at.Number == 0 || BROKEN {",
+		pkg: "client", test: "TestBugHungMessageBlocksItsSender",
+		unseen: "its failing messages fail every time",
+	},
+	{
 		name: "a repeat leaves a link",
 		file: "internal/host/links.go",
 		find: "if missing == nil {", put: "if missing == nil || BROKEN {",

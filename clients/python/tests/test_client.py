@@ -321,6 +321,22 @@ class ClientTest(unittest.TestCase):
                 actor.send("m")
         self.assertEqual(named, [None] + ["ours"] * 4)
 
+    def test_a_failure_that_bars_the_earlier_attempts_blocks_nothing(self) -> None:
+        attempts = list[list[str]]()
+
+        def fail(h: BaseHTTPRequestHandler) -> None:
+            attempts.append(h.headers["Keelhaul-Attempt"].split())
+            failure = {"status": 500, "code": "handler_failed", "detail": "", "settled": "settle" in attempts[-1]}
+            answer(500, json.dumps(failure))(h)
+
+        actor = self.serve(problem(503, "unavailable"), fail, fail, fail, OK)
+        with self.assertRaisesRegex(keelhaul.Problem, "handler_failed"):
+            actor.send("m", id="a")
+        actor.send("m", id="b")
+        self.assertEqual(self.ids, ["a", "a", "a", "a", "b"])
+        self.assertEqual(attempts[0][0], attempts[1][0])
+        self.assertLess(int(attempts[0][1]), int(attempts[1][1]))
+
     def test_a_watch_outlives_its_token(self) -> None:
         revoked = 'event: problem\ndata: {"status": 401, "code": "unauthenticated", "detail": ""}\n\n'
         streams = [answer(200, event(position) + revoked) for position in (1, 2)]

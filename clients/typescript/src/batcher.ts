@@ -106,7 +106,8 @@ export class Batcher {
   async #post(waiters: Waiter[]): Promise<void> {
     const began = performance.now();
     const body = `{"sends":[${waiters.map(({ entry }) => entry).join()}]}`;
-    const batch: Request = { path: "/v1/batch", body, headers: { "Content-Type": "application/json" } };
+    const number = Math.min(...waiters.map(({ request }) => request.number!));
+    const batch: Request = { path: "/v1/batch", body, number, headers: { "Content-Type": "application/json" } };
     const ms = Math.min(...waiters.map(({ patience }) => patience.ms));
     try {
       const answerWithinMs = Math.min(this.#batchMs(), answerWithin * ms);

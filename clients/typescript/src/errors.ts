@@ -6,6 +6,8 @@ export class KeelhaulError extends Error {
 /** A node's answer. Branch on `code`; `detail` is for people. */
 export class Problem extends KeelhaulError {
   override name = "Problem";
+  /** The cluster has barred all of the message's earlier attempts. */
+  settled = false;
 
   constructor(
     readonly status: number,
@@ -88,9 +90,11 @@ export function verdictOf(status: number, text: string): Problem | undefined {
 /** Reads an error's body, if it has the form of a node's. */
 export function problemOf(text: string): Problem | undefined {
   try {
-    const { status, code, detail, position } = JSON.parse(text);
+    const { status, code, detail, position, settled } = JSON.parse(text);
     if (typeof status !== "number" || typeof code !== "string") return undefined;
-    return new (code === "refused" ? Refused : Problem)(status, code, detail, position);
+    const problem = new (code === "refused" ? Refused : Problem)(status, code, detail, position);
+    problem.settled = settled === true;
+    return problem;
   } catch {
     return undefined;
   }

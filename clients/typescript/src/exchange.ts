@@ -23,6 +23,19 @@ export interface Request {
   headers?: Record<string, string>;
   /** An attempt may have been applied, or may yet be. */
   uncertain?: boolean;
+  /** Of the present attempt, from {@link nextNumber}. It is drawn before any wait, which the caller may not see out. */
+  number?: number;
+  /** It goes alone, and if its handler fails the cluster is to bar its earlier attempts. */
+  settle?: boolean;
+}
+
+let sender: string | undefined;
+let lastNumber = 0;
+
+/** Numbers an attempt, so that a node can tell a delayed copy of a message from one that is sent anew. */
+export function nextNumber(): number {
+  sender ??= crypto.getRandomValues(new Uint32Array(3)).join("-");
+  return ++lastNumber;
 }
 
 /** How long one attempt may take. */
@@ -83,6 +96,7 @@ export class Node {
   ): Promise<Answer<AsyncIterable<string>>> {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
+    if (request.number) headers["Keelhaul-Attempt"] = `${sender} ${request.number}${request.settle ? " settle" : ""}`;
     const token = this.token();
     if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
     if (this.identity.cluster) headers[clusterHeader] = this.identity.cluster;
@@ -130,8 +144,8 @@ export class Node {
     const retryAfterMs = Math.min(1000 * number("Retry-After"), longestRetryAfterMs);
     if (response.status === 200) return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs };
     const rejected = new Rejected(response.status, await whole(body()), retryAfterMs);
-    request.uncertain = wasUncertain || rejected.uncertain;
     const { failure } = rejected;
+    request.uncertain = (wasUncertain && !(failure instanceof Problem && failure.settled)) || rejected.uncertain;
     if (failure instanceof Problem && failure.code === "wrong_cluster" && !this.identity.replaced(this.url)) {
       rejected.failure = new Error(failure.message); // only the address is at fault
     }

@@ -2,7 +2,7 @@
 
 import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
-import { answerWithin, type Node, Rejected, type Request } from "./exchange.js";
+import { answerWithin, nextNumber, type Node, Rejected, type Request } from "./exchange.js";
 import { type Host, type Routes, standingPath } from "./routes.js";
 
 export const firstPauseMs = 25;
@@ -51,7 +51,7 @@ export class Nodes {
       }
       let waitedMs: number | undefined;
       const uploadMs = ((request.entry?.length ?? 0) * 2 ** Math.min(cutOffs, maxCutOffs)) / uploadSpeed;
-      const [alone, began] = [uploadMs >= longUploadMs, performance.now()];
+      const [alone, began] = [request.settle || uploadMs >= longUploadMs, performance.now()];
       const patience = { ms: Math.min(this.attemptTimeoutMs + (alone ? uploadMs : 0), deadline - began), signal };
       try {
         signal?.throwIfAborted();
@@ -63,6 +63,7 @@ export class Nodes {
           });
           patience.ms = Math.min(patience.ms, deadline - performance.now());
         }
+        if (request.entry) request.number = nextNumber();
         const answer = await (request.entry && !alone
           ? this.#batcher(host, node, retry).send(request, request.entry, patience)
           : node.document(request, patience));
@@ -117,7 +118,10 @@ export class Nodes {
         if (error instanceof Rejected) least = Math.max(least, error.retryAfterMs);
       }
       if (failure instanceof Problem) {
-        if (failure.code === "handler_failed") handlerFailures++;
+        if (failure.code === "handler_failed") {
+          handlerFailures++;
+          request.settle ||= request.uncertain;
+        }
         if (!retryable(failure) || handlerFailures === maxHandlerFailures) throw failure;
       }
       signal?.throwIfAborted();

@@ -225,6 +225,22 @@ test("it keeps to the cluster that first answered", async (t) => {
   assert.deepEqual(new Set(named.slice(1)), new Set(["ours"]));
 });
 
+test("a failure that bars the earlier attempts blocks nothing", async (t) => {
+  const attempts: string[][] = [];
+  const fail: Step = (response) => {
+    const attempt = String(response.req.headers["keelhaul-attempt"]).split(" ");
+    attempts.push(attempt);
+    const failure = { status: 500, code: "handler_failed", detail: "", settled: attempt.includes("settle") };
+    answer(500, JSON.stringify(failure))(response);
+  };
+  const { actor, ids } = await serve(t, [lost, fail, fail, fail, ok]);
+  await assert.rejects(actor.send("m", {}, { id: "a" }), { name: "Problem", code: "handler_failed" });
+  await actor.send("m", {}, { id: "b" });
+  assert.equal(ids.join(""), "aaaab");
+  assert.equal(attempts[0]![0], attempts[1]![0]);
+  assert.ok(Number(attempts[0]![1]) < Number(attempts[1]![1]));
+});
+
 /** An actor that replies with the text of the body. */
 function echo() {
   const bodies: unknown[] = [];

@@ -410,6 +410,10 @@ type Send struct {
 	AfterRefusal  bool                   `protobuf:"varint,7,opt,name=after_refusal,json=afterRefusal,proto3" json:"after_refusal,omitempty"`
 	MoreAfter     []string               `protobuf:"bytes,8,rep,name=more_after,json=moreAfter,proto3" json:"more_after,omitempty"`
 	AfterRequests []uint64               `protobuf:"fixed64,9,rep,packed,name=after_requests,json=afterRequests,proto3" json:"after_requests,omitempty"`
+	// An api.Attempt.
+	Sender        string `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
+	Attempt       uint64 `protobuf:"varint,11,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Settle        bool   `protobuf:"varint,12,opt,name=settle,proto3" json:"settle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +509,27 @@ func (x *Send) GetAfterRequests() []uint64 {
 		return x.AfterRequests
 	}
 	return nil
+}
+
+func (x *Send) GetSender() string {
+	if x != nil {
+		return x.Sender
+	}
+	return ""
+}
+
+func (x *Send) GetAttempt() uint64 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Send) GetSettle() bool {
+	if x != nil {
+		return x.Settle
+	}
+	return false
 }
 
 type Delivery struct {
@@ -1130,8 +1155,9 @@ type Answer struct {
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
-	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"` // the name of the node that answered, which the node that asked fills in
-	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"` // where the next page of a list begins
+	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`        // the name of the node that answered, which the node that asked fills in
+	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"` // see api.Error
+	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`        // where the next page of a list begins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1276,13 @@ func (x *Answer) GetHost() string {
 	return ""
 }
 
+func (x *Answer) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -1285,7 +1318,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x05batch\x18\n" +
 	" \x01(\bR\x05batchB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\xf5\x01\n" +
+	"\x06_slice\"\xbf\x02\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1296,7 +1329,11 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\rafter_refusal\x18\a \x01(\bR\fafterRefusal\x12\x1d\n" +
 	"\n" +
 	"more_after\x18\b \x03(\tR\tmoreAfter\x12%\n" +
-	"\x0eafter_requests\x18\t \x03(\x06R\rafterRequests\"m\n" +
+	"\x0eafter_requests\x18\t \x03(\x06R\rafterRequests\x12\x16\n" +
+	"\x06sender\x18\n" +
+	" \x01(\tR\x06sender\x12\x18\n" +
+	"\aattempt\x18\v \x01(\x04R\aattempt\x12\x16\n" +
+	"\x06settle\x18\f \x01(\bR\x06settle\"m\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
@@ -1337,7 +1374,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xfb\x02\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x95\x03\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1351,7 +1388,8 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\twaited_ms\x18\n" +
 	" \x01(\rR\bwaitedMs\x12/\n" +
 	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x12\x12\n" +
-	"\x04host\x18\f \x01(\tR\x04host\x12\x12\n" +
+	"\x04host\x18\f \x01(\tR\x04host\x12\x18\n" +
+	"\asettled\x18\r \x01(\bR\asettled\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +

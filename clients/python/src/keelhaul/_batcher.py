@@ -17,7 +17,7 @@ from http.client import HTTPException
 from typing import Any
 
 from ._errors import problem_of, verdict_of
-from ._exchange import ANSWER_WITHIN, BROKEN, Answer, Node, Rejected, Request, is_ack
+from ._exchange import ANSWER_WITHIN, ATTEMPT, BROKEN, Answer, Node, Rejected, Request, is_ack, next_attempt
 
 GAP = 0.001  # seconds
 MAX_SENDS, FULL_BYTES = 500, 512 << 10  # the send that crosses the second is the last
@@ -29,7 +29,8 @@ class _Batch:
         self.entries: list[bytes] = []
         self.size = 0
         self.patience = math.inf  # the least of its senders'
-        self.request = Request("/v1/batch", headers={"Content-Type": b"application/json"})
+        # It is numbered now, since it may leave after one of its sends has been given up and settled.
+        self.request = Request("/v1/batch", headers={"Content-Type": b"application/json", ATTEMPT: next_attempt()})
         self.done = threading.Event()
         self.outcome: Answer | Exception | None = None  # none if each send must go alone
 

@@ -16,6 +16,7 @@ class Problem(Error):
     def __init__(self, status: int, code: str, detail: str, position: int | None = None) -> None:
         super().__init__(status, code, detail, position)
         self.status, self.code, self.detail, self.position = status, code, detail, position
+        self.settled = False  # the cluster has barred all of the message's earlier attempts
 
     def __str__(self) -> str:
         return f"{self.code}: {self.detail}"
@@ -89,4 +90,6 @@ def verdict_of(status: int, document: Any) -> Problem | None:
 
 def problem_of(document: dict[str, Any]) -> Problem:
     kind = Refused if document["code"] == "refused" else Problem
-    return kind(document["status"], document["code"], document["detail"], document.get("position"))
+    problem = kind(document["status"], document["code"], document["detail"], document.get("position"))
+    problem.settled = document.get("settled") is True
+    return problem

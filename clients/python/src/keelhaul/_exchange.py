@@ -1,9 +1,12 @@
 """One attempt at one node."""
 
+import itertools
 import json
+import os
 import ssl
 import threading
 import time
+import uuid
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -20,6 +23,16 @@ LONGEST_IDLE = 30  # seconds, well short of when a node hangs up
 MAX_IDLE_CONNECTIONS = 32  # to each node
 BROKEN = (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError)  # no answer, or not a node's
 
+ATTEMPT = "Keelhaul-Attempt"
+_names: dict[int, str] = {}  # by process
+_numbers = itertools.count(1)
+
+
+def next_attempt() -> bytes:
+    """Number a request, so that a node can tell a delayed copy of a message from one that is sent anew."""
+    name = _names.get(os.getpid()) or _names.setdefault(os.getpid(), uuid.uuid4().hex)
+    return b"%b %d" % (name.encode(), next(_numbers))
+
 
 @dataclass
 class Request:
@@ -33,6 +46,7 @@ class Request:
     entry: bytes = b""  # that send, as a batch would hold it
     uncertain: bool = False  # an attempt may have been applied, or may yet be
     undeniable: bool = False  # "not applied" may be untrue anyway, as when it repeats an id that is unsettled
+    settle: bool = False  # it goes alone, and if its handler fails the cluster is to bar its earlier attempts
 
 
 class Answer(NamedTuple):
@@ -96,6 +110,8 @@ class Node:
     ) -> tuple[HTTPConnection, HTTPResponse]:
         """Make one attempt, as far as the headers of a 200."""
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
+        if request.id:
+            headers[ATTEMPT] = next_attempt() + (b" settle" if request.settle else b"")
         if token := self._token():
             headers["Authorization"] = b"Bearer " + token.strip().encode()
         if cluster := self.identity.cluster:
@@ -118,7 +134,8 @@ class Node:
             connection.close()
             raise
         self._keep(connection)
-        request.uncertain = was_uncertain or rejected.uncertain
+        settled = isinstance(failure, Problem) and failure.settled
+        request.uncertain = was_uncertain and not settled or rejected.uncertain
         raise rejected
 
     def close(self) -> None:

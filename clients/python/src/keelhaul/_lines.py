@@ -3,7 +3,8 @@
 That is not enough once a caller has stopped waiting. A paused node may hold a copy of the message, and apply
 it after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the
 next send to that actor settles it first. A rejection does not settle it: the delayed copy may meet another
-token, program or state than the attempt that was rejected.
+token, program or state than the attempt that was rejected. Only where the handler fails does the cluster
+bar that copy, if it is asked to.
 """
 
 import threading

@@ -64,7 +64,7 @@ class Nodes:
             if under_way is None:
                 raise Unavailable("the time ran out behind other requests, as the cluster is busy")
             upload = (len(request.entry) << min(call.cut_offs, MAX_CUT_OFFS)) / UPLOAD_SPEED
-            alone, began = not request.entry or upload >= LONG_UPLOAD, time.monotonic()
+            alone, began = not request.entry or request.settle or upload >= LONG_UPLOAD, time.monotonic()
             patience = min(self._attempt_timeout + (upload if alone else 0), max(deadline - began, 0.001))
             try:
                 node = call.choose(host)  # only now, as it may have been lost during that wait
@@ -115,6 +115,7 @@ class Nodes:
                 failure, asked, call.silence = broken, 0, True
             if isinstance(failure, Problem):
                 handler_failures += failure.code == "handler_failed"
+                request.settle = request.settle or failure.code == "handler_failed" and request.uncertain
                 if failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:
                     raise failure
             if not isinstance(failure, Problem) or failure.code == "minority":

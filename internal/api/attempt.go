@@ -1,0 +1,46 @@
+package api
+
+import (
+	"strconv"
+	"strings"
+)
+
+// HeaderAttempt carries an [Attempt].
+const HeaderAttempt = "Keelhaul-Attempt"
+
+// Attempt says which request of which client a send came in, so that a copy which
+// has been lying in a paused node can be told from one that is sent anew. It may be zero.
+type Attempt struct {
+	Sender string // drawn by the client, for its lifetime
+	Number uint64 // rises with each request
+	// Settle asks that if a send's handler fails, the sender's copies of it up to this
+	// request are barred for good. The error then says so: see [Error.Settled].
+	Settle bool
+}
+
+const (
+	maxSenderBytes = 64
+	settleWord     = " settle"
+)
+
+func (a Attempt) String() string {
+	text := a.Sender + " " + strconv.FormatUint(a.Number, 10)
+	if a.Settle {
+		text += settleWord
+	}
+	return text
+}
+
+// ParseAttempt is the inverse of String. An empty text is no attempt.
+func ParseAttempt(text string) (a Attempt, _ *Error) {
+	if text == "" {
+		return a, nil
+	}
+	text, a.Settle = strings.CutSuffix(text, settleWord)
+	sender, number, _ := strings.Cut(text, " ")
+	n, err := strconv.ParseUint(number, 10, 64)
+	if a.Sender, a.Number = sender, n; err != nil || n == 0 || len(sender) > maxSenderBytes || !ValidID(sender) {
+		return Attempt{}, Errorf(CodeInvalid, `%s must be a name of up to %d bytes, a space, a number from 1, and perhaps %q`, HeaderAttempt, maxSenderBytes, settleWord)
+	}
+	return a, nil
+}
