@@ -15,7 +15,7 @@ To ask only whether most nodes answer would not do. They may answer without havi
 
 **Test.** `TestBugBothSidesHoldTheLease`, `TestRosterWaitsUntilMostNodesHaveIt`, and `TestNoStepOfTheRosterLeavesTwoQuorums`, which tries every cut of small rosters.
 
-**Cost.** Nodes that start together are admitted one after another, each with two versions of the table and a call to every member. A change that has to wait for over 2 s
+**Cost.** Nodes that start together are admitted one after another, each with two versions of the table and a call to every member. Forty that joined three took 4.5 s, in virtual time. A change that has to wait for over 2 s
 gets 429 with the reason; a newcomer asks again by itself. The table has a new field, under cluster version 3. A table without it has no change under way.
 
 **What is left.** `keelhaul recover` retires many nodes at once, on the operator's word that they are gone.

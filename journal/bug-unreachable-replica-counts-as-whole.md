@@ -16,4 +16,6 @@ while too few of its voters are up to elect one, and then the shard counts as un
 **Cost.** Each node looks at its replicas four times a second; not measured. No message and no format changed. A follower that stays over a second behind for 10 s,
 as under overload, now makes all shards of its node count as under-replicated. `node remove` does not rely on that node meanwhile, and a graceful stop of its peers waits up to 10 s for it.
 
+Three real nodes, saturated for 70 s on three cores, never called themselves behind without a fault, and one that was killed for 7 s was whole 10 s after its start (one run).
+
 **What is left.** The status is news, and so is late: by these 10 s and gossip's time for a replica that has just begun to lag.
