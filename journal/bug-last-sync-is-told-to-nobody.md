@@ -7,3 +7,5 @@ A disk that has no page is now not believed on marks: each replica first asks th
 [The design and its cost](bug-snapshot-during-a-cut.md) are shared. Sending the number after each sync was not tried, since that packet can be lost too.
 
 The test is `TestBugLastSyncIsToldToNobody`.
+
+**Attacked** along with [the recall](bug-snapshot-during-a-cut.md).

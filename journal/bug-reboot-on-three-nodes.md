@@ -22,7 +22,7 @@ Promise 6 wins. A clean stop changes nothing, since the copy [may be from that s
 
 ## What an operator can do
 
-- Start C. The shard resumes within a second or so. `/readyz` on B names the node that it waits for.
+- Start C. With real processes, actors answered 0.33 s after its start (median of five runs, on three nodes and on seven). `/readyz` on B names the node that it waits for.
 - If C cannot come back, and you know that B's folder was never restored from a copy, run `keelhaul --url B vouch`. That is the fact which the cluster lacks, and nothing is lost.
 - Reboot a machine only while no shard is under-replicated. To restart a process is safe at any time, if `--run-dir` outlives it.
 - Run five nodes or more with `init --replicas 5`. A shard then comes through a reboot while one replica is down.

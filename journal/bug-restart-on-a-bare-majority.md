@@ -7,3 +7,5 @@ Beside an agreeing page, a node now needs only a majority that includes itself. 
 But such a copy began a new [boot](bug-snapshot-during-a-cut.md), and voted only after its shard's other replicas had saved that, so they [refuse the original](bug-running-node-is-never-checked.md).
 
 The tests are `TestBugRestartOnABareMajority` and `TestPageAndABareMajorityClearARestart`. It costs nothing.
+
+**Attacked.** All processes of up to nine nodes were killed again and again during joins and drains. None needed an operator.

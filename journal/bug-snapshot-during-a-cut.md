@@ -45,6 +45,7 @@ seeds from 1,000,000 on have disks that lose their last writes, in a power cut o
   Before, five nodes came through that by themselves. In the simulator it happens in about one run in twelve. A node without a page pays this at every restart.
 - **Time.** A tick, a round trip and a sync for each reboot. From the start of all processes without their pages until 32 actors had answered, the median of five runs
   on a busy machine rose from 0.34 s (0.24-0.40) to 0.54 s (0.47-0.57) on three nodes, and from 0.46 s (0.44-1.19) to 0.53 s (0.51-0.66) on seven.
+  With all later fixes, on three cores, it was 0.34 s (0.25-0.45) and 0.40 s (0.36-0.45). One node that rebooted by itself was ready in 0.34 s (0.21-0.65) and 0.59 s (0.26-0.63).
 - **Bytes.** Up to 14 more on each Raft message, for a longer sync number and the receiver's, and about 25 on each replica's row. Throughput was not measured.
 - **Formats.** New fields in the hard state and in messages, and two new rows of the disk's own. Older folders read as boot zero, in which all are sure.
 
@@ -59,8 +60,9 @@ two disks of three would then go on in silence without their turns.
 - [A machine reverted with its memory](bug-running-node-is-never-checked.md) and [a copy from a cluster of one](bug-copy-from-one-node.md)
   each have a case with no evidence in reach.
 
-**Attacked.** Some 7,000 random runs of the replication layer moved, split and copied shards under cuts, slow disks and slow appliers, and then cut all power.
+**Attacked.** Some 7,000 random runs of the replication layer moved, swapped, split and copied shards under cuts, slow disks and slow appliers, and then cut all power.
 Where every disk came back, every group went on within 15 s. Where one came back old, no write was lost; without the recall, one run in 25 lost one.
+Whole nodes came through 240 runs of such power cuts, and of kills, during joins and drains. In 295 more a disk lost a turn that was acknowledged behind a cut, and no read missed it.
 Stories written for the narrow windows found three bugs, now fixed: [`old_disk_during_a_change`](bug-old-disk-during-a-change.md), [`lost_vote_counts`](bug-lost-vote-counts.md)
 and [`copy_from_one_node_keeps_its_fork`](bug-copy-from-one-node-keeps-its-fork.md). Run 34 of `make promises` found [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md).
 Run 33 met the cost above: all lose power, one disk is convicted, and the others wait for `vouch`. To let the convicted disk answer their recall was considered.

@@ -7,3 +7,5 @@ The leader's log is now the witness, and that is saved before the answer. [The d
 Saving the mark before each answer was not tried: it would add a second sync to every commit.
 
 The test is `TestBugWitnessForgetsInAPowerCut`.
+
+**Attacked** along with [the recall](bug-snapshot-during-a-cut.md).
