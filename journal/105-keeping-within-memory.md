@@ -90,7 +90,7 @@ The three turns in the first profile may have had this cause too. The wait for t
 
 ## What is still open
 
-- The store's working memory is estimated, not claimed. If compaction falls far behind on rows of 8 MiB, 256 MiB may not be enough.
+- The store's working memory is estimated, not claimed. If compaction falls far behind on rows of 8 MiB, 256 MiB may not be enough. ([Bounded since](bug-compaction-debt-outgrows-memory.md).)
 - A handler that counts as slow, as any may on starved cores once it has run, and then writes far more than ever for many actors at once, overdraws the workspace. ([Mended since](117-a-margin-for-memory.md).)
 - A state whose JSON is many times its binary form is counted by the binary form until it has been shown. ([Mended since](bug-binary-views-outgrow-memory.md).)
 - Large turns take turns. At 768 MiB a node works on two states of 6 MB at a time. Compaction is then 40% of its processor time, since the log passes through the store too.

@@ -1,16 +1,22 @@
 package disk
 
 import (
+	"context"
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
 	minGathered, maxGathered = 4, 12
 	// flushesMeanwhile is room for those that come while the gathered ones are compacted.
 	flushesMeanwhile = 4
+
+	debtPoll = 20 * time.Millisecond
 )
 
 // flushesGathered is how many lie on top of each other before they are compacted. A compaction
@@ -25,6 +31,18 @@ func flushesGathered(memory int64) int {
 // waits makes reads dearer, and those take the processor from compaction, so a debt
 // that is left alone feeds on itself. Whoever lets work in must heed it.
 func (d *Disk) Debt() int { return int(d.debt.Load()) }
+
+// AwaitDebt returns once [Disk.Debt] is at most so much, or ctx has ended, or the disk has failed.
+func (d *Disk) AwaitDebt(ctx context.Context, most int) {
+	for d.Debt() > most && d.Err() == nil {
+		wake.Up(d.reshaped) // tables can also go without a compaction
+		select {
+		case <-time.After(debtPoll):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
 
 // watchDebt measures it after each flush and each compaction. Pebble tells of those
 // under the lock that measuring takes.

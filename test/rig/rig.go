@@ -54,10 +54,11 @@ type Node struct {
 	Disk  *disk.Disk
 	Store *replication.Store
 
-	rig       *Rig
-	transport *transport.Transport
-	syncDelay atomic.Int64
-	leads     map[ident.Shard]*replication.Lead // guarded by rig.mu
+	rig             *Rig
+	transport       *transport.Transport
+	syncDelay       atomic.Int64
+	compactionDelay atomic.Int64
+	leads           map[ident.Shard]*replication.Lead // guarded by rig.mu
 }
 
 // New starts a rig, which stops when the test ends.
@@ -187,6 +188,21 @@ func (n *Node) Reboot() {
 // DelaySyncs makes each sync of the node's write-ahead log take that long.
 func (n *Node) DelaySyncs(d time.Duration) { n.syncDelay.Store(int64(d)) }
 
+// DelayCompactions makes each table that a compaction writes take that long.
+func (n *Node) DelayCompactions(d time.Duration) { n.compactionDelay.Store(int64(d)) }
+
+type slowCompactions struct {
+	vfs.FS
+	delay *atomic.Int64
+}
+
+func (s slowCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		time.Sleep(time.Duration(s.delay.Load()))
+	}
+	return s.FS.Create(name, category)
+}
+
 func (n *Node) delay(op errorfs.Op) error {
 	if op.Kind == errorfs.OpFileSyncData {
 		time.Sleep(time.Duration(n.syncDelay.Load()))
@@ -210,7 +226,7 @@ func (n *Node) Metric(name string) float64 {
 func (n *Node) open() {
 	r := n.rig
 	n.Env = env.Env{
-		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.delay)),
+		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: slowCompactions{errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.delay)), &n.compactionDelay},
 		Log:     slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", n.IP),
 		Metrics: prometheus.NewRegistry(),
 	}

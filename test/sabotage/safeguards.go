@@ -1891,6 +1891,13 @@ var safeguards = []safeguard{
 		unseen: "its entries are small",
 	},
 	{
+		name: "memory: large writes wait for compaction",
+		file: "internal/disk/debt.go",
+		find: "for d.Debt() > most &&", put: "for !BROKEN && d.Debt() > most &&",
+		pkg: "internal/replication", test: "TestBugCompactionDebtOutgrowsMemory",
+		unseen: "it does not measure memory",
+	},
+	{
 		name: "memory: a handler's first run is waited for",
 		file: "internal/host/forecast.go",
 		find: "<-f.tried", put: "if !BROKEN { <-f.tried }",
