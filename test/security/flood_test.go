@@ -29,23 +29,28 @@ func TestSlowStrangersCrowdNobodyOut(t *testing.T) {
 	run(t, true, func(w *world) {
 		outside := w.net.Host(strangerIP)
 		held := map[string]*atomic.Int32{gossipPort: {}, transportPort: {}, apiPort: {}}
-		for port, count := range held {
-			for range crowd {
-				w.running.Go(func() {
-					c, err := outside.Dial(w.ctx, w.nodes[0].ip+port)
-					if err != nil {
-						return
-					}
-					defer c.Close()
-					count.Add(1)
-					defer count.Add(-1)
-					_, _ = c.Write([]byte{22, 3, 1}) // the start of a handshake
-					_, _ = io.Copy(io.Discard, c)
-				})
-				time.Sleep(100 * time.Microsecond)
+		arrive := func(strangers int) {
+			for port, count := range held {
+				for range strangers {
+					w.running.Go(func() {
+						c, err := outside.Dial(w.ctx, w.nodes[0].ip+port)
+						if err != nil {
+							return
+						}
+						defer c.Close()
+						count.Add(1)
+						defer count.Add(-1)
+						_, _ = c.Write([]byte{22, 3, 1}) // the start of a handshake
+						_, _ = io.Copy(io.Discard, c)
+					})
+					time.Sleep(100 * time.Microsecond)
+				}
 			}
 		}
+		arrive(crowd)
 		time.Sleep(1500 * time.Millisecond)
+		arrive(5) // for the places of those that made room for a node's own connection meanwhile
+		time.Sleep(2 * time.Millisecond)
 		for port, count := range held {
 			if count.Load() != env.MaxLobby {
 				w.Errorf("strangers hold %d connections to %s, want a full lobby and no more", count.Load(), port)
