@@ -28,7 +28,7 @@ virtual time on three nodes. A handshake has 8 more bytes, a profile up to about
 **Tried.** To wait for memberlist's verdict alone took 1.5 to 1.8 s, and failed `TestARestartedNodeIsSoonBack`. To keep to the living
 process, with no evidence, lets a copy in whenever its original restarts.
 
-**Attacked.** Four holes were found, and closed.
+**Attacked.** Five holes were found, and closed.
 
 - A copy that had moved more than six times had forgotten the evidence, and the original's clients read its history. A disk now
   remembers when it last left each of up to 4,096 places. A process whose profile does not show that is asked, and counts as a copy until
@@ -39,9 +39,10 @@ process, with no evidence, lets a copy in whenever its original restarts.
   is checked, for one atomic load. Test: `TestDisplacedProcessIsNotHeardOnItsOldConnections`.
 - A power cut could take the record of a move that peers had seen, and the disk then looked like a copy. A start at a new address now
   fsyncs it. Test: `TestPowerCutTakesNoMoveBack`.
+- With host names in the roster, a peer that was away while others cleared an old copy at a new address refused it for good. The roster
+  now also says where such a name ran when its node was last willing. That costs a change of the table at each join or move of such a
+  node. Tests: `TestRosterWithHostNamesIsFollowed`, `TestRosterSaysWhereAHostNameRunsOnceItsDiskIsChecked`.
 
-**What is left.**
+Nodes that trade addresses among themselves, through kills and power cuts, were never taken for twins: `TestNodesThatTradeAddressesAreNoTwins`.
 
-- Copies at the very addresses of their originals, on a network that is later swapped in, are old disks and no twins.
-- With host names in the roster, a peer that was away while others cleared an old copy at a new address goes on refusing it, and logs
-  that. Rebuild either of the two. With IP addresses it follows the roster.
+**What is left.** Copies at the very addresses of their originals, on a network that is later swapped in, are old disks and no twins.

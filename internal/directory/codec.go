@@ -54,14 +54,14 @@ func decodeRows(u *pb.Update) placement.Rows {
 func encodeMember(m placement.Member) *pb.Member {
 	return &pb.Member{
 		Stamp: m.Stamp, Id: uint64(m.ID), Name: m.Name, Addr: m.Addr, Url: m.URL, Machine: m.Machine, Zone: m.Zone,
-		Seat: uint32(m.Seat), State: uint32(m.State), Admitted: m.Admitted,
+		Seat: uint32(m.Seat), State: uint32(m.State), Admitted: m.Admitted, Resolved: uint32(m.Resolved),
 	}
 }
 
 func decodeMember(m *pb.Member) placement.Member {
 	return placement.Member{
 		Stamp: m.Stamp, ID: ident.Node(m.Id), Name: m.Name, Addr: m.Addr, URL: m.Url, Machine: m.Machine, Zone: m.Zone,
-		Seat: int(m.Seat), State: placement.State(m.State), Admitted: m.Admitted,
+		Seat: int(m.Seat), State: placement.State(m.State), Admitted: m.Admitted, Resolved: ident.Place(m.Resolved),
 	}
 }
 
@@ -123,5 +123,8 @@ func reportOf(d replication.Descriptor) placement.Report {
 // describedBy returns the row with what the node now says of itself.
 func describedBy(row placement.Member, m membership.Member) placement.Member {
 	row.ID, row.Name, row.Addr, row.URL, row.Machine, row.Zone = m.ID, m.Name, m.Addr, m.URL, m.Machine, m.Zone
+	if m.Willing { // or its disk may be unchecked
+		row.Resolved = m.Resolved
+	}
 	return row
 }

@@ -156,7 +156,7 @@ func (d *Directory) seat(t *placement.Table) {
 	for _, m := range t.Members {
 		seats = append(seats, make([]membership.Seat, m.Seat-len(seats))...)
 		seats = append(seats, membership.Seat{
-			ID: m.ID, Name: m.Name, Addr: m.Addr, URL: m.URL, Machine: m.Machine, Zone: m.Zone,
+			ID: m.ID, Name: m.Name, Addr: m.Addr, Resolved: m.Resolved, URL: m.URL, Machine: m.Machine, Zone: m.Zone,
 			Provisional: m.ID == provisional, Tiebreaker: slices.Contains(tiebreakers, m.ID),
 		})
 	}

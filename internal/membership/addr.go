@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 const lookupTimeout = 5 * time.Second
@@ -53,4 +55,12 @@ func advertised(hostPort string) (netip.AddrPort, error) {
 		return netip.AddrPort{}, errors.New("other nodes cannot connect to that: give --advertise an address that they can")
 	}
 	return addr, nil
+}
+
+// resolved is [Member.Resolved] for a node that advertises hostPort and runs at addr.
+func resolved(hostPort string, addr netip.AddrPort) ident.Place {
+	if _, err := netip.ParseAddrPort(hostPort); err == nil {
+		return 0
+	}
+	return ident.PlaceOf(addr)
 }

@@ -41,5 +41,5 @@ func (m *Membership) hearsay(now instant, reprieve time.Duration) []Member {
 // member describes the node as far as the roster can. Its version is not known,
 // and it is behind until it says otherwise: this is how a node returns from a long cut.
 func (s Seat) member(c ident.Cluster) Member {
-	return Member{ID: s.ID, Name: s.Name, Addr: s.Addr, URL: s.URL, Machine: s.Machine, Zone: s.Zone, Cluster: c, Behind: true}
+	return Member{ID: s.ID, Name: s.Name, Addr: s.Addr, Resolved: s.Resolved, URL: s.URL, Machine: s.Machine, Zone: s.Zone, Cluster: c, Behind: true}
 }

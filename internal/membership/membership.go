@@ -86,6 +86,7 @@ type Seat struct {
 	ID ident.Node
 	// As last recorded. See [Member].
 	Name, Addr, URL, Machine, Zone string
+	Resolved                       ident.Place
 	// Contact with a Provisional seat does not count toward the lease. Contact with every
 	// Tiebreaker is enough for it: they are half of the roster, if there are any.
 	Provisional, Tiebreaker bool
@@ -147,6 +148,8 @@ func Start(cfg Config) (*Membership, error) {
 	if err != nil {
 		return nil, fmt.Errorf("cannot advertise %q: %w", cfg.Self.Addr, err)
 	}
+
+	self.Resolved = resolved(self.Addr, addr)
 
 	if cfg.Homes == nil {
 		cfg.Homes = forgetful{}

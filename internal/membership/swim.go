@@ -75,11 +75,13 @@ func (d delegate) NotifyUpdate(n *memberlist.Node) {
 		return // NotifyAlive has let none such in
 	}
 	ip, _ := netip.AddrFromSlice(n.Addr)
+	addr := netip.AddrPortFrom(ip.Unmap(), n.Port)
+	p.Resolved = resolved(p.Addr, addr)
 	d.m.mu.Lock()
 	defer d.m.mu.Unlock()
 	d.m.census.list(name, entry{
 		profile: p,
-		addr:    netip.AddrPortFrom(ip.Unmap(), n.Port),
+		addr:    addr,
 		heard:   d.m.clock.now(),
 		hash:    uint32(xxhash.Sum64String(n.Name + string(n.Meta))),
 	})

@@ -185,8 +185,8 @@ func (t *twins) rank(l life) int {
 	}
 	if t.outrun(l) {
 		// Peers that knew less may have cleared it, and then the cluster has gone on with it.
-		// A host name would not show that: the copies' own resolver may give them the same.
-		if !l.starting && seat.Addr == l.addr.String() {
+		// A host name alone would not show that: the copies' own resolver may give them the same.
+		if !l.starting && seat.gives(l) {
 			return unknown
 		}
 		return oldCopy
@@ -198,11 +198,14 @@ func (t *twins) rank(l life) int {
 	if t.homes.Home(l.id).Place == ident.PlaceOf(l.addr) {
 		rank += atHome
 	}
-	if seat.Addr == l.Addr {
+	if seat.gives(l) {
 		rank += atSeat
 	}
 	return rank
 }
+
+// gives reports whether the roster has this life's address.
+func (s Seat) gives(l life) bool { return s.Addr == l.Addr && s.Resolved == l.Resolved }
 
 // Place is where this node runs.
 func (m *Membership) Place() ident.Place { return ident.PlaceOf(m.addr) }

@@ -61,3 +61,26 @@ func TestWhichOfTwoProcessesCounts(t *testing.T) {
 		}
 	}
 }
+
+// We were away while others, who had heard less of a node, cleared its copy under the same host name.
+func TestRosterWithHostNamesIsFollowed(t *testing.T) {
+	const self, peer, name = 1, 2, "n2.example:7400"
+	at := func(host int) life {
+		l := life{gossipName: gossipName{peer, int64(host)}, listed: true}
+		l.addr = netip.MustParseAddrPort(addrOf(host))
+		l.Member = Member{ID: peer, Addr: name, Resolved: resolved(name, l.addr), Cluster: testCluster, Willing: true}
+		return l
+	}
+	original, copied := at(1), at(5)
+	disk, seats := &marked{forgetful{}, 50}, &contacts{self: self}
+	tw := twins{homes: disk, contacts: seats, log: newLogger(context.Background(), slog.New(slog.DiscardHandler))}
+	tw.choose(map[ident.Node][]life{peer: {original}})
+	disk.mark = 100
+	for _, seated := range []life{original, copied} {
+		seats.reseat([]Seat{{ID: self}, {ID: peer, Addr: name, Resolved: seated.Resolved}})
+		tw.choose(map[ident.Node][]life{peer: {copied}})
+		if heard := tw.accepts(peer, copied.process().place); heard != (seated == copied) {
+			t.Errorf("with the roster at %v, the process at %v is heard: %v", seated.addr, copied.addr, heard)
+		}
+	}
+}

@@ -21,6 +21,9 @@ type Member struct {
 	Stalled uint32        // how many shards have work on it and commit nothing
 	Version uint32        // the newest cluster version that it speaks
 
+	// Resolved is where it runs, if Addr has a host name. An IP address says that by itself.
+	Resolved ident.Place
+
 	// SetAside says that it only remembers its Cluster: it has set its disk aside, and the new one has not joined.
 	SetAside bool
 }

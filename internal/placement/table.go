@@ -98,6 +98,9 @@ type Member struct {
 	Machine string
 	Zone    string
 
+	// Resolved is where it ran when it was last willing, if Addr has a host name.
+	Resolved ident.Place
+
 	// Seat is its index in the roster. A new disk under the same name inherits it.
 	Seat     int
 	State    State

@@ -1,9 +1,13 @@
 package memcluster_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -100,4 +104,42 @@ func TestIdleNodeGetsItsSeatBackFromACopy(t *testing.T) {
 		ours.check("after the restart", originals...)
 		theirs.check("after the restart", copies...)
 	})
+}
+
+// Addresses come from a small pool, so a node often gets one that it or a peer had before.
+func TestNodesThatTradeAddressesAreNoTwins(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			memcluster.Run(t, twinsTypes, func(t *testing.T, c *memcluster.Cluster) {
+				c.Found(3, `"shards": 1`)
+				nodes, ours, random := slices.Clone(c.Nodes), &twinsLedger{t, c, "cluster", 0}, rand.New(rand.NewPCG(seed, 0))
+				free := []*memcluster.Node{c.Add()}
+				var pool []string
+				for _, n := range c.Nodes {
+					pool = append(pool, n.Config.Listen)
+				}
+				for round := range 4 {
+					ours.check(fmt.Sprint("in round ", round), nodes...)
+					for range 3 {
+						movers := random.Perm(3)[:1+random.IntN(3)]
+						disks, names := map[int]vfs.FS{}, map[int]string{}
+						for _, i := range movers {
+							n := nodes[i]
+							[]func(){n.Kill, n.PowerOff}[random.IntN(2)]()
+							disks[i], names[i], free = n.FS, n.Config.Name, append(free, n)
+						}
+						random.Shuffle(len(free), func(i, j int) { free[i], free[j] = free[j], free[i] })
+						for _, i := range movers {
+							nodes[i], free = free[0], free[1:]
+							nodes[i].FS, nodes[i].Config.Name, nodes[i].Config.Join = disks[i], names[i], pool
+							nodes[i].Start()
+						}
+						time.Sleep(10 * time.Millisecond << random.IntN(9))
+					}
+					time.Sleep(15 * time.Second)
+				}
+				ours.check("at the end", nodes...)
+			})
+		})
+	}
 }

@@ -1396,7 +1396,7 @@ var safeguards = []safeguard{
 		name: "twins: a copy that its original has outrun",
 		file: "internal/membership/twins.go",
 		find: "return left.Syncs < mark &&", put: "return !BROKEN && left.Syncs < mark &&",
-		pkg: "test/memcluster", test: "TestClusterAndItsCopyStayApartThroughRestarts",
+		pkg: "test/memcluster", test: "TestCopyThatHasMovedOftenIsStillACopy",
 		unseen: "it runs no copy beside its original",
 	},
 	{

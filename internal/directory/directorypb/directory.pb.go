@@ -244,6 +244,7 @@ type Member struct {
 	Seat          uint32                 `protobuf:"varint,8,opt,name=seat,proto3" json:"seat,omitempty"`
 	State         uint32                 `protobuf:"varint,9,opt,name=state,proto3" json:"state,omitempty"`
 	Admitted      uint64                 `protobuf:"varint,10,opt,name=admitted,proto3" json:"admitted,omitempty"`
+	Resolved      uint32                 `protobuf:"fixed32,21,opt,name=resolved,proto3" json:"resolved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +345,13 @@ func (x *Member) GetState() uint32 {
 func (x *Member) GetAdmitted() uint64 {
 	if x != nil {
 		return x.Admitted
+	}
+	return 0
+}
+
+func (x *Member) GetResolved() uint32 {
+	if x != nil {
+		return x.Resolved
 	}
 	return 0
 }
@@ -1343,7 +1351,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06backup\x18\b \x01(\tR\x06backup\x12\x1c\n" +
 	"\trestoring\x18\t \x01(\bR\trestoring\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
-	"\bchanging\x18\x10 \x01(\x06R\bchanging\"\xdc\x01\n" +
+	"\bchanging\x18\x10 \x01(\x06R\bchanging\"\xf8\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -1355,7 +1363,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04seat\x18\b \x01(\rR\x04seat\x12\x14\n" +
 	"\x05state\x18\t \x01(\rR\x05state\x12\x1a\n" +
 	"\badmitted\x18\n" +
-	" \x01(\x04R\badmitted\"\xbb\x02\n" +
+	" \x01(\x04R\badmitted\x12\x1a\n" +
+	"\bresolved\x18\x15 \x01(\aR\bresolved\"\xbb\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
