@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/disk/wal"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Pebble runs without a log of its own. What it has flushed to tables is therefore a checkpoint,
@@ -30,6 +32,9 @@ const (
 	// maxSegments bounds the log, and with it the time that a start takes. Mostly the write
 	// buffer is full and flushed well before.
 	maxSegments = 4 * segmentsPerBuffer
+	// brakeSegments is the length from which new entries wait for the checkpoint. Those between the
+	// two are for what comes while it hurries.
+	brakeSegments = maxSegments + 2*segmentsPerBuffer
 )
 
 // replayStart is the row at [replayKey]. It also holds the log's secret, so that the log is
@@ -61,6 +66,38 @@ type checkpointer struct {
 
 	busy  chan struct{} // held while start is used, which may mean waiting for the disk
 	start replayStart   // as last written, and perhaps not yet flushed
+
+	released atomic.Pointer[chan struct{}] // closed at the next release
+}
+
+func (c *checkpointer) length() int { return c.disk.guard.log.Load().Length() }
+
+// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long.
+func (c *checkpointer) pace(q *admission.Queue) func() {
+	slicer := admission.Slicer{Queue: q}
+	return func() {
+		if q != nil && c.length() < maxSegments {
+			slicer.Step()
+		}
+	}
+}
+
+// brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
+// their segment is released, and a follower has no other way to slow those that outrun that.
+func (c *checkpointer) brake() {
+	for d := c.disk; ; {
+		released := *c.released.Load()
+		if c.length() < brakeSegments {
+			return
+		}
+		select {
+		case <-released:
+		case <-d.failed:
+			return
+		case <-d.stop:
+			return
+		}
+	}
 }
 
 func (c *checkpointer) run() {
@@ -83,12 +120,17 @@ func (c *checkpointer) step() error {
 	defer func() { <-c.busy }()
 	d := c.disk
 	present := d.DB.log.Durable().Segment
-	if err := c.advance(wal.Position{Segment: present - 1}, &admission.Slicer{Queue: d.guard.queue.Load()}); err != nil {
+	to := min(present-1, c.start.from.Segment+segmentsPerBuffer)
+	if to < present-1 {
+		wake.Up(c.wake) // segments are released on the way, so that the brake never holds for long
+	}
+	if err := c.advance(wal.Position{Segment: to}, c.pace(d.guard.queue.Load())); err != nil {
 		return err
 	}
-	oldest, err := c.release()
-	if err == nil && present >= oldest+maxSegments {
-		d.flush(d.db) // whose end brings another step
+	err := c.release()
+	if err == nil && c.length() >= maxSegments {
+		d.flush(d.db)
+		wake.Up(c.wake)
 	}
 	return err
 }
@@ -102,49 +144,50 @@ func (c *checkpointer) checkpoint() (wal.Position, error) {
 	if err := d.DB.log.SyncAll(); err != nil {
 		return wal.Position{}, err
 	}
-	if err := c.advance(d.DB.log.Durable(), new(admission.Slicer)); err != nil {
+	if err := c.advance(d.DB.log.Durable(), c.pace(nil)); err != nil {
 		return wal.Position{}, err
 	}
 	if d.flush(d.db); d.Err() != nil {
 		return wal.Position{}, d.Err()
 	}
-	_, err := c.release()
+	err := c.release()
 	return c.start.from, err
 }
 
 // advance has replay begin at a position, from the next flush on.
-func (c *checkpointer) advance(to wal.Position, slicer *admission.Slicer) error {
+func (c *checkpointer) advance(to wal.Position, pace func()) error {
 	if !c.start.from.Before(to) {
 		return nil
 	}
 	s := c.disk.DB
 	s.commits.await()
-	if err := s.spill(to, slicer); err != nil {
+	if err := s.spill(to, pace); err != nil {
 		return err
 	}
 	c.start.from = to
 	return s.db.Set(replayKey, c.start.encode(), pebble.NoSync)
 }
 
-// release frees the segments that no start can need any more, and returns the oldest that one can.
-func (c *checkpointer) release() (oldest uint64, err error) {
+// release frees the segments that no start can need any more.
+func (c *checkpointer) release() error {
 	s := c.disk.DB
 	it, err := s.db.NewIter(&pebble.IterOptions{
 		LowerBound: replayKey, UpperBound: append(slices.Clone(replayKey), 0),
 		OnlyReadGuaranteedDurable: true,
 	})
 	if err != nil {
-		return 0, err
+		return err
 	}
 	var flushed replayStart
 	if it.First() {
 		err = flushed.decode(it.Value())
 	}
 	if err := errors.Join(err, it.Close()); err != nil {
-		return 0, err
+		return err
 	}
 	s.log.Release(flushed.from.Segment)
-	return flushed.from.Segment, nil
+	close(*c.released.Swap(new(make(chan struct{}))))
+	return nil
 }
 
 // Ingest adds tables from [Disk.NewTable] to the store, all or none, and durably. From the call

@@ -27,6 +27,9 @@ const countSize, entryHeaderSize = 4, 24
 // orders, but nobody lets those write the same row.
 func (s *Store) commit(b *Batch) (wal.Position, error) {
 	if len(b.entries) > 0 {
+		if s.brake != nil {
+			s.brake()
+		}
 		s.entries.writing <- struct{}{}
 		defer func() { <-s.entries.writing }()
 	}

@@ -67,10 +67,10 @@ func (d *Disk) PaceBy(q *admission.Queue) { d.guard.queue.Store(q) }
 // pacedFile is a table being written. Pebble writes it a block at a time, without its locks.
 type pacedFile struct {
 	vfs.File
-	slicer admission.Slicer
+	pace func()
 }
 
 func (f *pacedFile) Write(p []byte) (int, error) {
-	f.slicer.Step()
+	f.pace()
 	return f.File.Write(p)
 }

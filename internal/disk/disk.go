@@ -150,6 +150,8 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	files := &retainer{FS: e.FS}
 	d.guard = newGuard(files, d.Fail, d.failed, syncs)
 	d.checkpoints = checkpointer{disk: d, wake: make(chan struct{}, 1), busy: make(chan struct{}, 1)}
+	d.checkpoints.released.Store(new(make(chan struct{})))
+	d.guard.paceFlush = d.checkpoints.pace
 	if d.Fail(folder.makeDir(folder.store)); d.Err() == nil {
 		d.Fail(files.survey(folder.store))
 	}
@@ -171,6 +173,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		return nil, err
 	}
 	files.release()
+	d.DB.brake = d.checkpoints.brake
 	d.DB.log.RecordEveryEnd(folder.alone.Load())
 	d.metrics = newMetrics(d, syncs)
 	d.stopped.Go(d.saveMarks)

@@ -19,15 +19,15 @@ import (
 
 const testDir = "/var/data"
 
-func tryOpen(files vfs.FS, name string) (*Disk, error) {
+func tryOpen(files vfs.FS, name string, options ...Option) (*Disk, error) {
 	e := env.System(slog.New(slog.DiscardHandler))
 	e.FS, e.Metrics = files, prometheus.NewRegistry()
-	return Open(e, testDir, name, WithMemory(4<<20))
+	return Open(e, testDir, name, append(options, WithMemory(4<<20))...)
 }
 
-func mustOpen(t *testing.T, files vfs.FS) *Disk {
+func mustOpen(t *testing.T, files vfs.FS, options ...Option) *Disk {
 	t.Helper()
-	d, err := tryOpen(files, "n1")
+	d, err := tryOpen(files, "n1", options...)
 	must(t, err)
 	return d
 }

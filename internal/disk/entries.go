@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/disk/wal"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -222,10 +221,10 @@ func (x *entryIndex) spilled(shard ident.Shard, these []loggedEntry) {
 
 // spill copies to the tree the entries that lie before a position. That write is not logged:
 // until a flush has saved it, a restart replays the records that the entries came from.
-func (s *Store) spill(before wal.Position, slicer *admission.Slicer) error {
+func (s *Store) spill(before wal.Position, pace func()) error {
 	old := s.entries.before(before)
 	for _, shard := range slices.Sorted(maps.Keys(old)) {
-		for rest := old[shard]; len(rest) > 0; slicer.Step() {
+		for rest := old[shard]; len(rest) > 0; pace() {
 			n := 0
 			for size := 0; n < len(rest) && size < spillBytes; n++ {
 				size += int(rest[n].size)

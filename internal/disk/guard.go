@@ -37,6 +37,8 @@ type guard struct {
 	log      atomic.Pointer[wal.Log]         // nil during replay
 	reads    readWatch
 
+	paceFlush func(*admission.Queue) func() // see [checkpointer.pace]
+
 	mu      sync.Mutex
 	writes  uint64
 	pending map[uint64]time.Time // when each write in progress began
@@ -121,8 +123,11 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 		g.fail(log.SyncAll())
 	}
 	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })
-	if c == "pebble-compaction" || c == "pebble-memtable-flush" {
-		file = &pacedFile{file, admission.Slicer{Queue: g.queue.Load()}}
+	switch c {
+	case "pebble-compaction":
+		file = &pacedFile{file, (&admission.Slicer{Queue: g.queue.Load()}).Step}
+	case "pebble-memtable-flush":
+		file = &pacedFile{file, g.paceFlush(g.queue.Load())}
 	}
 	return file, err
 }

@@ -55,6 +55,7 @@ type Store struct {
 	log      *wal.Log // nil if writes need not last
 	entries  *entryIndex
 	commits  underWay
+	brake    func() // if set, new entries wait for it
 }
 
 func newStore(db *pebble.DB, segments wal.Folder) *Store {

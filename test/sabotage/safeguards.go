@@ -1514,9 +1514,16 @@ var safeguards = []safeguard{
 		test: "TestPowerCutAtEveryStepLeavesTheStoreAsItOnceWas", seed: 1,
 	},
 	{
+		name: "checkpoint: entries wait for a log that is too long",
+		file: "internal/disk/checkpoint.go",
+		find: "if c.length() < brakeSegments {", put: "if BROKEN || c.length() < brakeSegments {",
+		test:   "TestBugLogOutgrowsSegments",
+		unseen: "its disks are never full",
+	},
+	{
 		name: "checkpoint: live entries are spilled",
 		file: "internal/disk/checkpoint.go",
-		find: "s.spill(to, slicer)", put: "s.spill(map[bool]wal.Position{false: to}[BROKEN], slicer)",
+		find: "s.spill(to, pace)", put: "s.spill(map[bool]wal.Position{false: to}[BROKEN], pace)",
 		test: "TestNoGroupKeepsTheLogFromBeingRecycled", seed: 1,
 	},
 	{

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -42,6 +43,7 @@ func (f Folder) segments() (numbers []uint64, err error) {
 type segment struct {
 	number uint64
 	size   int64      // how much of it has blocks on the disk, and is meant to be used
+	spare  int64      // how much longer a recycled file is
 	file   files.File // open for writing, unless the segment has ended
 }
 
@@ -111,8 +113,8 @@ func (r *ring) successor(present *segment, filled int64) (*segment, error) {
 	if next == nil || !hurry && filled < present.size-present.size/16 {
 		return nil, r.err
 	}
-	r.ended = append(r.ended, segment{number: present.number, size: max(present.size, filled)})
-	r.next, r.prepared, r.inUse = nil, nil, next.size
+	r.ended = append(r.ended, segment{number: present.number, size: max(present.size+present.spare, filled)})
+	r.next, r.prepared, r.inUse = nil, nil, next.size+next.spare
 	return next, nil
 }
 
@@ -137,8 +139,10 @@ func (r *ring) renew(at uint64) {
 func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 	path := r.path(number)
 	var err error
+	var spare int64
 	if old, ok := r.takeFree(size); ok {
-		err = r.FS.Rename(r.path(old), path)
+		spare = old.size % size // a file that large frames have bloated is used for as much as it counts
+		size, err = old.size-spare, r.FS.Rename(r.path(old.number), path)
 	} else {
 		err = r.createZeroed(path, size)
 	}
@@ -152,7 +156,7 @@ func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &segment{number, size, file}, nil
+	return &segment{number, size, spare, file}, nil
 }
 
 func (r *ring) createZeroed(path string, size int64) error {
@@ -176,16 +180,17 @@ func (r *ring) findFree(size int64) int {
 }
 
 // takeFree takes a released segment of at least that size out of the ring.
-func (r *ring) takeFree(size int64) (number uint64, ok bool) {
+func (r *ring) takeFree(size int64) (_ segment, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := r.findFree(size)
 	if i < 0 {
-		return 0, false
+		return segment{}, false
 	}
-	number = r.ended[i].number
+	free := r.ended[i]
+	r.inUse += free.size - size
 	r.ended = slices.Delete(r.ended, i, i+1)
-	return number, true
+	return free, true
 }
 
 // release frees the segments before a number, and deletes those that are not worth keeping:
@@ -194,19 +199,29 @@ func (r *ring) release(before uint64) {
 	var doomed []uint64
 	r.mu.Lock()
 	r.released = max(r.released, before)
-	surplus := len(r.ended) - r.Segments
+	surplus := r.weigh(0, math.MaxUint64) - int64(r.Segments)*r.SegmentBytes
 	r.ended = slices.DeleteFunc(r.ended, func(s segment) bool {
 		reusable := s.number >= r.renewAt && s.size >= r.SegmentBytes && s.size <= 4*r.SegmentBytes
 		if s.number >= r.released || reusable && surplus <= 0 {
 			return false
 		}
-		doomed, surplus = append(doomed, s.number), surplus-1
+		doomed, surplus = append(doomed, s.number), surplus-max(s.size, r.SegmentBytes)
 		return true
 	})
 	r.mu.Unlock()
 	for _, number := range doomed {
 		_ = r.FS.Remove(r.path(number)) // it is only litter, and the next start tries again
 	}
+}
+
+// weigh adds up the ended segments from one number up to another, each as at least a full one. It needs the lock.
+func (r *ring) weigh(from, to uint64) (bytes int64) {
+	for _, s := range r.ended {
+		if from <= s.number && s.number < to {
+			bytes += max(s.size, r.SegmentBytes)
+		}
+	}
+	return bytes
 }
 
 func (r *ring) size() int64 {

@@ -58,7 +58,7 @@ type Options struct {
 	// SegmentBytes is the size that segments grow to. One is longer if its last frame
 	// is large, or the next segment was late.
 	SegmentBytes int64
-	// Segments is how many files are kept, at most, once they are released.
+	// Segments is how many are kept, at most, once they are released. A longer file counts for more.
 	Segments int
 	// Rolled, which needs a capacity of one, is offered a value whenever a segment ends.
 	Rolled chan<- struct{}
@@ -224,6 +224,15 @@ func (l *Log) Renew() error {
 		}
 	}
 	return nil
+}
+
+// Length is how many ended segments are not released, where a longer one counts for more. The
+// latest counts as one, so that the length can always be brought down to that.
+func (l *Log) Length() int {
+	latest, r := l.Durable().Segment-1, l.ring
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return int(r.weigh(r.released, latest)/r.SegmentBytes) + 1
 }
 
 // Size is about how much room the segments take, released ones included.

@@ -328,3 +328,24 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+// A file keeps its length when it is recycled, so to count files does not bound the log.
+func TestBloatedSegmentsCountForTheirLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		l := open(t, files)
+		defer l.Close()
+		for range 4 * small.Segments {
+			must(t, l.Sync(l.Append(2*int(small.SegmentBytes), func([]byte) {})))
+			l.ring.awaitNext()
+			must(t, l.Sync(l.Append(1, func([]byte) {})))
+		}
+		if ended := int(l.Durable().Segment) - 1; l.Length() < 2*ended-1 {
+			t.Errorf("%d double segments have a length of %d", ended, l.Length())
+		}
+		l.Release(l.Durable().Segment)
+		if most := int64(small.Segments+2) * small.SegmentBytes; l.Length() != 1 || l.Size() > most {
+			t.Errorf("released, they have a length of %d and take %d bytes", l.Length(), l.Size())
+		}
+	})
+}
