@@ -158,6 +158,18 @@ func TestPowerCutAtEveryStepLeavesTheStoreAsItOnceWas(t *testing.T) {
 	}
 }
 
+// lockedLinks keeps a link and a CrashClone apart. MemFS.Link takes its read lock twice, and so would hang.
+type lockedLinks struct {
+	vfs.FS
+	mu *sync.Mutex
+}
+
+func (l lockedLinks) Link(old, path string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.FS.Link(old, path)
+}
+
 func cutAtEveryStep(t *testing.T, seed uint64) {
 	type cut struct {
 		files  *vfs.MemFS
@@ -171,8 +183,9 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 		cuts          []cut
 		checked       int
 		recycled      int
+		flushes       int64 // but for those of the starts
 	)
-	watched := inject(files, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	watched := inject(lockedLinks{files, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if op.Kind == errorfs.OpRename && strings.HasSuffix(op.Path, ".log") {
@@ -187,11 +200,14 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 	}))
 	d := mustOpen(t, watched)
 	enrol(t, d)
+	flushes -= d.db.Metrics().Flush.Count
 	for step := 1; step <= 250; step++ {
 		w.step(d)
 		if step%100 == 0 {
+			flushes += d.db.Metrics().Flush.Count
 			must(t, d.Close())
 			d = mustOpen(t, watched)
+			flushes -= d.db.Metrics().Flush.Count
 		}
 		synctest.Wait()
 		w.holds(d.DB, "running", uint64(step))
@@ -216,7 +232,7 @@ func cutAtEveryStep(t *testing.T, seed uint64) {
 			must(t, crashed.Close())
 		}
 	}
-	flushes := d.db.Metrics().Flush.Count
+	flushes += d.db.Metrics().Flush.Count
 	must(t, d.Close())
 	if t.Logf("%d cuts, %d segments recycled", checked, recycled); recycled == 0 || flushes < 2 {
 		t.Error("the log never came round")
