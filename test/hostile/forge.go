@@ -11,12 +11,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/test/audit/forgery"
 )
 
 // A forgery is bytes that Keelhaul would accept as its own, checksums and all, if it
 // ever looked for structure in what a user chose. Ids, keys and JSON must be UTF-8, so
 // each format is drawn again and again until it happens to be; binary state takes any.
-var forgeries = []func(*rand.Rand) []byte{forgeLogChunk, forgeLogChunk, forgeFrame, forgeRowKey, forgeEntry, forgeSyntax}
+var forgeries = []func(*rand.Rand) []byte{forgeLogFrame, forgeLogFrame, forgeFrame, forgeRowKey, forgeEntry, forgeSyntax}
 
 // forgeText returns up to that many bytes of UTF-8, made of whole forgeries.
 func forgeText(r *rand.Rand, size int) string {
@@ -36,13 +37,13 @@ func forgeText(r *rand.Rand, size int) string {
 	return text.String()
 }
 
-// forgeBytes returns a few KiB. Most are chunks for a run of logs, so that one of them
-// is likely to be the log that the disk will have when it next reads these bytes.
+// forgeBytes returns a few KiB. Most are frames for a run of segments, so that one of them
+// is likely to be the segment that the disk will have when it next reads these bytes.
 func forgeBytes(r *rand.Rand) (b []byte) {
 	const logs = 128
 	first := uint32(logs * pick(r, 0, 0, 0, 1, 1, 2, r.IntN(16)))
 	for log := range uint32(logs) {
-		b = append(b, logChunk(r, first+log)...)
+		b = append(b, forgery.Frame(first+log)...)
 	}
 	for range 16 {
 		b = append(b, pick(r, forgeries...)(r)...)
@@ -55,18 +56,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // ascii is a random number none of whose bytes stands in the way of UTF-8.
 func ascii(r *rand.Rand) uint64 { return r.Uint64() & 0x7f7f7f7f7f7f7f7f }
 
-func forgeLogChunk(r *rand.Rand) []byte { return logChunk(r, uint32(r.IntN(128)+pick(r, 0, 0, 256))) }
-
-// logChunk is an empty chunk of Pebble's write-ahead log of that number, which claims
-// that far more of the log had been synced than any log holds.
-func logChunk(r *rand.Rand, log uint32) []byte {
-	const wholeRecord = 9
-	b := binary.LittleEndian.AppendUint32([]byte{0, 0, 0, 0, 0, 0, wholeRecord}, log)
-	b = binary.LittleEndian.AppendUint64(b, ascii(r)|1<<56)
-	sum := crc32.Checksum(b[6:], castagnoli)
-	binary.LittleEndian.PutUint32(b, (sum>>15|sum<<17)+0xa282ead8)
-	return b
-}
+func forgeLogFrame(r *rand.Rand) []byte { return forgery.Text(r.Uint64()) }
 
 func forgeFrame(r *rand.Rand) []byte {
 	return frame(byte(1+r.IntN(7)), byte(r.IntN(16)), ascii(r), 0, forgeRowKey(r))

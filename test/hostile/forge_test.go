@@ -1,33 +1,41 @@
 package hostile
 
 import (
-	"bytes"
 	"fmt"
-	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"unicode/utf8"
 
-	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/internal/disk/wal"
 	"github.com/keelhaul/keelhaul/internal/env"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/test/audit/forgery"
 )
 
 // A forgery that the real reader would not take tests nothing.
-func TestPebbleTakesAForgedChunkForItsOwn(t *testing.T) {
-	chunk := logChunk(env.Seeded(1, 0), 42)
-	reader, err := record.NewReader(bytes.NewReader(chunk), 42).Next()
-	if err == nil {
-		_, err = io.ReadAll(reader)
+func TestALogWithoutASecretTakesAForgedFrameForItsOwn(t *testing.T) {
+	const segment = 42
+	replay := func(secret byte, pieces ...[]byte) error {
+		folder := wal.Folder{FS: vfs.NewMem(), Secret: [16]byte{secret}}
+		file, err := folder.FS.Create(fmt.Sprintf("wal-%012d.log", segment), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = file.Write(append(slices.Concat(pieces...), make([]byte, 1<<20)...))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return wal.Replay(folder, wal.Position{Segment: segment}, func(wal.Record) bool { return true })
 	}
-	if err != nil {
-		t.Errorf("Pebble does not read % x as a record of log 42: %v", chunk, err)
+	frame, torn := forgery.Frame(segment), make([]byte, 512)
+	if err := replay(0, frame, torn, frame); err == nil || !strings.Contains(err.Error(), fmt.Sprint("from byte ", len(frame), ",")) {
+		t.Errorf("the first was not read, or the second was no sign of damage: %v", err)
 	}
-	chunk[len(chunk)-1]++
-	if _, err := record.NewReader(bytes.NewReader(chunk), 42).Next(); err == nil {
-		t.Error("Pebble takes any bytes for a chunk, so this test shows nothing")
+	if err := replay(1, frame, torn, frame); err != nil {
+		t.Errorf("a log with a secret is deceived too: %v", err)
 	}
 }
 
@@ -45,17 +53,16 @@ func TestAForgedEntryDecodes(t *testing.T) {
 	}
 }
 
-func TestForgedTextFitsAnIDAndHasChunksInIt(t *testing.T) {
-	const chunkHeader = "\x00\x00\x09" // its length and its kind
-	r, chunks := env.Seeded(1, 0), 0
+func TestForgedTextFitsAnIDAndHasFramesInIt(t *testing.T) {
+	r, frames := env.Seeded(1, 0), 0
 	for range 100 {
 		text := forgeText(r, 128)
 		if len(text) > 128 || !utf8.ValidString(text) {
 			t.Fatalf("%q is no id", text)
 		}
-		chunks += strings.Count(text, chunkHeader)
+		frames += strings.Count(text, forgery.Shape)
 	}
-	if chunks < 100 {
-		t.Errorf("100 ids hold only %d chunks", chunks)
+	if frames < 100 {
+		t.Errorf("100 ids hold only %d frames", frames)
 	}
 }

@@ -3,19 +3,16 @@ package stage
 import (
 	"bytes"
 	"crypto/rand"
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
-	"math/bits"
 	random "math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
-	"unicode/utf8"
 
+	"github.com/keelhaul/keelhaul/test/audit/forgery"
 	"github.com/keelhaul/keelhaul/test/audit/record"
 )
 
@@ -97,14 +94,14 @@ func (s *stage) sendExtremes() {
 // hostileBytes fills ids, keys and binary state with what a node might take for its
 // own structure, until its files have been reused. No restart may then condemn a disk.
 func hostileBytes(s *stage) {
-	chunks, names := forgedChunks()
+	frames, names := forgedFrames()
 	keyed := ofType("shipment", names[:8]...)
 	s.found()
 	s.track(slices.Concat(crates, keyed)...)
 	s.startShipments()
 	for _, crate := range crates {
 		s.loop(1, 0.5, func() {
-			note := chunks
+			note := frames
 			if chance(50) {
 				note = s.anyNode().ownBytes()
 			}
@@ -130,25 +127,14 @@ func hostileBytes(s *stage) {
 	s.finish()
 }
 
-// forgedChunks makes empty chunks of Pebble's log, with right checksums, for each of
-// the first logs. They claim that far more was synced than any file holds. Those
-// that can be made valid UTF-8 are also joined into names, for ids and keys.
-func forgedChunks() (all []byte, names []string) {
-	const syncedChunk, perName = 9, 6
-	table := crc32.MakeTable(crc32.Castagnoli)
-	chunk := func(log uint32, synced uint64) []byte {
-		covered := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte{syncedChunk}, log), synced)
-		sum := bits.RotateLeft32(crc32.Checksum(covered, table), -15) + 0xa282ead8
-		return slices.Concat(binary.LittleEndian.AppendUint32(nil, sum), []byte{0, 0}, covered)
-	}
+// forgedFrames makes a frame for each of the first segments of the log, and names, for ids and keys, that hold frames too.
+func forgedFrames() (all []byte, names []string) {
+	const perName = 3
 	var texts [][]byte
-	for log := range uint32(1024) {
-		all = append(all, chunk(log, 1<<40)...)
-		for salt := range uint64(128) {
-			if c := chunk(log, 1<<40+salt); utf8.Valid(c) {
-				texts = append(texts, c)
-				break
-			}
+	for segment := range uint32(1024) {
+		all = append(all, forgery.Frame(segment)...)
+		if segment%2 == 0 {
+			texts = append(texts, forgery.Text(uint64(segment/128)<<8|uint64(segment%128)))
 		}
 	}
 	for group := range slices.Chunk(texts, perName) {
