@@ -17,3 +17,6 @@ for a replica that has just had one and has applied up to the log's start, it is
 **Cost.** The leader's log stays above its share for the whole catch-up. If another replica is down meanwhile, none of it is dropped until then. No format changed.
 
 **What is left.** A replica that is slower than the writes cannot catch up. The gain is counted in entries, not bytes. A change of leader may cost another snapshot.
+
+**Attacked.** Writes that came in bursts broke it: at half of what the link carries, 13 MB every 25 s, the newcomer needed over 10 s to make up for each, and was copied again.
+Now a replica that answers has as long to reach a new least lag as its snapshot took (`TestCopyCatchesUpThroughBursts`). The log may thus be kept for that much longer.

@@ -41,3 +41,25 @@ func TestBugCopyNeverCatchesUp(t *testing.T) {
 		})
 	}
 }
+
+// The same load comes in bursts, and the receiver needs over 10 s to make up for each. On the whole it gains.
+func TestCopyCatchesUpThroughBursts(t *testing.T) {
+	config := rig.Config{Nodes: 3, Replicas: 2, Tune: func(c *replication.Config) { c.LogBytes = 2 << 20 }}
+	inWorld(t, config, func(t *testing.T, w *world) {
+		leader, newcomer := w.Nodes[0], w.Nodes[2]
+		l := w.Prefer(leader, rig.Shard)
+		w.fill(l, 512, 128<<10)
+		w.Net.Degrade([]string{leader.IP}, []string{newcomer.IP}, memnet.Conditions{Delay: 260 * time.Millisecond})
+
+		began := time.Now()
+		for i := 0; !l.Reshape(rig.IDs(w.Nodes...)); i++ {
+			if n := snapshots(newcomer); n > 1 || time.Since(began) > 10*time.Minute {
+				t.Fatalf("after %v the newcomer has installed %.0f snapshots, and still does not vote", time.Since(began), n)
+			}
+			for k := 0; i%250 == 0 && k < 130; k++ {
+				w.set(l, ident.Slice(1+k%16), make([]byte, 100<<10))
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}

@@ -17,7 +17,7 @@ import (
 // copyIfNeeded follows Raft's cue for a snapshot. Raft knows nothing of one that was sent because
 // the replica was missing, and would send the shard again. It is made to probe the log instead.
 func (g *group) copyIfNeeded(id uint64) {
-	if p := g.peers[id]; p != nil && !p.copying && p.applied >= g.entries.truncated() && p.catchUp.until > g.store.now() {
+	if p := g.peers[id]; p != nil && !p.copying && p.applied >= g.entries.truncated() && p.catchingUp(g.store.now()) {
 		g.raft.ReportSnapshot(id, raft.SnapshotFinish)
 		return
 	}
@@ -38,6 +38,7 @@ func (g *group) copyTo(id uint64) {
 		return
 	}
 	p.copying = true
+	began := s.now()
 	s.tasks.Go(func() {
 		status := raft.SnapshotFinish
 		if err := g.sendSnapshot(p.node); err != nil {
@@ -47,7 +48,7 @@ func (g *group) copyTo(id uint64) {
 		g.do(func() {
 			p.copying, p.copyAt = false, s.now()+beat
 			if status == raft.SnapshotFinish {
-				p.catchUp = beginCatchUp(s.now())
+				p.catchUp = beginCatchUp(s.now(), s.now()-began)
 			}
 			g.raft.ReportSnapshot(id, status)
 		})

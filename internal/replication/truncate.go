@@ -13,22 +13,31 @@ import (
 // are left for long are copied to the tree, which costs more.
 const truncateAt = 32 << 10
 
-// catchUpTime is how long the log is kept for a replica that has had a snapshot, from then
-// or from when it last came closer to the log's end than it had been.
+// catchUpTime is how long the log is kept at least for a replica that has had a snapshot, from then
+// or from when it last came closer to the log's end than it had been. While the replica answers it
+// gets as long as its snapshot took, which is what another would cost: writes may come in bursts.
 const catchUpTime tick = 100
 
 // catchUp is a replica's way from a snapshot to the end of the log. Only a new least lag
 // prolongs it, so a replica that is slower than the writes cannot make the log grow for ever.
 type catchUp struct {
-	until tick
-	lag   uint64 // the least so far, in entries
+	began, grace, until tick
+	lag                 uint64 // the least so far, in entries
 }
 
-func beginCatchUp(now tick) catchUp { return catchUp{now + catchUpTime, math.MaxUint64} }
+func beginCatchUp(now, copyTook tick) catchUp {
+	grace := max(catchUpTime, copyTook)
+	return catchUp{began: now, grace: grace, until: now + grace, lag: math.MaxUint64}
+}
+
+// catchingUp reports whether the log is kept for a replica that has had a snapshot.
+func (p *peer) catchingUp(now tick) bool {
+	return now < p.catchUp.until && now < max(p.heard, p.catchUp.began)+catchUpTime
+}
 
 func (c *catchUp) note(lag uint64, now tick) {
 	if now < c.until && lag < c.lag {
-		*c = catchUp{now + catchUpTime, lag}
+		c.until, c.lag = now+c.grace, lag
 	}
 }
 
@@ -70,7 +79,7 @@ func (g *group) truncate(maxBytes int) {
 // useless without the log that follows it: the replica would only need another.
 func (g *group) copying() bool {
 	for _, p := range g.peers {
-		if p.copying || p.catchUp.until > g.store.now() {
+		if p.copying || p.catchingUp(g.store.now()) {
 			return true
 		}
 	}
