@@ -12,3 +12,6 @@ is busy, since many reads can queue there. So a read counts after 2 s only if no
 **Tests.** `TestBugHungReadsKeepTheShards`, in which the send is served after 7 s, and `TestReadsThatQueueAreNoStallAndOneThatHangsIs`.
 
 **Cost.** A lock, taken twice, and a map entry for each read that misses the cache. Not measured. A node with a read that never returns now exits after a minute. Its disk is not set aside.
+
+**Attacked.** By reading only, and by the first case, which holds. Files that the store reopens to read ahead are timed too. A pause of the process during a read
+counts as a stall until that read returns, as it does during a write. Reads that each take just under 2 s are no stall.

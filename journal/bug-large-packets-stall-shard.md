@@ -18,3 +18,6 @@ It then declines the shard, in its answers to heartbeats, for 30 s, doubling to 
 An existing field is now set in one more kind of message.
 
 Packets that are lost on their way to the host have [a fix of their own](bug-large-packets-never-reach-host.md).
+
+**Attacked.** With five replicas, one of them down, or two with the fault, and messages of 2 kB and 500 kB, no send waited for over 6 s. A follower with the fault delays nothing.
+With one of three down and the fault on another, large messages wait until it is mended, and are then served within 2 s.

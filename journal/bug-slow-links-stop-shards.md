@@ -11,9 +11,11 @@ Replicas also took their turns to campaign 0.2 s apart, and so split the vote.
 From 300 ms on, twice that is added to those limits (`Transport.Slack`), and half as much to a turn. Its leaders then beat only twice a second, since Raft counts its limits in beats.
 And it tells its leaders that it would lead no better, so that they do not hand over for being late.
 
-**Tests.** `TestBugSlowLinksStopShards` and `TestRoundTripIsThatToAMajority`.
+Nor could a node join such a cluster. The directory's calls now get the slack too. A newcomer has timed no link yet, so after three of gossip's dials have run out of time, the next gets 3 s.
 
-**Cost.** None below 300 ms. Above, a dead peer is noticed later by the slack. No format changed.
+**Tests.** `TestBugSlowLinksStopShards`, `TestNodeJoinsOverSlowLinks` and `TestRoundTripIsThatToAMajority`.
+
+**Cost.** None below 300 ms. Above, a dead peer is noticed later by the slack. A node whose seeds are all silent may find one up to 2 s later. No format changed.
 
 **What is left.** A failover is a chain of round trips, so a slow enough network still overruns the 15 s. From a loss of power until 16 actors had all answered, in simulated time:
 

@@ -14,3 +14,6 @@
 **Cost.** One more call for each admission, and half a second for a second request if gossip has not reached the leader yet. Not measured. No format changed.
 
 **What is left.** Only the leader calls back, so an address that works from its machine alone passes. A newcomer that dies just after its admission keeps its seat, like any member.
+
+**Attacked.** Newcomers advertised a member's address, the leader's, and 127.0.0.1, and one had only its second port blocked. Each was refused with the reason, and the cluster stayed well.
+With round trips of 1.6 s between all nodes a sound newcomer never joined: see [slow links](bug-slow-links-stop-shards.md). One that alone is over a second away is refused, since nobody can dial it in time.

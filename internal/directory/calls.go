@@ -41,7 +41,7 @@ func (d *Directory) handle(from ident.Node, payload []byte, answer func([]byte))
 	default:
 		d.calls++
 		d.running.Go(func() {
-			ctx, cancel := context.WithTimeout(d.ctx, callTimeout)
+			ctx, cancel := context.WithTimeout(d.ctx, callTimeout+d.Transport.Slack())
 			defer cancel()
 			reply(d.serve(ctx, from, payload))
 			d.mu.Lock()
@@ -97,7 +97,7 @@ func asProblem(err error) *api.Error {
 func transient(err error) bool { return err != nil && asProblem(err).Code == api.CodeUnavailable }
 
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*d.Transport.Slack())
 	defer cancel()
 	payload, err := d.Transport.Call(ctx, to, transport.KindDirectory, codec.Encode(request))
 	if err != nil {

@@ -328,7 +328,7 @@ func (g *governor) callBack(ctx context.Context, m placement.Member) error {
 	if !g.members.View().Alive(m.ID) { // as is usual for a moment, so the code is one that passes
 		return api.Errorf(api.CodeOverloaded, "gossip does not show %s alive at %s yet; if this lasts, %s", m.Name, m.Addr, advice)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callBackTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
 	defer cancel()
 	if _, err := g.call(ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}}); err != nil {
 		return api.Errorf(api.CodeConflict, "%s cannot call %s back at %s: %s", g.Self.Name, m.Name, m.Addr, advice)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/memberlist"
@@ -21,6 +22,11 @@ const (
 	maxStreams  = 32       // accepted and still open; with many more, all would time out together
 	dialTimeout = time.Second
 	errorPause  = 50 * time.Millisecond // so that a socket that keeps failing does not spin
+
+	// A newcomer cannot tell a slow network from a dead seed. So after some dials
+	// that ran out of time, or one that was slow, the next is given longer.
+	longDial      = 3 * time.Second
+	longDialAfter = 3
 )
 
 // wire is memberlist's transport, on an [env.Network].
@@ -35,6 +41,8 @@ type wire struct {
 	packets chan *memberlist.Packet
 	streams chan net.Conn
 	slots   chan struct{} // one token for each accepted stream
+
+	timeOuts atomic.Int32 // of dials, since the last that was long or succeeded
 
 	ctx     context.Context // ends at Shutdown
 	cancel  context.CancelFunc
@@ -126,11 +134,23 @@ func (w *wire) WriteTo(packet []byte, addr string) (time.Time, error) {
 }
 
 func (w *wire) DialTimeout(addr string, timeout time.Duration) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(w.ctx, min(timeout, dialTimeout))
+	limit := dialTimeout
+	if w.timeOuts.Load() >= longDialAfter {
+		w.timeOuts.Store(0)
+		limit = longDial
+	}
+	ctx, cancel := context.WithTimeout(w.ctx, min(timeout, limit))
 	defer cancel()
+	began := time.Now()
 	conn, err := w.network.Dial(ctx, addr)
 	if err != nil {
+		if ctx.Err() != nil {
+			w.timeOuts.Add(1)
+		}
 		return nil, err
+	}
+	if w.timeOuts.Store(0); time.Since(began) >= dialTimeout {
+		w.timeOuts.Store(longDialAfter)
 	}
 	return w.newStream(conn, func() {}), nil
 }

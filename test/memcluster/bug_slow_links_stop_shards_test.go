@@ -50,3 +50,18 @@ func TestBugSlowLinksStopShards(t *testing.T) {
 		sends.Wait()
 	})
 }
+
+func TestNodeJoinsOverSlowLinks(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3)
+		newcomer := c.Add()
+		all := []string{c.Nodes[0].IP, c.Nodes[1].IP, c.Nodes[2].IP, newcomer.IP}
+		c.Net.Degrade(all, all, memnet.Conditions{Delay: 800 * time.Millisecond})
+		time.Sleep(10 * time.Second)
+		newcomer.Start()
+		time.Sleep(2 * time.Minute)
+		if status, why := newcomer.Get("/readyz"); status != http.StatusOK {
+			t.Errorf("after two minutes: %s", why)
+		}
+	})
+}
