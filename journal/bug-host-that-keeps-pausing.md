@@ -11,4 +11,6 @@ After three, a starved leader is given up 0.7 s into the next. The followers dec
 
 **Test.** `TestBugHostThatKeepsPausing`. With real processes: `test/record/run.sh -seed 6 -nodes 5 -shards 20 -hold 21 -seconds 160 -faults stutter:1300,stutter:1500,stutter:1330,stutter:1600`.
 
+**Tried.** At first a follower stopped counting when it gave the leader up. Two that had begun at different pauses then took turns to doubt, and never elected another.
+
 **Cost.** A node so overloaded that it is silent for three seconds on end, but for moments, now loses its shards to followers that are not starved. No format changed.

@@ -28,11 +28,12 @@ func TestBugHostThatKeepsPausing(t *testing.T) {
 	for _, pause := range []time.Duration{1300 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			var until atomic.Int64
+			var spared atomic.Uint64 // a follower that hears of no pause
 			opened := 0
 			config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) {
 				if opened++; opened == 1 {
 					c.Advisor = pausing{c.Advisor, &until}
-					c.MayPost = func(ident.Node) bool { return time.Now().UnixNano() >= until.Load() }
+					c.MayPost = func(to ident.Node) bool { return uint64(to) == spared.Load() || time.Now().UnixNano() >= until.Load() }
 				}
 			}}
 			inWorld(t, config, func(t *testing.T, w *world) {
@@ -50,7 +51,10 @@ func TestBugHostThatKeepsPausing(t *testing.T) {
 					}
 				}
 
-				stutter(12 * time.Second)
+				// The followers begin to count at different times, so the first to give up is refused.
+				spared.Store(uint64(w.Nodes[2].ID))
+				time.AfterFunc(2*pause, func() { spared.Store(0) })
+				stutter(15 * time.Second)
 				heir := w.Nodes[1].Lead(rig.Shard)
 				if heir == nil {
 					heir = w.Nodes[2].Lead(rig.Shard)

@@ -386,7 +386,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		return
 	}
 	now := g.store.now()
-	if w.From == g.leader {
+	if t := raftpb.MessageType(w.Type); t == raftpb.MsgHeartbeat || t == raftpb.MsgApp { // even from a leader that it has given up
 		p.stutter.note(p.heard, now)
 	}
 	p.heard = now
