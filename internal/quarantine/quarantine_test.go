@@ -132,3 +132,24 @@ func TestCallsThatHadReturnedAreSuspectOnlyAfterACrashOutsideAnyCall(t *testing.
 		}
 	}
 }
+
+// Whole clusters show the need for this only if the right node wins an election; see test/poison.
+func TestAfterADeathAPeerCountsOnlyOnceItIsWarned(t *testing.T) {
+	const peer = ident.Node(2)
+	file := filepath.Join(t.TempDir(), "quarantine")
+	q := open(file)
+	if !q.Warned(nil, peer) {
+		t.Error("a node that knows of no death waits to warn its peer")
+	}
+	q.recorder.enter(call(1).id())
+
+	q = open(file)
+	q.warned.Store(peer, false) // the warning is on its way
+	if q.Warned(nil, peer) {
+		t.Error("the peer counts before it has answered")
+	}
+	told := open(filepath.Join(t.TempDir(), "quarantine"))
+	if told.merge(q.firstWarning); told.suspects.judge(call(1).id(), time.Now()) != suspected {
+		t.Error("the warning does not make the peer suspect the call")
+	}
+}

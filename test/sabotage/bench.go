@@ -63,11 +63,13 @@ func (b bench) byTest(s safeguard) (cell string, err error) {
 		output, _ := b.run(broken, pkg, pkg, os.Environ(), "-test.v", "-test.run=^"+s.test+"$")
 		return strings.Contains(output, "--- "+verdict+": "+s.test+" "), output
 	}
-	if ok, output := ends(intact, "PASS"); !ok {
-		return "NO CONTROL", fmt.Errorf("%s does not pass with nothing broken:\n%s", s.test, output)
-	}
-	if ok, output := ends(s.name, "FAIL"); !ok {
-		return "SURVIVED", fmt.Errorf("%s does not report a failure:\n%s", s.test, output)
+	for range *count {
+		if ok, output := ends(intact, "PASS"); !ok {
+			return "NO CONTROL", fmt.Errorf("%s does not pass with nothing broken:\n%s", s.test, output)
+		}
+		if ok, output := ends(s.name, "FAIL"); !ok {
+			return "SURVIVED", fmt.Errorf("%s does not report a failure:\n%s", s.test, output)
+		}
 	}
 	return path.Base(pkg) + "." + s.test, nil
 }

@@ -25,6 +25,7 @@ import (
 var (
 	jobs    = flag.Int("jobs", runtime.NumCPU(), "safeguards to break at a time; each needs up to 1 GiB")
 	tries   = flag.Uint64("tries", 300, "simulated runs after which a broken safeguard counts as unnoticed")
+	count   = flag.Int("count", 1, "times to run each safeguard's test, to find one that passes or fails only by luck")
 	all     = flag.Bool("all", false, "simulate also those that clients are not expected to notice")
 	verbose = flag.Bool("v", false, "print the checker's evidence")
 )

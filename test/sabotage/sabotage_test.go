@@ -1,7 +1,10 @@
 package main
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"testing"
 )
 
@@ -15,5 +18,26 @@ func TestEverySafeguardIsStillThere(t *testing.T) {
 	}
 	if output, err := exec.Command("go", "build", "-overlay", overlay, "./internal/...").CombinedOutput(); err != nil {
 		t.Errorf("the sabotaged code does not build: %v\n%s", err, output)
+	}
+}
+
+func TestEverySafeguardsTestIsWhereItSays(t *testing.T) {
+	t.Chdir("../..")
+	sources := map[string]string{}
+	for _, s := range safeguards {
+		pkg := s.testPackage()
+		if sources[pkg] == "" {
+			files, _ := filepath.Glob(pkg + "/*_test.go") // the pattern is sound
+			for _, file := range files {
+				text, err := os.ReadFile(file)
+				if err != nil {
+					t.Fatal(err)
+				}
+				sources[pkg] += string(text)
+			}
+		}
+		if !strings.Contains(sources[pkg], "func "+s.test+"(") {
+			t.Errorf("%s: %s has no %s", s.name, pkg, s.test)
+		}
 	}
 }

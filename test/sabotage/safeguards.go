@@ -457,7 +457,7 @@ var safeguards = []safeguard{
 		name: "a failure that came too late is told to the next attempt",
 		file: "internal/host/turn.go",
 		find: "!a.retell(j)", put: "(BROKEN || !a.retell(j))",
-		test:   "TestBugSlowFailureIsNeverTold",
+		pkg: "client", test: "TestBugSlowFailureIsNeverTold",
 		unseen: "a handler must fail slowly",
 	},
 	{
@@ -1043,14 +1043,14 @@ var safeguards = []safeguard{
 		name: "warning of peers after a death",
 		file: "internal/quarantine/peers.go",
 		find: "count == 0", put: "BROKEN || count == 0",
-		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied",
+		test:   "TestAfterADeathAPeerCountsOnlyOnceItIsWarned",
 		unseen: "each replica then dies once, which is too many only with five",
 	},
 	{
 		name: "no vote for a peer that is not warned",
 		file: "internal/quarantine/peers.go",
 		find: "q.firstWarning == nil", put: "BROKEN || q.firstWarning == nil",
-		pkg: "test/poison", test: "TestNoVoteOvertakesAWarning",
+		test:   "TestAfterADeathAPeerCountsOnlyOnceItIsWarned",
 		unseen: "it takes five replicas and a lost warning, which 2 runs in 10,000 had",
 	},
 	{
@@ -1649,7 +1649,7 @@ var safeguards = []safeguard{
 		name: "backup epoch on mail",
 		file: "internal/host/deliver.go",
 		find: "sh.session.SeeBackupEpoch(d.BackupEpoch)", put: "if !BROKEN { sh.session.SeeBackupEpoch(d.BackupEpoch) }",
-		pkg: "test/sim", test: "TestEpochTravelsWithMailAndReceipts",
+		test:   "TestMailTakesItsReceiverIntoItsBackupEpoch",
 		unseen: "only its drills take backups",
 	},
 	{

@@ -41,8 +41,8 @@ func (s *simulation) target(r *http.Request) *machine {
 }
 
 // One shard, which has no account, is marked long before the rest. So only mail
-// can tell the accounts of the epoch, and only receipts the other shipments. With
-// either half of that broken, this fails; see make sabotage.
+// can tell the accounts of the epoch, and only receipts the other shipments. See make sabotage
+// for what fails with either half of that broken.
 func TestEpochTravelsWithMailAndReceipts(t *testing.T) {
 	const shards, width = 8, ident.Slices / 8
 	var hasAccount [shards]bool
