@@ -7,7 +7,7 @@ A cluster on two machines is always so placed.
 
 **The cause.** [The time is the median of the machines' clocks](bug-clock-ahead-fires-early.md), and neither node [remembered a third](bug-wrong-clock-beside-dead-node.md). Timers waited for both, so as not to be early.
 
-**The fix.** A node remembers the last time that was reached, carries it on by its monotonic clock, and saves it with its next sync. Between two clocks that differ, timers go by that.
+**The fix.** A node remembers the last time that was reached, carries it on by its monotonic clock, and saves it with its next sync. If one of two clocks has gone back from that by more than 2 s, timers go by that.
 It is made to run a little slow, so it is never ahead of the true time, and clocks that agree overrule it.
 
 **Tests.** `TestBugTwoClocksDelayTimers`, `TestTwoClocksGoOnFromWhatWasReached`.
@@ -15,6 +15,9 @@ It is made to run a little slow, so it is never ahead of the true time, and cloc
 **Cost.** One more row on each disk, written at most once a second, by a sync that happens anyway.
 
 **Not taken.** Believing the later clock once the earlier has gone backwards. If the later is a day ahead, and a sound one is set back by a minute, a day's timers would fire early.
+
+**Attacked.** An independent reviewer found that the first fix made timers early, where they had been on time. It overruled any clock that fell behind, so a node whose own ran 5% fast, as one
+does while a daemon slews it, was 30 s early after ten minutes. Hence the 2 s (`TestOfTwoClocksOneThatRunsFastIsNotFollowed`). A clock that runs slow looks the same from the other side, and so makes timers late.
 
 ## What is left, and why it has no fix
 

@@ -11,6 +11,10 @@ import (
 // clocksKept is how many other machines' wall clocks a node remembers: those that answered last.
 const clocksKept = 6
 
+// setBack is how far a clock must have gone backwards to be overruled by the time that had been reached. One
+// that merely falls behind may be right: ours may run fast, or be slewed, and then our [clock] does too.
+const setBack = 2 * time.Second
+
 // wallClocks tells the time of day so that one machine's wrong clock does not matter.
 //
 // Every answer to a beat has the peer's wall clock, which it read after we asked and
@@ -100,7 +104,7 @@ func (w *wallClocks) middle(own int64, before, after instant) (lower, upper int6
 		votes = append(votes, readings[0].vote(readings[0].toMedian, own, before, after))
 	}
 	slices.Sort(votes)
-	if passed := w.passed.Load(); len(votes) == 2 && passed != nil {
+	if passed := w.passed.Load(); len(votes) == 2 && passed != nil && votes[0] < passed.wall-int64(setBack) {
 		// Not simply the later one: if a sound clock has been set back a little, that may be a day ahead.
 		votes[0] = min(max(votes[0], passed.by(before)), votes[1])
 	}

@@ -111,3 +111,19 @@ func TestTwoClocksGoOnFromWhatWasReached(t *testing.T) {
 		c.within(5*time.Second, "clocks that agree are followed, even back", c.nodes.tellTime(-time.Hour))
 	}, steppable(steps))
 }
+
+// A clock that runs fast, or that a daemon is slewing to a wrong time, takes the monotonic clock with it. Here that
+// is the test's own, and so the true time is the one that falls back. It has never gone backwards, and must be waited for.
+func TestOfTwoClocksOneThatRunsFastIsNotFollowed(t *testing.T) {
+	steps := make([]atomic.Int64, 2)
+	settled(t, 2, func(c *cluster) {
+		for range 6000 {
+			time.Sleep(100 * time.Millisecond)
+			steps[0].Add(int64(-5 * time.Millisecond))
+		}
+		_, reached := c.nodes[1].Time()
+		if early := time.Until(reached) - time.Duration(steps[0].Load()); early > 100*time.Millisecond {
+			t.Errorf("after ten minutes, timers fire %v early", early)
+		}
+	}, steppable(steps))
+}
