@@ -18,7 +18,6 @@ history. It also keeps the digests of each sender's last 8 pieces for good. Mail
 
 - *Mail that goes back to a message with `ForgetID`* has a random cause, and is applied again. With a fixed one, an id that has expired and is used again would have its calls taken for old ones.
 - *Mail whose stub has expired* is applied again, unless it is one of the last 8 and unchanged. Stubs could be kept for good, but then a repeating timer that sends mail would fill the disks. We did not try that.
-- *Several messages of one name from one turn to one actor* are known by their rank. If the turn now sends more, the last are taken for new, whatever they say.
 - *Mail to the recovered shard* that its lost turns had taken is gone. Its sender deleted it when those turns were committed, so it was on the lost disks alone.
 
 **Tests.** `TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce`, `TestBugRecoveryRepeatsChangedMail`, `TestMailOfARecoveredSenderIsAppliedOnce`,
@@ -32,3 +31,4 @@ Each changed piece needs an operator's decision, and holds up its sender's later
 the count of recoveries. The one case is a repeating timer: its next beats [count as the lost ones](bug-restore-repeats-beats.md), so the receiver gets one piece for each beat that the
 sender has counted. The plan now says so. Also, the first fix had only the 8 digests, and applied older mail, questions and changed mail twice; the stubs and the parking were added for those.
 And the mail of [turns that a recovery keeps](bug-recovery-loses-kept-mail.md) was lost.
+A second reviewer found that changed mail which an operator retried kept its cause, so that [what came of it was dropped](bug-recovery-drops-equal-call.md). That is fixed, with the like messages of one turn.

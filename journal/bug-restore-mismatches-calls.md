@@ -17,6 +17,6 @@ Where that is the same for several calls, the actor that makes them numbers them
 
 **Tests.** `TestBugRestoreMismatchesCalls`, `TestSiblingsNumberTheirEqualCalls`.
 
-**Cost.** Siblings' mail and timers take 16 bytes more. A call that comes of one reads two rows and writes two, of about 25 bytes and the actor's address each, which are kept for the actor's life. Parcelwise has no siblings. The time is not measured.
+**Cost.** Siblings' mail and timers take 24 bytes more. A call that comes of one reads two rows and writes two, of about 25 bytes and the actor's address each, which are kept for the actor's life. Parcelwise has no siblings. The time is not measured.
 
-**What is left.** [A forced recovery](bug-recovery-repeats-mail.md) can still miscount, if the turn that it repeats sent one message the first time and sends several now: the call of the one left no row.
+**Attacked.** An independent reviewer found by reading no way for two calls to share a key after a restore. After a forced recovery there were two, [which are fixed](bug-recovery-drops-equal-call.md).

@@ -129,9 +129,9 @@ acknowledged. Their ids are forgotten, so a retry applies them again. What they 
 to other actors stays applied there, and what other actors sent them is not sent again.
 A lost turn that is taken again, for a retry or because its timer fires again, sends its
 messages again. The receiver drops those, so a question times out. It PARKS one that now
-says something else: see "keelhaul parked" afterwards. One is applied a SECOND time if it
-goes back to a message with ForgetID. It may be if it first came more than the retention
-ago, or if its turn now sends that actor more of the same name. A call is made a SECOND
+says something else, or is among others of its name than before: see "keelhaul parked"
+afterwards. One is applied a SECOND time if it goes back to a message with ForgetID,
+and may be if it first came more than the retention ago. A call is made a SECOND
 time, under another key, if it now has another request or goes back to such a message.
 A repeating timer's next beats count as the lost ones, taken again.
 `, count(len(plan.Shards), "shard"))

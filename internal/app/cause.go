@@ -18,10 +18,10 @@ import (
 //
 // Nothing surely tells apart two messages of one name from one turn to one actor: the next time, one may be left
 // out, or their bodies may sort otherwise. So such siblings, and all that comes of them, carry a second half
-// which they have in common, and it is from that half that keys are made.
+// which they have in common, and it is from that half that keys are made. Between the halves is their [Cause.Shape].
 type Cause []byte
 
-const causeBytes = 16
+const causeBytes, shapeBytes = 16, 8
 
 // RandomCause is for a turn that nothing would identify if it were taken again.
 func RandomCause(r *rand.Rand) Cause {
@@ -57,6 +57,15 @@ func (c Cause) Kin() Cause { return c[max(len(c)-causeBytes, 0):] }
 // HasSiblings reports whether other turns may have the same [Cause.Kin].
 func (c Cause) HasSiblings() bool { return len(c) > causeBytes }
 
+// Shape is a digest of which siblings there were, or 0 if there were none. If a turn is taken
+// again and its siblings have another shape, then a rank may have passed from one to another.
+func (c Cause) Shape() uint64 {
+	if len(c) < 2*causeBytes+shapeBytes {
+		return 0
+	}
+	return binary.BigEndian.Uint64(c[causeBytes:])
+}
+
 // Nth tells apart the things that have one cause, counting from 0.
 func (c Cause) Nth(n uint64) Cause {
 	if n == 0 {
@@ -80,22 +89,35 @@ func (c Cause) Effects(n int, labels func(int) []string, body func(int) []byte) 
 		}
 	}
 	for first, ranked := range siblings {
-		var kin Cause
+		var shape, kin Cause
 		if c.HasSiblings() {
-			kin = c.Kin().Then(0, labels(ranked[0])...)
-		} else if len(ranked) > 1 {
-			kin = first[:]
+			shape, kin = binary.BigEndian.AppendUint64(nil, c.Shape()), c.Kin().Then(0, labels(ranked[0])...)
 		}
 		if len(ranked) > 1 {
-			bodies := make(map[int][]byte, len(ranked))
-			for _, i := range ranked {
-				bodies[i] = Unmarked(body(i))
+			if sum := rankByBodies(ranked, body); kin == nil {
+				shape, kin = sum[:shapeBytes], first[:]
+			} else { // without the bodies, or the effects of one turn's siblings would seldom have one shape
+				shape = shape.Then(uint64(len(ranked)))[:shapeBytes]
 			}
-			slices.SortStableFunc(ranked, func(a, b int) int { return bytes.Compare(bodies[a], bodies[b]) })
 		}
 		for rank, i := range ranked {
-			causes[i] = slices.Concat(Cause(first[:]).Nth(uint64(rank)), kin)
+			causes[i] = slices.Concat(Cause(first[:]).Nth(uint64(rank)), shape, kin)
 		}
 	}
 	return causes
+}
+
+// rankByBodies sorts siblings, and returns a digest of all their bodies.
+func rankByBodies(siblings []int, body func(int) []byte) []byte {
+	bodies := make(map[int][]byte, len(siblings))
+	for _, i := range siblings {
+		bodies[i] = Unmarked(body(i))
+	}
+	slices.SortStableFunc(siblings, func(a, b int) int { return bytes.Compare(bodies[a], bodies[b]) })
+	sum := sha256.New()
+	for _, i := range siblings {
+		sum.Write(binary.AppendUvarint(nil, uint64(len(bodies[i]))))
+		sum.Write(bodies[i])
+	}
+	return sum.Sum(nil)
 }

@@ -9,6 +9,8 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 	switch {
 	case j.timer == "" && len(out.Sends) == 0 && len(out.Timers) == 0:
 		return nil
+	case j.parked.GetDoubtful(): // an operator says that it is news, so what comes of it repeats nothing either
+		return j.cause.Own().Then(j.number, "news")
 	case len(j.cause) > 0:
 		return j.cause
 	case j.id != "" && !handler.ForgetID: // an id that expires may be applied again, and that is another turn

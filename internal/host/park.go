@@ -146,7 +146,7 @@ func (a *activation) parkDoubtful(j *job) error {
 	sh := a.shard
 	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Doubtful: true}
 	p.Record.Node = sh.Name
-	p.Record.Reason = "its sender was recovered by force, and a turn that it lost may have sent this message before, perhaps with another body; " +
+	p.Record.Reason = "its sender was recovered by force, and a turn that it lost may have sent this message before, perhaps with another body or among others of its name; " +
 		"see this actor's history, and skip it if it repeats that one, or retry it if it is news"
 	sh.Env.Log.Error("parking a message that may have come before its sender was recovered; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	wake.Up(sh.parking.wake)

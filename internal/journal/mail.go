@@ -78,14 +78,18 @@ func mailCauses(t *Turn) []app.Cause {
 }
 
 // receive counts a piece of mail as consumed.
-func (d *Draft) receive(p Piece, parked bool) (err error) {
+func (d *Draft) receive(p Piece, parked bool) error {
 	from, number := p.From, p.Number
 	var old pb.Count
 	if _, err := d.actor.lookup(kindReceived, from, &old); err != nil {
 		return err
 	}
+	content, err := d.leaveStubs(p)
+	if err != nil {
+		return err
+	}
 	recent, before := remembered(&old, number)
-	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch, Recent: lastDigests(recent, d.leaveStubs(p)), BeforeRecovery: before}
+	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch, Recent: lastDigests(recent, content), BeforeRecovery: before}
 	count.Rewound = old.Rewound && number/epochNumbers == old.Last/epochNumbers
 	if parked {
 		// It may have been parked before a recovery, so it must not use up the one gap.

@@ -3,6 +3,7 @@ package journal
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -19,6 +20,9 @@ import (
 // what a cause said. They are receipts that expire, under names that no client can give as an id. They are
 // in no filter, since they are read only for repeats and after a recovery. The count of a sender's mail also
 // has the digests of the last few pieces, for a turn that is taken again when the stubs are gone.
+//
+// Siblings have their causes by rank, so one with a cause that is new may yet have come before, and its
+// calls may have the keys of another's. They leave a third stub, in common, with their [app.Cause.Shape].
 const (
 	rememberedMail = 8 // pieces from each sender
 	mailDigestLen  = 16
@@ -35,12 +39,14 @@ func (d Digest) bytes() []byte { return binary.BigEndian.AppendUint64(be64(d[0])
 
 func (d Digest) stub() *pb.Receipt { return &pb.Receipt{Fingerprint: d[0], FingerprintRest: d[1]} }
 
-// numberStub and causeStub are the names of a piece's stubs.
+// numberStub, causeStub and kinStub are the names of a piece's stubs.
 func (p Piece) numberStub() string {
 	return "\x00" + string(digest(appendText(nil, p.From), be64(p.Number)).bytes())
 }
 
-func (p Piece) causeStub() string { return "\x01" + string(p.Cause.Own()) }
+func causeStub(c app.Cause) string { return "\x01" + string(c.Own()) }
+
+func kinStub(c app.Cause) string { return "\x02" + string(c.Kin()) }
 
 func (p Piece) origin() Digest { return digest(nil, p.Cause.Own()) }
 
@@ -49,7 +55,7 @@ func (p Piece) content() Digest {
 }
 
 // leaveStubs does so for a piece that is consumed, and returns its digest if it has a cause.
-func (d *Draft) leaveStubs(p Piece) []byte {
+func (d *Draft) leaveStubs(p Piece) ([]byte, error) {
 	put := func(name string, r *pb.Receipt) {
 		w := d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false)
 		w.Expires = true
@@ -57,13 +63,40 @@ func (d *Draft) leaveStubs(p Piece) []byte {
 	}
 	put(p.numberStub(), p.origin().stub())
 	if len(p.Cause) == 0 {
-		return nil
+		return nil, nil
+	}
+	if p.Cause.HasSiblings() {
+		kin, err := d.actor.kinOf(p)
+		if err != nil {
+			return nil, err
+		} else if kin == nil {
+			kin = &pb.Receipt{Token: p.Number / epochNumbers, Fingerprint: p.Cause.Shape()}
+		} else if kin.Fingerprint != p.Cause.Shape() {
+			kin.Fingerprint = severalShapes
+		}
+		put(kinStub(p.Cause), kin)
 	}
 	content := p.content()
 	said := content.stub()
 	said.Token = p.Number / epochNumbers
-	put(p.causeStub(), said)
-	return content.bytes()
+	put(causeStub(p.Cause), said)
+	return content.bytes(), nil
+}
+
+const severalShapes = math.MaxUint64
+
+// kinOf says in which block of numbers the first of a piece's kin came, as Token, and which shape they
+// all had, as Fingerprint. It is nil if none has come. One that had no siblings then has left only its own stub.
+func (a *Actor) kinOf(p Piece) (*pb.Receipt, error) {
+	kin, err := a.searchReceipt(kinStub(p.Cause))
+	if kin != nil || err != nil || !p.Cause.HasSiblings() {
+		return kin, err
+	}
+	only, err := a.searchReceipt(causeStub(p.Cause.Kin()))
+	if only == nil {
+		return nil, err
+	}
+	return &pb.Receipt{Token: only.Token}, nil
 }
 
 // remembered gives the digests that a count has once it has reached a number.
@@ -87,7 +120,8 @@ const (
 	Fresh Likeness = iota // nothing is known to have had its cause
 	Same                  // it has been consumed
 	// Doubtful mail says something else than what was consumed for its cause. Or it is of a turn that was
-	// kept, and has a random cause, so that the mail of a lost turn may have been the same.
+	// kept, and has a random cause, so that the mail of a lost turn may have been the same. Or its kin have come
+	// before, when they were more, fewer or others.
 	Doubtful
 )
 
@@ -104,15 +138,22 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 			return Same, nil
 		}
 	}
-	switch said, err := a.searchReceipt(p.causeStub()); {
-	case said == nil && count.Rewound && p.Cause.Random():
-		return Doubtful, err
-	case said == nil || said.Token == p.Number/epochNumbers && !count.Rewound:
-		return Fresh, err
-	case content.Matches(said):
-		return Same, nil
+	earlier := func(stub *pb.Receipt) bool {
+		return stub != nil && (stub.Token != p.Number/epochNumbers || count.Rewound)
 	}
-	return Doubtful, nil
+	switch said, err := a.searchReceipt(causeStub(p.Cause)); {
+	case err != nil:
+		return Fresh, err
+	case earlier(said) && content.Matches(said):
+		return Same, nil
+	case earlier(said) || count.Rewound && p.Cause.Random():
+		return Doubtful, nil
+	}
+	kin, err := a.kinOf(p)
+	if earlier(kin) && kin.Fingerprint != p.Cause.Shape() {
+		return Doubtful, nil
+	}
+	return Fresh, err
 }
 
 // Displaced reports whether mail that is a [Repeat] has a number that was consumed for another cause.

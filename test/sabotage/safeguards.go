@@ -915,6 +915,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "or if its siblings have",
+		file: "internal/journal/resent.go",
+		find: "if earlier(kin) &&", put: "if !BROKEN && earlier(kin) &&",
+		pkg: "internal/host", test: "TestBugRecoveryDropsEqualCall",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "mail whose number a lost turn used is applied",
 		file: "internal/host/screen.go",
 		find: "if displaced {", put: "if !BROKEN && displaced {",
