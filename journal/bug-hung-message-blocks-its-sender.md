@@ -13,6 +13,10 @@ The Python and TypeScript clients may post a batch after one of its senders has 
 
 **Tests.** `TestBugHungMessageBlocksItsSender`, and one in each of the smaller clients.
 
-**Cost.** A header on each request, and three fields in a send between nodes. A new message asks the filters for one more name, which is a read where they do not know. A failure that settles takes a commit, and leaves a row that is kept as an id's is. The time is not measured.
+**Cost.** A header on each request, and three fields in a send between nodes. A new message asks the filters for one more name, which is a read where they do not know. A failure that settles takes a commit, and leaves a row that is kept for the actor's life. The time is not measured.
 
 **What is left.** A message in doubt that is rejected before it reaches a handler, with 400, 401, 403 or 404, still blocks its line until the cause is mended or it is forgotten. A caller who may not send must not write a bar.
+
+**Attacked.** An independent reviewer found no way to a false "applied" or "not applied". A bar is set only after the id was looked for, is never lowered, is no receipt, makes no actor, and stops
+no other sender, id or caller without the header (`TestABarStopsNothingElse`). Nodes that would drop the header speak another wire version, and cannot join. There is one row for each client and failed id.
+It stays for good even with `ForgetID`, since a copy may be delayed for any time. A forked Python process with the pid of an ancestor took that one's name, and its bars; it now draws its own.

@@ -15,3 +15,5 @@ that an earlier version has hosted, or that was restored, reads through its ids 
 A new message whose id differs from an old one only by that one's padding gets 409. `Meta` and an entry each have a new field.
 
 **Not taken.** A second receipt under the bare id would end the seeks everywhere, but erasure and the filters would have to learn of rows that no turn wrote.
+
+**Attacked.** An independent reviewer found nothing by reading: a restored shard is never taken for new, the search covers the ids that were to expire, and no stub or bar passes for a padded id. The test fails with the fix undone.

@@ -11,3 +11,5 @@
 **Test.** `TestBugParkedRetriesStopActor`.
 
 **Cost.** One actor's retries no longer share a commit, so after a fix is deployed each takes one of its own. Not measured.
+
+**Attacked.** An independent reviewer ran the first case again, and by reading found no retry that is left out or waited for in vain. The next page of retries still waits for the slowest actor of this one.

@@ -13,3 +13,5 @@ and large ones make the share smaller. Without that, 150 calls with results of 2
 **Tests.** `TestBugSlowActorHoldsCallSlots`, `TestLargeResultsReachASlowActor`.
 
 **Cost.** One actor has at most 256 attempts at a service at once, whatever `Concurrency` says. A result for which its mailbox has no room is dropped, and the service is asked again under the same key. The time is not measured.
+
+**Attacked.** An independent reviewer gave three slow actors more calls than their lanes take, failed each call once, and killed every node in turn. Each had one key and one sequel (`TestCallsBeyondTheirLanesSurviveFailures`).

@@ -17,4 +17,7 @@ Nor can the repeat be kept from its answer until Z comes: it is owed its first a
 
 **A fifth way is fixed.** A message followed links to at most 64 ids, and left out the rest in silence. It now gets 429 until they are fewer, and so does a repeat (`TestSuccessorOfManyLinksIsNotLetThrough`).
 
+**Attacked.** An independent reviewer checked the argument, and it is a proof. The first row is enough. The sound sender sends nothing after B, so the host must apply B after some finite time, or never serve
+a plain `Keelhaul-After`. The network may hold the other sender's Z and second A for longer than that, and until then the host has had the same requests from both. Only B's request could say more, and it can: by naming Z.
+
 **To avoid it,** name every earlier message that has had no answer, or keep the chain in one batch. The Go client is safe by default.

@@ -14,7 +14,7 @@ from typing import Any
 from unittest import mock
 
 import keelhaul
-from keelhaul._exchange import Answer
+from keelhaul._exchange import Answer, next_attempt
 
 Step = Callable[[BaseHTTPRequestHandler], object]
 
@@ -297,6 +297,13 @@ class ClientTest(unittest.TestCase):
         self.assertNotEqual(ports[0], ports[1])
         self.assertEqual(next(turns).position, 2)
         turns.close()
+
+    def test_a_child_with_its_ancestors_pid_has_a_name_of_its_own(self) -> None:
+        with mock.patch("os.getpid", return_value=1):
+            name = next_attempt().split()[0]
+            if (child := os.fork()) == 0:
+                os._exit(next_attempt().split()[0] == name)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
 
     def test_it_keeps_to_the_cluster_that_first_answered(self) -> None:
         named = list[str | None]()

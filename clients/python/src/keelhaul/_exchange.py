@@ -26,6 +26,8 @@ BROKEN = (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError)  # n
 ATTEMPT = "Keelhaul-Attempt"
 _names: dict[int, str] = {}  # by process
 _numbers = itertools.count(1)
+if hasattr(os, "register_at_fork"):  # a process may have the pid of an ancestor
+    os.register_at_fork(after_in_child=_names.clear)
 
 
 def next_attempt() -> bytes:
