@@ -19,4 +19,4 @@ but its siblings have come before in another shape, it is parked, as changed mai
 **Cost.** Siblings take 8 more bytes, and their receiver one more lookup and one more row, which expires. Mail from a sender that has been recovered takes one more lookup. Not measured.
 Some mail that is new now waits for an operator. One who retries a repeat by mistake has it paid twice, as it is booked twice.
 
-**What is left.** These rows expire with the history, [as the others do](bug-recovery-repeats-mail.md).
+**What is left.** These rows expire with the history, [as the others do](bug-recovery-repeats-mail.md), and for the same reason. A turn that is taken again later than that can still give two calls one key, as `TestBugRecoveryRepeatsUntracedMail` shows.

@@ -5,6 +5,8 @@ package host_test
 import (
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
 )
 
 // A recovered sender takes lost turns again, and their mail cannot be traced to what came before.
@@ -29,4 +31,17 @@ func TestBugRecoveryRepeatsUntracedMail(t *testing.T) {
 			})
 		})
 	}
+	t.Run("its stubs have expired, and it now has a sibling", func(t *testing.T) {
+		inWorld(t, func(t *testing.T, w *world) {
+			var bank outside
+			w.providers = []actor.Provider{bank.provide("bank", actor.Limits{}, succeed)}
+			w.moveTo(w.Nodes[1])
+			w.relayPast(w.orders(1, "x"), nil)
+			time.Sleep(2 * time.Hour)
+			w.relayPast(w.orders(afterRecovery, "x", "x"), func(uint64) bool { return false })
+			if _, keys, _ := bank.seen(); keys != 2 {
+				t.Errorf("two payments have %d keys", keys)
+			}
+		})
+	})
 }
