@@ -10,7 +10,7 @@
 `internal/placement/exposure.go`). The planner mends just those, so the count comes back to zero. On one or two machines nothing better is possible, and nothing changes.
 While a machine of three is down the count can reach zero by repair, but `status --check` fails, for the dead nodes.
 
-**Test.** `TestBugHealthyWithMajorityOnOneMachine`. `TestOnlyAMachineWithMostOfTheNodesIsIndispensable` shows that no layout that founding makes counts as misplaced.
+**Test.** `TestBugHealthyWithMajorityOnOneMachine`. `TestOnlyAMachineWithHalfOfTheNodesIsIndispensable` shows that no layout that founding makes counts as misplaced.
 
 **Cost.** The wait between two machines of a rolling reboot is longer, by the time that the copying takes.
 

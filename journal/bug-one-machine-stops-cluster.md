@@ -1,20 +1,18 @@
-# The loss of a machine with half of the nodes stopped the cluster
+# The loss of a machine with half of the nodes stops the cluster
 
-`one_machine_stops_cluster`
+`one_machine_stops_cluster`, which is **open**.
 
-**How it showed.** Four nodes ran on three machines, as when three nodes in three zones become four. When the machine with two was lost, every shard still had its majority, but the other two nodes refused all work.
+**How it shows.** Four nodes run on three machines, as when three nodes in three zones become four. When the machine with two is lost, every shard still has its majority, but the other two nodes refuse all work.
 
-**Cause.** The lease wanted more than half of the nodes.
+**Why it stays.** They cannot tell that loss from a cut, and promise 5 lets a node work only with a majority of the admitted nodes. Two of four are none, wherever the replicas are.
 
-**Fix.** Half is no minority, and one particular half can be let work without there ever being two sides that do. If one of three or more machines, or zones, has exactly half of the nodes, then
-all the others together hold the lease (`Tiebreakers` in `internal/placement/quorum.go`). Placement has given them the majority of every shard. Any other even split stops both halves, as before.
+**What was tried.**
 
-The rule is off while [a change of the roster](bug-both-sides-hold-the-lease.md) is spreading, and while those nodes lack the directory's majority. With that majority they learn of every change that commits, and cannot go on by an old roster.
+- The nodes outside such a machine or zone were let hold the lease by themselves. That survived the loss, but [broke promise 5](bug-half-commits.md), and was taken out.
+- To refuse such a roster would break `init`, which must found a cluster on the nodes that have come. And three equal zones of one node could never grow: the fourth node makes it so, wherever it goes.
 
-We did not refuse such rosters: a cluster of three zones cannot grow without passing through one.
+**What was done.** `GET /v1/cluster` names the machine or zone, `doctor` warns, and for a machine `status --check` fails, so nobody takes it away on the status's word.
 
-**Test.** `TestBugOneMachineStopsCluster` and `TestOnlyTheTiebreakersAreAQuorumAtHalf`.
+**What an operator can do.** Add a node elsewhere, or drain and remove one of that machine's. The same goes for [more than half](bug-machine-with-most-nodes-stops-cluster.md).
 
-**Cost.** None found. No packet changed.
-
-**What is left.** [A machine with more than half](bug-machine-with-most-nodes-stops-cluster.md).
+**Test.** `TestBugOneMachineStopsCluster` is expected to fail.

@@ -139,8 +139,7 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		}
 		d.table.Store(t)
 		d.store.StopObsolete(d.obsolete)
-		if old == nil || lineage(old.Version) != lineage(t.Version) || len(t.Since(old.Version).Members) > 0 ||
-			t.Changing != old.Changing || t.Directory.Stamp != old.Directory.Stamp {
+		if old == nil || lineage(old.Version) != lineage(t.Version) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing {
 			d.seat(t)
 		}
 		close(*d.changed.Swap(new(make(chan struct{}))))
@@ -152,12 +151,12 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 // replaced, or was never admitted, seat fails the disk as stale.
 func (d *Directory) seat(t *placement.Table) {
 	var seats []membership.Seat
-	provisional, tiebreakers := t.Provisional(), t.Tiebreakers()
+	provisional := t.Provisional()
 	for _, m := range t.Members {
 		seats = append(seats, make([]membership.Seat, m.Seat-len(seats))...)
 		seats = append(seats, membership.Seat{
 			ID: m.ID, Name: m.Name, Addr: m.Addr, Resolved: m.Resolved, URL: m.URL, Machine: m.Machine, Zone: m.Zone,
-			Provisional: m.ID == provisional, Tiebreaker: slices.Contains(tiebreakers, m.ID),
+			Provisional: m.ID == provisional,
 		})
 	}
 	d.members.SetCluster(t.Cluster)

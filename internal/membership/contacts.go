@@ -133,25 +133,20 @@ func (c *contacts) merge(asked instant, ages []byte, rows []uint32) {
 }
 
 // majority returns the latest time since which we have been in contact with
-// more than half of the roster, ourselves included, or with all tiebreakers; or never.
+// more than half of the roster, ourselves included, or never.
 func (c *contacts) majority(now instant) instant {
 	if !c.seated() {
 		return never
 	}
 	var seatsByAge [tooOld + 1]int
-	tieAge := -1 // of the oldest contact with a tiebreaker
 	for i, b := range c.ages(now) {
-		age := int(b &^ willingBit)
 		if !c.seats[i].Provisional {
-			seatsByAge[age]++
-		}
-		if c.seats[i].Tiebreaker {
-			tieAge = max(tieAge, age)
+			seatsByAge[b&^willingBit]++
 		}
 	}
 	count := 0
 	for age, n := range seatsByAge[:tooOld] {
-		if count += n; count > len(c.index)/2 || age == tieAge {
+		if count += n; count > len(c.index)/2 {
 			return now.add(-time.Duration(age) * ageUnit)
 		}
 	}

@@ -29,7 +29,7 @@ const (
 )
 
 // InMajority reports whether this node has a seat, and has been in two-way
-// contact with more than half of the roster, or with the half that breaks a tie, within the last four seconds. It
+// contact with more than half of the roster within the last four seconds. It
 // reads the clock itself, so it is right in the first instant after a pause.
 func (m *Membership) InMajority() bool { return m.clock.now() < instant(m.leaseEnd.Load()) }
 

@@ -194,24 +194,6 @@ func FuzzBeat(f *testing.F) {
 	})
 }
 
-func TestOnlyTheTiebreakersAreAQuorumAtHalf(t *testing.T) {
-	for partner := 1; partner <= 3; partner++ {
-		settled(t, 4, func(c *cluster) {
-			c.roster[0].Tiebreaker, c.roster[1].Tiebreaker = true, true
-			c.nodes.setRoster(c.roster)
-			c.nodes[1], c.nodes[partner] = c.nodes[partner], c.nodes[1]
-			stopped := c.nodes
-			if partner == 1 {
-				defer c.keepLease(c.nodes[:2])()
-				stopped = c.nodes[2:]
-			}
-			c.net.Cut(c.nodes[:2].ips(), c.nodes[2:].ips())
-			time.Sleep(leaseTerm)
-			c.throughout(10*time.Second, "any other half stops", stopped.unleased)
-		})
-	}
-}
-
 func TestAProvisionalSeatMakesNoMajority(t *testing.T) {
 	settled(t, 3, func(c *cluster) {
 		c.roster[1].Provisional = true

@@ -87,9 +87,8 @@ type Seat struct {
 	// As last recorded. See [Member].
 	Name, Addr, URL, Machine, Zone string
 	Resolved                       ident.Place
-	// Contact with a Provisional seat does not count toward the lease. Contact with every
-	// Tiebreaker is enough for it: they are half of the roster, if there are any.
-	Provisional, Tiebreaker bool
+	// Contact with a Provisional seat does not count toward the lease.
+	Provisional bool
 }
 
 // Membership is one node's part in the gossip. It is safe for concurrent use.

@@ -58,11 +58,8 @@ func (e Exposure) indispensable(domain func(*Member) string) string {
 	if len(sizes) < 3 || t.Replicas == 1 {
 		return ""
 	}
-	// With fewer nodes than replicas, each shard is on all of them, and half of its replicas is no majority.
-	everywhere := len(t.Members) <= t.Replicas
 	for name, size := range sizes {
-		outside := func(n ident.Node) bool { return domain(t.Member(n)) != name }
-		if 2*size >= len(t.Members) && (everywhere || !t.Quorum(outside)) {
+		if 2*size >= len(t.Members) { // of three, only one can
 			return name
 		}
 	}

@@ -51,9 +51,7 @@ func TestNoStepOfTheRosterLeavesTwoQuorums(t *testing.T) {
 				return cut>>slices.IndexFunc(members, func(m Member) bool { return m.ID == n })&1 == 1
 			}
 			other := func(n ident.Node) bool { return !this(n) }
-			// Tiebreakers have most of the directory, so they learn of the step, and go by the new roster.
-			learns := len(before.Tiebreakers()) > 0 && before.Directory.Quorate(this)
-			if before.Quorum(this) && !learns && after.Quorum(other) {
+			if before.Quorum(this) && after.Quorum(other) {
 				t.Fatalf("cut %b has a quorum of the old roster, and one of the new", cut)
 			}
 			if (after.Quorum(this) || settled.Quorum(this)) && settled.Quorum(other) {
@@ -63,7 +61,7 @@ func TestNoStepOfTheRosterLeavesTwoQuorums(t *testing.T) {
 	})
 }
 
-func TestOnlyAMachineWithMostOfTheNodesIsIndispensable(t *testing.T) {
+func TestOnlyAMachineWithHalfOfTheNodesIsIndispensable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		table := found(t, onMachines(rapid.SliceOfN(rapid.IntRange(1, 4), 1, 10).Draw(t, "machines")...), Charter{})
 		exposure, sizes := table.Exposure(func(ident.Node) bool { return true }), table.domains(machineOf)
@@ -73,7 +71,7 @@ func TestOnlyAMachineWithMostOfTheNodesIsIndispensable(t *testing.T) {
 			}
 		}
 		for machine, size := range sizes {
-			if want := len(sizes) >= 3 && 2*size > len(table.Members); want != (exposure.Machine() == machine) {
+			if want := len(sizes) >= 3 && 2*size >= len(table.Members); want != (exposure.Machine() == machine) {
 				t.Fatalf("of %v, %q is called indispensable", sizes, exposure.Machine())
 			}
 			if len(sizes) < 3 || exposure.Machine() != "" {

@@ -30,12 +30,14 @@ func TestStatusNamesAMachineWithMostOfTheNodes(t *testing.T) {
 		if view := clusterAsSeenBy(c, c.Nodes[0]); view.IndispensableMachine != "m3" || view.Shards.UnderReplicated > 0 {
 			t.Errorf("the status names %q, and counts %+v", view.IndispensableMachine, view.Shards)
 		}
-		n := c.Add()
-		n.Config.Machine = "m1"
-		n.Start()
+		for _, machine := range []string{"m1", "m2"} {
+			n := c.Add()
+			n.Config.Machine = machine
+			n.Start()
+		}
 		time.Sleep(time.Minute)
 		if view := clusterAsSeenBy(c, c.Nodes[0]); view.IndispensableMachine != "" || view.Shards.UnderReplicated > 0 {
-			t.Errorf("with three nodes of six there, the status names %q, and counts %+v", view.IndispensableMachine, view.Shards)
+			t.Errorf("with three nodes of seven there, the status names %q, and counts %+v", view.IndispensableMachine, view.Shards)
 		}
 	})
 }
