@@ -202,3 +202,29 @@ func TestOnlyAFaultThatBlocksAnActorStopsItsClock(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyItsHostsDeathLetsASkipBeToldNotFound(t *testing.T) {
+	const ms = record.Millisecond
+	for _, c := range []struct {
+		what        string
+		order, down string
+		asked, died record.Time
+		violations  int
+	}{
+		{"the host dies before it answers", "skip", "n1", 100 * ms, 120 * ms, 0},
+		{"another node dies", "skip", "n2", 100 * ms, 120 * ms, 1},
+		{"the host dies after the answer", "skip", "n1", 100 * ms, 300 * ms, 1},
+		{"the host had died before the turn", "skip", "n1", 100 * ms, 50 * ms, 1},
+		{"the skip is asked for after its turn", "skip", "n1", 115 * ms, 120 * ms, 1},
+		{"a retry is asked for", "retry", "n1", 100 * ms, 120 * ms, 1},
+	} {
+		j := &judge{facts: study([]*record.Event{
+			{Kind: record.Unpark, Start: c.asked, End: 200 * ms, Message: c.order, Answer: record.Answer{Status: 404, Code: "not_found"}},
+			{Kind: record.Outage, Start: c.died, End: record.Second, Fault: &record.Fault{Began: c.died, Down: []string{c.down}}},
+		})}
+		turn := &step{Turn: record.Turn{Node: "n1", TimeMs: 110, Outcome: "skipped"}}
+		if freedAsAsked(j, &letter{Arrivals: []*step{turn}}, &record.Event{}); len(j.Violations) != c.violations {
+			t.Errorf("%s: the violations are %q", c.what, j.Violations)
+		}
+	}
+}

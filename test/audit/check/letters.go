@@ -180,7 +180,7 @@ func freedAsAsked(j *judge, l *letter, cure *record.Event) {
 			continue
 		}
 		skip := e.Message == "skip"
-		maySkip = maySkip || skip && (e.OK() || e.Doubtful())
+		maySkip = maySkip || skip && (e.OK() || e.Doubtful() || e.Status == http.StatusNotFound && hostDiedDuring(j, e, turn))
 		switch {
 		case e.Doubtful():
 		case e.OK():
@@ -192,6 +192,14 @@ func freedAsAsked(j *judge, l *letter, cure *record.Event) {
 		}
 	}
 	j.that(turn.TimeMs >= cure.Start.Ms() && (maySkip || !skipped), "taken while it failed, or skipped unasked", turn, cure)
+}
+
+// hostDiedDuring reports whether a turn was taken, and its host then went down, while a request was open.
+// The node that was asked tries the next host, so a skip may be told that its own message is no longer parked.
+func hostDiedDuring(j *judge, e *record.Event, turn *step) bool {
+	return e.Start.Ms() <= turn.TimeMs && slices.ContainsFunc(j.of[record.Outage], func(o *record.Event) bool {
+		return slices.Contains(o.Fault.Down, turn.Node) && turn.Time() <= o.Start && o.Fault.Began <= e.End
+	})
 }
 
 // beats: a repeating timer fires once for each beat, or for several that were
