@@ -14,3 +14,5 @@ After three, a starved leader is given up 0.7 s into the next. The followers dec
 **Tried.** At first a follower stopped counting when it gave the leader up. Two that had begun at different pauses then took turns to doubt, and never elected another.
 
 **Cost.** A node so overloaded that it is silent for three seconds on end, but for moments, now loses its shards to followers that are not starved. No format changed.
+
+With real processes, the longest wait of a send in 18 such faults was 9 s.
