@@ -24,6 +24,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/test/memdisk"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -209,7 +210,7 @@ func (n *testNode) start() {
 	c := n.c
 	c.lives++
 	e := env.Env{
-		Now: time.Now, Rand: env.Seeded(1, c.lives), Net: c.net.Host(n.ip), FS: n.fs, Metrics: prometheus.NewRegistry(),
+		Now: time.Now, Rand: env.Seeded(1, c.lives), Net: c.net.Host(n.ip), FS: memdisk.Mount(n.fs), Metrics: prometheus.NewRegistry(),
 		Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.name),
 	}
 	d, err := disk.Open(e, "data", n.name)
@@ -267,7 +268,7 @@ func (n *testNode) start() {
 func (n *testNode) kill() {
 	if n.life != nil {
 		n.c.net.Crash(n.ip)
-		n.fs = n.fs.CrashClone(vfs.CrashCloneCfg{})
+		n.fs = memdisk.CrashClone(n.fs, vfs.CrashCloneCfg{})
 		n.stopped()
 		n.life = nil
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/test/memdisk"
 )
 
 func TestWipedNodesAreRebuiltInTurn(t *testing.T) {
@@ -31,7 +32,7 @@ func TestWipedNodesAreRebuiltInTurn(t *testing.T) {
 func TestReplacedDiskCondemnsItself(t *testing.T) {
 	withFounded(t, 3, func(c *testCluster) {
 		n := c.nodes[2]
-		old := n.fs.CrashClone(vfs.CrashCloneCfg{})
+		old := memdisk.CrashClone(n.fs, vfs.CrashCloneCfg{})
 		n.wipe()
 		c.awaitWhole(15 * time.Second)
 		n.kill()

@@ -13,6 +13,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/memdisk"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -33,7 +34,7 @@ func (b *bench) rig(nodes, replicas, logBytes int) rig.Config {
 	}}
 }
 
-func copyOfDisk(n *rig.Node) *vfs.MemFS { return n.FS.CrashClone(vfs.CrashCloneCfg{}) }
+func copyOfDisk(n *rig.Node) *vfs.MemFS { return memdisk.CrashClone(n.FS, vfs.CrashCloneCfg{}) }
 
 // waitsFor checks that a shard finds no leader, and that n says whom it is waiting for.
 func (w *world) waitsFor(n *rig.Node, shard ident.Shard, awaited ...*rig.Node) {

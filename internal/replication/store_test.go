@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/memdisk"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -337,7 +338,7 @@ func TestRecoverFromARemnantKeepsTheUnappliedEntries(t *testing.T) {
 func TestOldDiskIsCaughtByItsLeader(t *testing.T) {
 	inWorld(t, three, func(t *testing.T, w *world) {
 		l, n := w.Prefer(w.Nodes[0], rig.Shard), w.Nodes[2]
-		old := n.FS.CrashClone(vfs.CrashCloneCfg{})
+		old := memdisk.CrashClone(n.FS, vfs.CrashCloneCfg{})
 		w.fill(l, 4, 10)
 		w.converge(n)
 		n.Crash()

@@ -185,7 +185,7 @@ func (n *Node) Kill() {
 // PowerOff is a power loss: the node keeps what it synced, and no mapped file.
 func (n *Node) PowerOff() {
 	synctest.Wait()
-	n.FS = n.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	n.FS = n.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) // after Wait no link is under way: see package memdisk
 	n.Mapped.PowerOff()
 	n.cluster.Net.PowerOff(n.IP)
 	n.abandon()

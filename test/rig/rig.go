@@ -21,6 +21,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/test/memdisk"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -163,7 +164,7 @@ func (n *Node) Lead(shard ident.Shard) *replication.Lead {
 // Crash cuts the node's power: its disk keeps only what was synced.
 func (n *Node) Crash() {
 	n.rig.Net.Crash(n.IP)
-	survives := n.FS.CrashClone(vfs.CrashCloneCfg{})
+	survives := memdisk.CrashClone(n.FS, vfs.CrashCloneCfg{})
 	n.stop()
 	n.FS = survives
 }
@@ -226,7 +227,7 @@ func (n *Node) Metric(name string) float64 {
 func (n *Node) open() {
 	r := n.rig
 	n.Env = env.Env{
-		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: slowCompactions{errorfs.Wrap(n.FS, errorfs.InjectorFunc(n.delay)), &n.compactionDelay},
+		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: slowCompactions{errorfs.Wrap(memdisk.Mount(n.FS), errorfs.InjectorFunc(n.delay)), &n.compactionDelay},
 		Log:     slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", n.IP),
 		Metrics: prometheus.NewRegistry(),
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/keelhaul/keelhaul/test/memdisk"
 )
 
 // disk is a machine's storage. It outlives the processes that mount it.
@@ -44,7 +46,7 @@ func (d *disk) edit(change func()) {
 
 func (d *disk) newMount() vfs.FS {
 	m := &mount{disk: d}
-	d.edit(func() { m.FS, d.mount = errorfs.Wrap(d.files, errorfs.InjectorFunc(m.before)), m })
+	d.edit(func() { m.FS, d.mount = errorfs.Wrap(memdisk.Mount(d.files), errorfs.InjectorFunc(m.before)), m })
 	return m
 }
 
@@ -55,23 +57,25 @@ func (d *disk) unmount() { d.edit(func() { d.mount = nil }) }
 
 // losePower forgets what was not synced, but for that percentage of its blocks.
 func (d *disk) losePower(kept int) {
-	d.edit(func() { d.files = d.files.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: d.rand}) })
+	d.edit(func() {
+		d.files = memdisk.CrashClone(d.files, vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: d.rand})
+	})
 }
 
 func (d *disk) wipe() { d.edit(func() { d.files = vfs.NewCrashableMem() }) }
 
 func (d *disk) backUp() {
-	d.edit(func() { d.backups = append(d.backups, d.files.CrashClone(vfs.CrashCloneCfg{})) })
+	d.edit(func() { d.backups = append(d.backups, memdisk.CrashClone(d.files, vfs.CrashCloneCfg{})) })
 }
 
 // restore goes back to any earlier copy.
 func (d *disk) restore() {
-	d.edit(func() { d.files = d.backups[d.rand.IntN(len(d.backups))].CrashClone(vfs.CrashCloneCfg{}) })
+	d.edit(func() { d.files = memdisk.CrashClone(d.backups[d.rand.IntN(len(d.backups))], vfs.CrashCloneCfg{}) })
 }
 
 // restoreLatest goes back to the copy that peers are least likely to know better than.
 func (d *disk) restoreLatest() {
-	d.edit(func() { d.files = d.backups[len(d.backups)-1].CrashClone(vfs.CrashCloneCfg{}) })
+	d.edit(func() { d.files = memdisk.CrashClone(d.backups[len(d.backups)-1], vfs.CrashCloneCfg{}) })
 }
 
 // before runs ahead of each operation, and may delay or fail it.
