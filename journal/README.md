@@ -189,15 +189,21 @@ The [known issues](../README.md#known-issues) say which are open.
 
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
+- [`applies_outgrow_memory`](bug-applies-outgrow-memory.md) A follower with a slow disk took twice its memory.
 - [`batch_with_an_id_twice`](bug-batch-with-an-id-twice.md) A chain that came back to one of its ids lost its order in a batch.
 - [`binary_state_shares_buffer`](bug-binary-state-shares-buffer.md) A binary state that used its buffer again overwrote the host's copy.
+- [`binary_views_outgrow_memory`](bug-binary-views-outgrow-memory.md) Reads of binary states were counted by their stored size.
+- [`bodies_swell_past_memory`](bug-bodies-swell-past-memory.md) Bodies that swell as they are decoded took a node past its `--memory`.
+- [`both_sides_hold_the_lease`](bug-both-sides-hold-the-lease.md) Both sides of a cut held the lease.
 - [`breaker_stays_open_for_good`](bug-breaker-stays-open-for-good.md) A shard that had recovered got no message.
 - [`call_keys_drift`](bug-call-keys-drift.md) After a restore, some repeated calls had new keys, and a new one had an old key.
 - [`clock_ahead_fires_early`](bug-clock-ahead-fires-early.md) One wrong clock fired a day's timers early.
 - [`clock_step_silences_beat`](bug-clock-step-silences-beat.md) Three seconds of wrong clock silenced a repeating timer for a day.
+- [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md) A follower whose compaction was slow went far past its memory.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
 - [`convert_skipped`](bug-convert-skipped.md) A renamed field that had no value skipped its Convert.
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
+- [`copy_from_one_node_keeps_its_fork`](bug-copy-from-one-node-keeps-its-fork.md) A copy from when the cluster was one node kept its own history after the others were back.
 - [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
 - [`copy_never_catches_up`](bug-copy-never-catches-up.md) A large, busy shard was copied again and again.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
@@ -208,38 +214,55 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_stat_sets_a_sound_disk_aside`](bug-failed-stat-sets-a-sound-disk-aside.md) One passing I/O error condemned a sound disk.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
+- [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
+- [`forgeries_of_a_log_that_is_gone`](bug-forgeries-of-a-log-that-is-gone.md) The hostile tests forged a log that no node has any more.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
+- [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
+- [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
 - [`history_never_ends`](bug-history-never-ends.md) A long history was never returned.
+- [`host_that_keeps_pausing`](bug-host-that-keeps-pausing.md) A host that kept pausing kept shards that nobody could reach.
 - [`hung_bars_sound_messages`](bug-hung-bars-sound-messages.md) Four hangs barred all messages of their kind until a restart.
+- [`hung_message_blocks_its_sender`](bug-hung-message-blocks-its-sender.md) A message whose handler hung blocked its client's sends to that actor.
 - [`hung_reads_keep_the_shards`](bug-hung-reads-keep-the-shards.md) A node whose reads hung kept its shards.
 - [`id_forgotten_after_retention`](bug-id-forgotten-after-retention.md) A redelivery after seven days was applied again.
 - [`kill_after_move_ends_shard`](bug-kill-after-move-ends-shard.md) A power cut just after a move left a shard without a leader for good.
 - [`kill_parks_large_handler`](bug-kill-parks-large-handler.md) Two kills ended a sound handler that needs 160 MiB.
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
-- [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages do not reach a host to which large packets are lost.
+- [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
 - [`large_packets_stall_shard`](bug-large-packets-stall-shard.md) A leader whose large packets were lost stopped its shard.
+- [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
+- [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
+- [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
 - [`lone_node_forgets_its_tail`](bug-lone-node-forgets-its-tail.md) A log that was cut short was accepted in silence.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.
 - [`lost_revocation`](bug-lost-revocation.md) A revoked token came back.
+- [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
+- [`machine_with_most_nodes_stops_cluster`](bug-machine-with-most-nodes-stops-cluster.md) The loss of a machine with most of the nodes stops the cluster.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
+- [`many_kinds_hide_a_field`](bug-many-kinds-hide-a-field.md) In a list of very many kinds, an old host may drop a newer zero.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
 - [`marshaler_drops_zero`](bug-marshaler-drops-zero.md) Behind a marshaler, an old host dropped a newer field that was false, 0 or "".
 - [`marshaler_with_clock`](bug-marshaler-with-clock.md) A marshaler that showed a figure from the clock stopped its actor for good.
 - [`message_of_two_types`](bug-message-of-two-types.md) A Go type that two actor types registered was sent under the wrong name.
+- [`missing_half_counts_as_whole`](bug-missing-half-counts-as-whole.md) A voter with no replica counted as whole.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
 - [`mixed_builds`](bug-mixed-builds.md) Builds with different formats served together, and destroyed acknowledged state.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
+- [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state works out from the clock stops its actor.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
+- [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
+- [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
 - [`padded_bodies`](bug-padded-bodies.md) Spaces in bodies took a node past any --memory.
 - [`padded_id_applies_twice`](bug-padded-id-applies-twice.md) An id that ended in a space was two ids.
-- [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes hold memory that no share has.
+- [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
+- [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
 - [`power_cut_forgets_warning`](bug-power-cut-forgets-warning.md) A loss of power made a node forget which message is fatal.
 - [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) A power cut while a node was joining left the others waiting for an operator.
 - [`proxy_timeout_is_not_applied`](bug-proxy-timeout-is-not-applied.md) A proxy's time-out passed for "not applied".
@@ -248,12 +271,17 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`python_threads_overtake`](bug-python-threads-overtake.md) Python threads overtook each other on the way to one actor.
 - [`quiet_watch_is_late`](bug-quiet-watch-is-late.md) A quiet watch's comment came after its time-out.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
+- [`reboot_on_three_nodes`](bug-reboot-on-three-nodes.md) With one of three replicas down, a reboot of another stops the shard.
+- [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
+- [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
 - [`recovery_keeps_uncommitted_turns`](bug-recovery-keeps-uncommitted-turns.md) A recovery kept turns that were never committed, and did not say so.
+- [`recovery_loses_kept_mail`](bug-recovery-loses-kept-mail.md) A turn that a recovery kept was acknowledged, and its mail never applied.
 - [`recovery_repeats_mail`](bug-recovery-repeats-mail.md) After a forced recovery, a shard's mail was applied twice or not at all.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`refused_starts_brick_the_disk`](bug-refused-starts-brick-the-disk.md) After 1,000 refused starts, a sound disk never opened.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`remnant_lost_in_power_cut`](bug-remnant-lost-in-power-cut.md) A power cut after a snapshot orphaned the rows of a missed split.
+- [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
 - [`repeating_timer_kills`](bug-repeating-timer-kills.md) One repeating timer killed nodes for ever.
@@ -263,23 +291,30 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`restore_pays_twice`](bug-restore-pays-twice.md) After a restore, a message that was sent again paid twice.
 - [`restore_repeats_beats`](bug-restore-repeats-beats.md) After a restore, later beats are taken for the ones that were lost.
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
+- [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
 - [`returning_node_deletes_last_copy`](bug-returning-node-deletes-last-copy.md) A node that came back deleted the last copy of a shard.
 - [`retype_is_misread`](bug-retype-is-misread.md) A change from string to []byte, or within a binary form, misread stored values.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
+- [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplies fills the disks.
 - [`running_node_is_never_checked`](bug-running-node-is-never-checked.md) A machine that was reverted with its memory voted at once.
 - [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) A recovery dropped turns that a damaged disk still had.
 - [`sandbox_holds_actor`](bug-sandbox-holds-actor.md) An overrun in the sandbox held its actor for 94 s.
 - [`sandbox_lacks_service`](bug-sandbox-lacks-service.md) Two kills parked all calls of a sound service for good.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
+- [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`silence_passes_for_a_narrow_link`](bug-silence-passes-for-a-narrow-link.md) After a long silence, a large message waited long past the heal.
-- [`slow_bodies_keep_out_batches`](bug-slow-bodies-keep-out-batches.md) One token's slow bodies keep out other tokens' large batches.
+- [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
+- [`slow_bodies_keep_out_batches`](bug-slow-bodies-keep-out-batches.md) One token's slow bodies kept out other tokens' large batches.
 - [`slow_failure_is_never_told`](bug-slow-failure-is-never-told.md) A handler that failed slowly hung its sender.
+- [`slow_links_stop_shards`](bug-slow-links-stop-shards.md) On a slow network no failover ended.
 - [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox.
 - [`slow_uplink_sends_for_ever`](bug-slow-uplink-sends-for-ever.md) On a narrow link, every attempt was cut off before its end.
 - [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md) An old copy of a disk voted while its one witness was cut off.
+- [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
+- [`split_strands_actors`](bug-split-strands-actors.md) A split strands the actors whose replicas are on the smaller side.
 - [`spoiled_sector_takes_acknowledged_turn`](bug-spoiled-sector-takes-acknowledged-turn.md) A power cut in one write spoiled the acknowledged write before it.
 - [`stale_split_recurses`](bug-stale-split-recurses.md) After a split, routing recursed until the stack overflowed.
 - [`stale_survivor_blocks_recovery`](bug-stale-survivor-blocks-recovery.md) An old copy that stayed on as a witness blocked a forced recovery.
@@ -287,20 +322,25 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`strangers_keep_their_places`](bug-strangers-keep-their-places.md) Strangers, or one token, could lock every new client out.
 - [`stuck_actors_hold_up_their_shard`](bug-stuck-actors-hold-up-their-shard.md) Stuck actors held up the healthy ones of their shard.
 - [`successor_of_repeat_overtakes`](bug-successor-of-repeat-overtakes.md) A message that names only a repeat can overtake what that comes after.
+- [`successor_replays_backlog`](bug-successor-replays-backlog.md) A replica with much left to apply took over, and stopped its shard.
 - [`suspect_call_never_acquitted`](bug-suspect-call-never-acquitted.md) One kill kept a sound call from ever being made.
 - [`time_out_stalls_sound_shard`](bug-time-out-stalls-sound-shard.md) One caller's time-out stalled a sound shard for up to two seconds.
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
+- [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
-- [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that is wrong makes timers late.
+- [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
 - [`typescript_nan_becomes_zero`](bug-typescript-nan-becomes-zero.md) TypeScript sent NaN as null, which was saved as 0.
 - [`typescript_rounds_integers`](bug-typescript-rounds-integers.md) TypeScript rounded integers above 2^53.
+- [`unchanged_states_fill_an_entry`](bug-unchanged-states-fill-an-entry.md) One entry took a small follower far past its memory.
 - [`unmarshaler_only`](bug-unmarshaler-only.md) A type with only an unmarshaler changed stored values in silence.
 - [`unmarshaler_shares_host_bytes`](bug-unmarshaler-shares-host-bytes.md) An unmarshaler that kept its slice let a handler edit the host's copy of the state.
 - [`unreachable_newcomers_stop_the_cluster`](bug-unreachable-newcomers-stop-the-cluster.md) New nodes with a wrong address took seats until the cluster had no majority.
+- [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md) A replica that got no entries counted as whole.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
 - [`waiting_copy_is_overtaken`](bug-waiting-copy-is-overtaken.md) A copy that was waiting when its id was applied went on waiting, and was overtaken.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
 - [`wrong_clock_beside_dead_node`](bug-wrong-clock-beside-dead-node.md) With one node of three down, one wrong clock still silenced timers for a day.
+- [`zone_lost_during_move`](bug-zone-lost-during-move.md) The loss of one zone stopped the shards that were being moved.
