@@ -251,7 +251,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
 - [`mixed_builds`](bug-mixed-builds.md) Builds with different formats served together, and destroyed acknowledged state.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
-- [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state works out from the clock stops its actor.
+- [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.

@@ -10,13 +10,13 @@ White space needs no new field in five kinds of row, leaves the JSON valid, and 
 
 **Binary forms.** The form is followed by a digest of each of the state's fields (`digest.go`). A reader must come to the same digests, or the turn fails and asks for a `Migrate`.
 Fields may still be added and integers widened. A field is given no digest if the same code might read it differently later: if it has a method `Equal`, or
-points to something global. A field of the state that `UnmarshalBinary` works out, from the clock say, is recognised by its having no effect on the form. One that lies deeper, beside stored ones, must be tagged `json:"-"`.
+points to something global. A field of the state that `UnmarshalBinary` works out, from the clock say, is recognised by its having no effect on the form. So is [one that lies deeper](bug-nested-derived-field-stops-actor.md).
 
 **Tests.** `TestBugRetypeIsMisread`, `TestBugBinaryFormIsMisread`, and `TestDigestsNeverChange` for the format.
 
 **Cost.** One byte for each such string, and a scan of all JSON that is saved; a second pass too, if the type has bytes or a marshaler.
 By `BenchmarkTurn`, best of five alternating runs, a shipment's decode and encode take 1.46 µs against 1.30, and larger states 2 to 7% more. The machine was so busy that runs of one build differed by up to 2.5 times.
-A binary state grows by 10 bytes and 8 for each field, and is walked three more times in a turn; that is not measured. Renaming one of its fields, even an unexported one, now needs a `Migrate`.
+A binary state grows by 10 bytes and 9 for each field, at any depth, and is walked three more times in a turn; that is not measured. Renaming one of its fields, even an unexported one, now needs a `Migrate`.
 
 **What cannot be fixed.** Values saved before this have no marks or digests, until they are next saved: the same bytes were written for both meanings. A new meaning for the same
 value of the same type, such as cents to dollars, shows nowhere.

@@ -138,7 +138,7 @@ func TestDigestsNeverChange(t *testing.T) {
 	back.Set(value)
 	back.Field(5).Set(reflect.ValueOf([]*fee{nil, {}, {1, "n"}}))
 	back.Field(6).Set(reflect.ValueOf(map[string]any{"a": 1, "b": nil}))
-	const want = "71c644a4748c05597808a3d21df83e75086471911b6ec8f59bb908f9c82b2323ffd3d99e5590dc47e4fa5726532e70bfd8c5865e7df54df311d3633a3adedfe70008ff6b68fe64696701"
+	const want = "0071c644a4f82e275f007808a3d2f9b215070008647191b587248f009bb908f9553d96e500ffd3d99ee7157f9700e4fa5726573bf17901159fa8ebb731153701cfbdfa14c28efd7500d8c5865e913f7a250011d3633ac570cf8d000aff6b68fe64696701"
 	if got := hex.EncodeToString(withDigests(nil, value, back)); got != want {
 		t.Errorf("got %s", got)
 	}

@@ -6,8 +6,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -17,13 +19,17 @@ import (
 
 // A binary form says nothing of itself, so a release that has changed it may read the old bytes as
 // another value, without an error. So the form is stored with a digest of each of the state's
-// fields, and whoever reads it must come to the same. From folder format 3, a binary state is:
+// fields, at any depth, and whoever reads it must come to the same. From folder format 3, a binary state is:
 //
-//	form | for each field: checksum of its name (4), digest (4) | number of fields (2) | digestMagic
+//	form | for each field: depth (1), checksum of its name (4), digest (4) | number of fields (2) | digestMagic
 //
+// Each field is followed by those within it.
 // How a digest is made is part of the disk format. It depends on names and values, and not on Go
 // types, and zeros add nothing to it. So fields may be added, and integers widened.
-const digestMagic = "\xffkh\xfedig\x01"
+const (
+	digestMagic = "\xffkh\xfedig\x01"
+	digestEntry = 9
+)
 
 // part is one of a state's fields, or all of a state that is no struct.
 type part struct {
@@ -56,6 +62,75 @@ func partsOf(v reflect.Value, pkg string) (parts []part) {
 	return parts
 }
 
+// column is one field, in all the elements of the lists and maps that it lies in. Its digest leaves out
+// the fields within it, so that one which is derived can be excused, and those beside it still be checked.
+type column struct {
+	id      uint64 // from its name, and those of the fields that it lies in
+	name    string
+	sum     uint64
+	ignored bool
+	within  map[uint32]*column // by the checksums of their names
+}
+
+func (c *column) child(key uint32, name string) *column {
+	if c.within == nil {
+		c.within = map[uint32]*column{}
+	}
+	if c.within[key] == nil {
+		c.within[key] = &column{id: mix(c.id, uint64(key)), name: strings.TrimPrefix(c.name+"."+name, ".")}
+	}
+	return c.within[key]
+}
+
+func (c *column) digest() uint32 {
+	if c.sum == 0 {
+		return 0
+	}
+	return uint32(mix(c.sum, 0)) | 1
+}
+
+func (c *column) total() uint64 {
+	sum := c.sum
+	for _, inner := range c.within {
+		sum += inner.total()
+	}
+	return sum
+}
+
+// totalOf is the total of the column that has an id.
+func (c *column) totalOf(id uint64) (sum uint64) {
+	if c.id == id {
+		return c.total()
+	}
+	for _, inner := range c.within {
+		sum += inner.totalOf(id)
+	}
+	return sum
+}
+
+// entries appends the stored form of a column, and of those within it.
+func (c *column) entries(to []byte, key uint32, depth int) []byte {
+	if c.ignored || depth > math.MaxUint8 {
+		return to
+	}
+	to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), c.digest())
+	for _, key := range slices.Sorted(maps.Keys(c.within)) {
+		to = c.within[key].entries(to, key, depth+1)
+	}
+	return to
+}
+
+// keysOf names the columns of some parts. An embedded struct may have a field of the same name as another.
+func keysOf(parts []part) []uint32 {
+	keys := make([]uint32, len(parts))
+	for i, p := range parts {
+		for keys[i] = checksum([]byte(p.name)); slices.Contains(keys[:i], keys[i]); {
+			keys[i]++
+		}
+	}
+	return keys
+}
+
 // digester walks a value.
 type digester struct {
 	pkg    string // the state's
@@ -65,6 +140,14 @@ type digester struct {
 	// visited has the pointers, slices and maps of the value. The second of two values must share none, or it is not made from the form alone.
 	visited map[unsafe.Pointer]bool
 	second  bool
+	shared  bool // the walk is in something that the two share
+	// open has the structs that the walk is in. One within another of its type uses that one's columns, so a tree has few.
+	open    map[reflect.Type]*column
+	nonzero int // counts what has been added to digests
+
+	target    *column // if not nil, the walk is to disturb each of its values
+	disturbed int     // how many of those it has
+	missed    bool    // one of those could not be disturbed
 }
 
 const maxDigestDepth = 1000 // beyond which there is probably a cycle
@@ -75,87 +158,127 @@ func mix(a, b uint64) uint64 {
 	return x ^ x>>29
 }
 
-// under is the digest of a value at a name, index or key.
-func under(place, digest uint64) uint64 {
-	if digest == 0 {
-		return 0
-	}
-	return mix(place, digest)
-}
-
 func digestOfBytes(data []byte) uint64 {
 	return uint64(len(data))<<32 | uint64(checksum(data))
 }
 
-// digest takes an addressable value.
-func (d *digester) digest(v reflect.Value, depth int) (sum uint64) {
-	if d.budget--; d.budget < 0 || depth > maxDigestDepth {
-		d.unsure, d.budget = true, 0
-		return 0
+func (d *digester) add(c *column, place, digest uint64) {
+	if digest != 0 {
+		c.sum += mix(place, digest)
+		d.nonzero++
 	}
-	kind := v.Kind()
+}
+
+// walk adds an addressable value to its column. The place stands for the names, indexes and keys that lead to it.
+func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
+	if d.budget--; d.budget < 0 || depth > maxDigestDepth {
+		d.unsure, d.missed, d.budget = true, true, 0
+		return
+	}
+	kind, before, shared := v.Kind(), d.nonzero, d.shared
 	if (kind == reflect.Slice || kind == reflect.Map) && v.Len() > 0 || kind == reflect.Pointer && !v.IsNil() && v.Type().Elem().Size() > 0 {
 		d.visit(v)
 	}
 	switch {
-	case kind == reflect.Struct && v.Type().ConvertibleTo(timeType):
+	case isTime(v):
 		if t := v.Convert(timeType).Interface().(time.Time); !t.IsZero() {
-			return mix(uint64(t.Unix()), uint64(t.Nanosecond()))
+			d.add(c, place, mix(uint64(t.Unix()), uint64(t.Nanosecond())))
 		}
+		return
 	case kind == reflect.Bool && v.Bool():
-		sum = 1
+		d.add(c, place, 1)
 	case v.CanInt():
-		sum = uint64(v.Int())
+		d.add(c, place, uint64(v.Int()))
 	case v.CanUint():
-		sum = v.Uint()
+		d.add(c, place, v.Uint())
 	case v.CanFloat() && v.Float() != 0 && !math.IsNaN(v.Float()):
-		sum = math.Float64bits(v.Float())
+		d.add(c, place, math.Float64bits(v.Float()))
 	case kind == reflect.String:
-		sum = digestOfBytes([]byte(v.String()))
+		d.add(c, place, digestOfBytes([]byte(v.String())))
 	case (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8:
 		if kind == reflect.Slice || !v.IsZero() {
-			sum = digestOfBytes(v.Bytes())
+			d.add(c, place, digestOfBytes(v.Bytes()))
 		}
 	case kind == reflect.Slice || kind == reflect.Array:
 		if kind == reflect.Slice {
-			sum = uint64(v.Len())
+			d.add(c, place, uint64(v.Len()))
 		}
 		for i := range v.Len() {
-			sum += under(uint64(i), d.digest(v.Index(i), depth+1))
+			d.walk(v.Index(i), c, mix(place, uint64(i)), depth+1)
 		}
 	case kind == reflect.Map:
 		for key, value := range v.Seq2() {
-			sum += mix(d.digest(withAddress(key), depth+1), d.digest(withAddress(value), depth+1))
+			at, value, before := mix(place, d.whole(withAddress(key), depth+1)), withAddress(value), d.disturbed
+			d.add(c, ^at, 1)
+			if d.walk(value, c, at, depth+1); d.disturbed > before && !d.shared {
+				v.SetMapIndex(key, value)
+			}
 		}
 	case kind == reflect.Pointer && !v.IsNil() && guarded(v.Type()):
 		d.unsure = true
 	case (kind == reflect.Pointer || kind == reflect.Interface) && !v.IsNil():
-		sum = cmp.Or(d.digest(withAddress(v.Elem()), depth+1), math.MaxUint32+1) // a pointer to zero is not nil
-	case kind == reflect.Struct:
-		for _, p := range partsOf(v, d.pkg) {
-			if !p.ignored {
-				sum += under(uint64(checksum([]byte(p.name))), d.digest(p.value, depth+1))
-			}
+		inner, disturbed := withAddress(v.Elem()), d.disturbed
+		if d.walk(inner, c, place, depth+1); kind == reflect.Interface && d.disturbed > disturbed && !d.shared {
+			v.Set(inner)
 		}
+		// A pointer to zero is not nil. Whether a struct is zero may depend on a derived field.
+		if d.nonzero == before || inner.Kind() == reflect.Array || inner.Kind() == reflect.Struct && !isTime(inner) {
+			d.add(c, place, math.MaxUint32+1)
+		}
+	case kind == reflect.Struct:
+		outer := d.open[v.Type()]
+		d.open[v.Type()] = cmp.Or(outer, c)
+		parts := partsOf(v, d.pkg)
+		for i, key := range keysOf(parts) {
+			d.field(parts[i], cmp.Or(outer, c).child(key, parts[i].name), mix(place, uint64(key)), depth+1)
+		}
+		d.open[v.Type()] = outer
 	}
-	d.unsure = d.unsure || sum != 0 && equalityOf(v.Type()) != nil // its Equal may ignore what is not kept
-	return sum
+	d.shared = shared
+	d.unsure = d.unsure || d.nonzero > before && equalityOf(v.Type()) != nil // its Equal may ignore what is not kept
+}
+
+func isTime(v reflect.Value) bool {
+	return v.Kind() == reflect.Struct && v.Type().ConvertibleTo(timeType)
+}
+
+func (d *digester) field(p part, c *column, place uint64, depth int) {
+	switch {
+	case p.ignored:
+		c.ignored = true
+	case d.target == nil || d.target.id != c.id:
+		d.walk(p.value, c, place, depth)
+	case !d.shared && disturb(p.value, maxDisturbDepth):
+		d.disturbed++
+	default:
+		d.missed = true
+	}
+}
+
+// whole is one digest of all that is in a map's key.
+func (d *digester) whole(key reflect.Value, depth int) uint64 {
+	var c column
+	open, target := d.open, d.target
+	d.open, d.target = map[reflect.Type]*column{}, nil
+	d.walk(key, &c, 0, depth)
+	d.open, d.target = open, target
+	return c.total()
 }
 
 func (d *digester) visit(v reflect.Value) {
-	if d.second {
-		d.unsure = d.unsure || d.visited[v.UnsafePointer()]
-	} else if d.visited != nil {
+	if d.second && d.visited[v.UnsafePointer()] {
+		d.unsure, d.shared = true, true
+	} else if !d.second && d.visited != nil {
 		d.visited[v.UnsafePointer()] = true
 	}
 }
 
-func (d *digester) of(p part) uint32 {
-	d.budget = limits.Output
-	if sum := d.digest(p.value, 0); sum != 0 {
-		return uint32(mix(sum, 0)) | 1
-	}
-	return 0
+// of walks one of the state's own fields.
+func (d *digester) of(p part, key uint32) *column {
+	c := new(column).child(key, p.name)
+	d.budget, d.open = limits.Output, map[reflect.Type]*column{}
+	d.field(p, c, 0, 0)
+	return c
 }
 
 // withDigests appends to a form the digests of the value that it was made from, and that it has been read back as.
@@ -163,16 +286,13 @@ func (d *digester) of(p part) uint32 {
 func withDigests(form []byte, was, is reflect.Value) []byte {
 	pkg, count := was.Type().PkgPath(), 0
 	if equalityOf(was.Type()) == nil {
-		back := partsOf(is, pkg)
-		for i, p := range partsOf(was, pkg) {
-			if p.ignored {
-				continue
-			}
+		parts, back := partsOf(was, pkg), partsOf(is, pkg)
+		for i, key := range keysOf(parts) {
 			d := digester{pkg: pkg, visited: map[unsafe.Pointer]bool{}}
-			digest := d.of(p)
-			if d.second = true; d.of(back[i]) == digest && !d.unsure && count < math.MaxUint16 {
-				form = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(form, checksum([]byte(p.name))), digest)
-				count++
+			entries := d.of(parts[i], key).entries(nil, key, 0)
+			d.second = true
+			if more := len(entries) / digestEntry; bytes.Equal(entries, d.of(back[i], key).entries(nil, key, 0)) && !d.unsure && count+more <= math.MaxUint16 {
+				form, count = append(form, entries...), count+more
 			}
 		}
 	}
@@ -183,7 +303,7 @@ func withDigests(form []byte, was, is reflect.Value) []byte {
 func cutDigests(data []byte) (form, digests []byte) {
 	rest, found := bytes.CutSuffix(data, []byte(digestMagic))
 	if end := len(rest) - 2; found && end >= 0 {
-		if start := end - 8*int(binary.BigEndian.Uint16(rest[end:])); start >= 0 {
+		if start := end - digestEntry*int(binary.BigEndian.Uint16(rest[end:])); start >= 0 {
 			return rest[:start], rest[start:end]
 		}
 	}
@@ -195,41 +315,94 @@ func checkDigests(state any, form, digests []byte) error {
 	v := reflect.ValueOf(state).Elem()
 	d := digester{pkg: v.Type().PkgPath()}
 	parts := partsOf(v, d.pkg)
-	for ; len(digests) > 0; digests = digests[8:] {
-		name, want := binary.BigEndian.Uint32(digests), binary.BigEndian.Uint32(digests[4:])
-		found, wrong := false, -1
-		for i, p := range parts { // an embedded struct may have a field of the same name
-			if checksum([]byte(p.name)) != name {
-				continue
-			} else if found = p.ignored || d.of(p) == want || derivedPart(v.Type(), form, i); found {
-				break
+	keys := keysOf(parts)
+	var (
+		index int       // of the state's own field that is being checked
+		chain []*column // from that to the field of the latest entry, or as far as there are any
+	)
+	for ; len(digests) > 0; digests = digests[digestEntry:] {
+		depth, key, want := int(digests[0]), binary.BigEndian.Uint32(digests[1:]), binary.BigEndian.Uint32(digests[5:])
+		var c *column
+		if chain = chain[:min(depth, len(chain))]; depth == 0 {
+			if index = slices.Index(keys, key); index >= 0 {
+				c = d.of(parts[index], key)
 			}
-			wrong = i
+		} else if len(chain) == depth {
+			c = chain[depth-1].within[key]
 		}
-		switch {
-		case found:
-		case wrong >= 0:
-			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", parts[wrong].name, v.Type())
-		case want != 0:
+		if c != nil {
+			chain = append(chain, c)
+		}
+		if c == nil && want == 0 || c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
+			continue
+		}
+		if derived := derivedIn(chain, v.Type(), form, index); derived != nil {
+			derived.ignored = true
+		} else if c != nil {
+			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", c.name, v.Type())
+		} else {
 			return fmt.Errorf("%v has no place for a field that was stored in its binary form: either it was renamed or removed, or a later release has added it", v.Type())
 		}
 	}
 	return nil
 }
 
-// derivedPart reports whether a field has no part in the form, which the type still writes as it
-// was stored. UnmarshalBinary has then worked it out, perhaps from the clock, and nothing is misread.
-func derivedPart(t reflect.Type, form []byte, index int) bool {
+// derivedIn returns the last of a chain of fields that can be disturbed, if it has no part in the form. UnmarshalBinary
+// has then worked it out, perhaps from the clock, and nothing is misread. The chain begins at the state's field of the given index.
+func derivedIn(chain []*column, t reflect.Type, form []byte, index int) *column {
 	defer func() { _ = recover() }() // MarshalBinary has stumbled on the field, and so uses it
-	state := reflect.New(t)
-	if unmarshalBinary(bytes.Clone(form), state.Interface()) != nil {
-		return false
+	for depth, c := range slices.Backward(chain) {
+		state, twin := reflect.New(t), reflect.New(t)
+		if unmarshalBinary(bytes.Clone(form), state.Interface()) != nil || unmarshalBinary(bytes.Clone(form), twin.Interface()) != nil {
+			return nil
+		}
+		d := digester{pkg: t.PkgPath(), visited: map[unsafe.Pointer]bool{}} // what the two share is global, and must not be changed
+		parts := partsOf(state.Elem(), d.pkg)
+		key := keysOf(parts)[index]
+		if d.of(partsOf(twin.Elem(), d.pkg)[index], key); d.budget == 0 && depth > 0 {
+			continue // not all that they share has been seen
+		}
+		d.second, d.target, d.missed = true, c, false
+		if d.of(parts[index], key); d.missed || d.disturbed == 0 {
+			continue
+		} else if !writtenAlike(state, twin, form, index, c) {
+			return nil
+		}
+		return c
 	}
-	if !disturb(partsOf(state.Elem(), t.PkgPath())[index].value, maxDisturbDepth) {
-		return false
-	}
+	return nil
+}
+
+// writtenAlike reports whether a state that has been disturbed in a field is written as its twin is, which is as they were stored, or with more at the end.
+func writtenAlike(state, twin reflect.Value, form []byte, index int, c *column) bool {
 	again, err := marshalBinary(state.Interface())
-	return err == nil && bytes.Equal(again, form)
+	if err != nil {
+		return false
+	}
+	first, err := marshalBinary(twin.Interface())
+	if err == nil && bytes.Equal(again, first) && bytes.HasPrefix(again, form) {
+		return true
+	}
+	// A form that ranges over a map has the same bytes in any order. So might one that has
+	// kept the disturbance, but then that would be read back.
+	if err != nil || census(again) != census(form) || census(first) != census(form) {
+		return false
+	}
+	back := reflect.New(state.Type().Elem())
+	if unmarshalBinary(again, back.Interface()) != nil {
+		return false
+	}
+	d := digester{pkg: back.Type().Elem().PkgPath()}
+	key := keysOf(partsOf(back.Elem(), d.pkg))[index]
+	sum := func(of reflect.Value) uint64 { return d.of(partsOf(of.Elem(), d.pkg)[index], key).totalOf(c.id) }
+	return sum(back) != sum(state)
+}
+
+func census(data []byte) (counts [256]int) {
+	for _, b := range data {
+		counts[b]++
+	}
+	return counts
 }
 
 const maxDisturbDepth = 8
@@ -250,7 +423,7 @@ func disturb(v reflect.Value, depth int) bool {
 		v.SetBool(!v.Bool())
 	case kind == reflect.String:
 		v.SetString("x" + v.String())
-	case kind == reflect.Struct && v.Type().ConvertibleTo(timeType):
+	case isTime(v):
 		v.Set(reflect.ValueOf(v.Convert(timeType).Interface().(time.Time).AddDate(1, 1, 1)).Convert(v.Type()))
 	case kind == reflect.Struct:
 		for i := range v.NumField() {

@@ -268,7 +268,7 @@ func TestWhatALockGuardsIsNotWalked(t *testing.T) {
 	value := reflect.ValueOf(&of[*registry]{&registry{Names: map[string]string{"a": "HELD"}}}).Elem()
 	value.Interface().(of[*registry]).V.mu.Lock()
 	d := digester{}
-	if digest := d.of(part{value: value}); digest != 0 || !d.unsure || len(holdingsOf(value)) > 0 {
+	if digest := d.of(part{value: value}, 0).total(); digest != 0 || !d.unsure || len(holdingsOf(value)) > 0 {
 		t.Errorf("it has the digest %x and the holdings %v", digest, holdingsOf(value))
 	}
 }
