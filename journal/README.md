@@ -242,7 +242,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
 - [`machine_with_most_nodes_stops_cluster`](bug-machine-with-most-nodes-stops-cluster.md) The loss of a machine with most of the nodes stops the cluster.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
-- [`many_kinds_hide_a_field`](bug-many-kinds-hide-a-field.md) In a list of very many kinds, an old host may drop a newer zero.
+- [`many_kinds_hide_a_field`](bug-many-kinds-hide-a-field.md) In a list of very many kinds, an old host dropped a newer zero.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
 - [`marshaler_drops_zero`](bug-marshaler-drops-zero.md) Behind a marshaler, an old host dropped a newer field that was false, 0 or "".
 - [`marshaler_with_clock`](bug-marshaler-with-clock.md) A marshaler that showed a figure from the clock stopped its actor for good.

@@ -16,5 +16,5 @@ And `actor.Dropped` did not work behind a marshaler.
 **Rejected.** Refusing every missing zero. A field that has gained `omitempty` would then stop its actors for good.
 
 **Attacked.** Each probe decoded the whole value, so a map of 2,000 entries whose field had gained `omitempty` used them up, and its actor got 503 for good.
-A probe now takes only the part that it asks about (`TestLargeValuesAreNotTooManyToProbe`). If the type objects to that and the probes run out, a stored zero
-is excused if each value beside it has been seen where the member was read, or has been eight others.
+A probe now takes only the part that it asks about (`TestLargeValuesAreNotTooManyToProbe`). One element then stood for others like it,
+which [hid a field in a list of many kinds](bug-many-kinds-hide-a-field.md). None does now.

@@ -47,9 +47,14 @@ type UnknownField struct {
 	In   reflect.Type
 	// Others counts the further ones in a client's body.
 	Others int
+	// unchecked says that the type may have it, but that the probes ran out.
+	unchecked bool
 }
 
 func (u *UnknownField) Error() string {
+	if u.unchecked {
+		return fmt.Sprintf("%v does not write the stored %.64q where it is empty, and those are too many to check that it reads them: if it does, have it write them", u.In, u.Name)
+	}
 	return fmt.Sprintf("%v has no field for the stored %.64q", u.In, u.Name)
 }
 

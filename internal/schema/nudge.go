@@ -14,7 +14,7 @@ import (
 func (p *probe) carries(members []path) bool {
 	patterns := map[string]bool{}
 	return slices.ContainsFunc(members, func(member path) bool {
-		pattern, _ := surroundings(p.given, member)
+		pattern := patternOf(p.given, member)
 		if patterns[pattern] || len(patterns) == fewMembers {
 			return false
 		}
@@ -25,6 +25,18 @@ func (p *probe) carries(members []path) bool {
 		}
 		return small.heedsItsOwn(at)
 	})
+}
+
+// patternOf is a member's path, without indexes and the keys of large maps.
+func patternOf(value any, member path) string {
+	names := make(path, len(member))
+	for depth, step := range member {
+		if object, named := value.(map[string]any); named && (len(object) <= fewMembers || depth == len(member)-1) {
+			names[depth] = step
+		}
+		value = path{step}.of(value)
+	}
+	return names.key()
 }
 
 func (p *probe) heedsItsOwn(member path) bool {

@@ -52,7 +52,7 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 	if err != nil && f.from != request || bytes.Equal(data, again) {
 		return err
 	}
-	p := probe{coding: c, given: tree(data), size: len(data)}
+	p := probe{coding: c, given: tree(data), size: len(data), stored: f.from != request}
 	var found divergences
 	found.find(p.given, tree(again), nil)
 	for _, d := range found {
@@ -60,10 +60,12 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 			f.gap(len(d.at), d.at.name(), d.how)
 		}
 	}
+	p.echo(found)
 	if f.from == request {
 		return f.unread(found, &p)
 	}
 
+	unchecked := map[string]bool{}
 	lost := slices.DeleteFunc(slices.Clone(found), func(d divergence) bool {
 		switch {
 		case d.how != lacking:
@@ -72,7 +74,12 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 			return true
 		}
 		// Either omitempty has left it out, or the type does not know it, and it may be a pointer's false.
-		return empty(d.value) && (p.knows(d.at) || p.knew(d.at))
+		spent := p.spent()
+		known := empty(d.value) && p.knows(d.at)
+		if spent && empty(d.value) && !known {
+			unchecked[d.at.key()] = true
+		}
+		return known
 	})
 	lost = p.withoutDerived(lost)
 	lost = p.withoutDerived(lost.withoutVarying(func() ([]byte, error) { return c.marshal(value) }, again))
@@ -80,7 +87,9 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 		if d.how == changed || found.gainedBeside(d.at) {
 			return fmt.Errorf("the unmarshaler of %v reads the stored value as another, as if a part were renamed or retyped", c.typ)
 		}
-		f.unknown.add(d.at.name(), c.typ)
+		if f.unknown.add(d.at.name(), c.typ); f.unknown.count == 1 {
+			f.unknown.first.unchecked = unchecked[d.at.key()]
+		}
 	}
 	return nil
 }

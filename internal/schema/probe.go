@@ -16,14 +16,15 @@ import (
 // A probe is made only where JSON was not written again as it was read.
 type probe struct {
 	coding
-	given any // the JSON, as a tree
-	size  int // of its text
+	given  any  // the JSON, as a tree
+	size   int  // of its text
+	stored bool // it is not a client's
 
-	baseline any              // what the type makes of it unchanged
-	blind    bool             // it makes something else each time, so only its errors tell
-	known    map[string]cases // in which it has been seen to read a member, by pattern
-	distinct map[string]bool  // the objects that are known to give no member twice
-	bytes    int              // that it has been given so far
+	baseline any             // what the type makes of it unchanged
+	blind    bool            // it makes something else each time, so only its errors tell
+	echoed   map[string]bool // the members that [probe.echo] has seen it read
+	distinct map[string]bool // the objects that are known to give no member twice
+	bytes    int             // that it has been given so far
 }
 
 const (
@@ -37,31 +38,21 @@ const (
 
 func (p *probe) spent() bool { return p.bytes > probeBytes+16*p.size }
 
-// knows reports whether the type has been seen to read a member. The elements of a list may be
-// of different kinds, so one stands for another only if nothing around the member is new.
+// knows reports whether the type has been seen to read a member. The elements of a list
+// may be of different kinds, and anything in them may say which. So none stands for another.
 func (p *probe) knows(member path) bool {
-	pattern, around := surroundings(p.given, member)
-	if p.known[pattern].cover(around, fewKinds) {
+	if p.echoed[member.key()] {
 		return true
 	} else if p.spent() {
 		return false
 	}
 	small, at := p.narrowed(member)
 	known := small.reads() && small.notices([]path{at})
-	if p.bytes += small.bytes; !known && !p.notices([]path{member}) {
-		return false
-	} else if p.known == nil {
-		p.known = map[string]cases{}
+	if p.stored { // it cannot be sent again in another form, so it is worth more work
+		small.bytes /= 16
 	}
-	p.known[pattern] = p.known[pattern].with(around)
-	return true
-}
-
-// knew reports whether the probes are spent, and have seen the type read such a member in many other elements.
-// That must do for a stored value, which unlike a client's cannot be sent again in another form.
-func (p *probe) knew(member path) bool {
-	pattern, around := surroundings(p.given, member)
-	return p.spent() && p.known[pattern].cover(around, fewKinds/8)
+	p.bytes += small.bytes
+	return known || p.notices([]path{member})
 }
 
 // narrowed returns a probe of less JSON, and the place of a member in that. Long

@@ -129,7 +129,7 @@ var safeguards = []safeguard{
 	{
 		name: "schema: unknown zero inside a marshaler",
 		file: "internal/schema/opaque.go",
-		find: "empty(d.value) && (p.knows(d.at)", put: "empty(d.value) && (BROKEN || p.knows(d.at)",
+		find: "empty(d.value) && p.knows(d.at)", put: "empty(d.value) && (BROKEN || p.knows(d.at))",
 		test:   "TestBugMarshalerDropsZero",
 		unseen: soundValues,
 	},
