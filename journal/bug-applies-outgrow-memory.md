@@ -17,3 +17,6 @@ has at a time, in order of arrival. Its holder asks for nothing more, and waits 
 With real processes the follower now peaks at 216 MiB (one run).
 
 **Cost.** Shards take turns at large states: at 256 MiB, those over about 800 KiB go one at a time. The bound is the pool and one entry's rows.
+
+**Attacked.** By reading only, and no cycle was found. The overdraft's holder asks for nothing more, takes no replica's lock, and gives it back on each way out. It now also
+[waits for compaction](bug-compaction-debt-outgrows-memory.md), which needs none of these pools.

@@ -15,3 +15,5 @@ A connection that has not taken an answer in 10 s, by when its follower has give
 
 **Cost.** If three followers stop in the middle of large fetches from one node, its other fetches wait for up to 10 s, and so do the turns that need them.
 The pool is half of what snapshots being sent used to have.
+
+**Attacked.** By reading only. An answer's room comes back once, whether it is written, refused, or queued on a connection that closes, and nothing renews the deadline that breaks a connection.

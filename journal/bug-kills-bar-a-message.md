@@ -12,3 +12,5 @@
 
 **Cost.** With no sandbox, a deadly message can kill seven times in its first two hours, and three more times in its first month, where it could kill three times each hour.
 A sound one that is running at six kills waits longer than it did.
+
+**Attacked.** `TestWithASandboxThatEndsKillsHoldACallUpOnlyBriefly` shows the same 10 s for a program whose sandbox ends by itself. The longer terms are [open](bug-four-kills-bar-a-message.md).

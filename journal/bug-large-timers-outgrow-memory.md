@@ -12,3 +12,5 @@ The same goes for sequels and parked messages, which are read in the same place.
 **Test.** `TestBugLargeTimersOutgrowMemory` measures the heap while the timers wait, and sees each fire once. With real processes the node now peaks at 187 MiB (one run).
 
 **Cost.** A timer that finds no room is read twice.
+
+**Attacked.** By reading only. A job that finds no room has written nothing, is screened again from the start, and keeps the claim that it waited for. So it neither fires twice nor goes round for ever.

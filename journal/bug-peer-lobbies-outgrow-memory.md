@@ -19,3 +19,6 @@ It is part of wire version 2. A node of version 1 that is challenged sees a TLS 
 
 **Tried, or considered.** A goroutine for each stranger left 8 MiB in stacks alone. A smaller lobby would let fewer strangers keep nodes out.
 A sealed greeting without a challenge saves the round trip, but whoever overhears one can send it a thousand times.
+
+**Attacked.** By reading only. A proof passes between nodes that are one step of a rotation apart, and each examiner ends when its listener closes. Whoever a node dials can have it answer one challenge,
+and so gains one handshake, which still fails.

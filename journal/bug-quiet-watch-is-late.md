@@ -12,3 +12,5 @@ each silence was 100 ms longer than that, so a client that believed the page gav
 **Test.** `TestBugQuietWatchIsLate`. On real processes, with the other two nodes paused and a time-out of 1 s, the silences went from 1.1 s to 0.9 s.
 
 **Cost.** A quiet watcher asks its host more often: by a quarter at the shortest time-out of 1 s, and by 2% at 10 s.
+
+**Attacked.** By reading only. An attempt that is cut short moves no position, so no turn is missed. At a time-out of 1 s the host's answer now has 200 ms for the way back, where it had 250.

@@ -12,3 +12,5 @@
 **Test.** `TestBugSandboxRetriesHoldActor`: under 100 trips, where there were 32,770.
 
 **Cost.** Up to 16 MiB in the sandbox for such a call, and 2 MiB at a time in the node, which no budget counts. Beyond a collection's first 2 MiB, falling keys still cost a trip each.
+
+**Attacked.** By reading only. A span that ends at a full page, or before a row that cannot be read, answers for no name beyond its last row, so no row is taken for missing.

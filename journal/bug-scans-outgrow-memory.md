@@ -13,3 +13,5 @@ it reads through a copy of the turn's own changes, and the rows below those do n
 
 **Cost.** A scan opens an iterator for each page, and in a sandbox makes a round trip for each; not measured. One that stops early reads less than before.
 What a handler itself keeps of the items is still its own affair.
+
+**Attacked.** By reading only. A put or a delete replaces a row and never changes one, so the copy stays as of the call. A read that fails on a later page still fails the turn.

@@ -22,3 +22,5 @@ its new sends with `after` have at most 10 s. Answers that are not read were alr
 A token is sure of an equal share, and no more. Beside one greedy token that is a batch of about 10 MiB at `--memory 256MiB`, and of the full 16 MiB from about 450 MiB up.
 
 **Considered.** To end the waiting sends too. The router keeps their bodies until the host answers, so that would have freed the count and not the memory.
+
+**Attacked.** By reading only. A body that is ended just as its last byte comes is refused before anything is sent on. Room is kept for 15 s after the last refusal, even once its token has been served.

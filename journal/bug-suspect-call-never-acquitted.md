@@ -14,3 +14,5 @@ code that is proven deadly, or to a call that is serving a term for three deaths
 
 **Cost.** A suspect that fails runs twice, so a failing service gets two attempts in a row, under one key. A deadly call that fails in the sandbox
 before it reaches its bug can kill a third node, and then one after each [growing term](bug-kills-bar-a-message.md). Not measured.
+
+**Attacked.** The second run [let failing code kill nodes for ever](bug-failing-code-kills-for-ever.md), which is fixed.

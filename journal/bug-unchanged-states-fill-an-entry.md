@@ -13,3 +13,5 @@ It does not count towards the limit on one turn, so nothing that could be saved 
 **Test.** `TestBugUnchangedStatesFillAnEntry`.
 
 **Cost.** Such turns make more and smaller entries.
+
+**Attacked.** By reading only. The size decides when an entry is full, and not whether a turn is taken.

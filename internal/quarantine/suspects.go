@@ -146,7 +146,10 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 // fault, so that the node must try the call too. A sandbox lacks whatever the program's
 // set-up leaves out there, and is far from the rows.
 func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.Time) bool {
-	if s.proven(id.code, now) {
+	// What has crashed nodes twice may have left a goroutine that is about to do so again. If the node
+	// tried it too, it would die together with the sandbox, and never learn of that.
+	crashes := s.crashes[id.code]
+	if s.proven(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) || serving(crashes, 2, now)) {
 		return false
 	} else if failure.Kind != sandbox.Overran {
 		return failure.Kind != sandbox.Crashed // it has run to its end, and harmed nothing

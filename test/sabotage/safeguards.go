@@ -1096,6 +1096,13 @@ var safeguards = []safeguard{
 		unseen: "a simulated sandbox has all that its node has",
 	},
 	{
+		name: "what has crashed nodes is not tried in the node",
+		file: "internal/quarantine/suspects.go",
+		find: "|| len(crashes) >= 2 &&", put: "|| !BROKEN && len(crashes) >= 2 &&",
+		test:   "TestBugFailingCodeKillsForEver",
+		unseen: "a simulated process leaves no report of a crash",
+	},
+	{
 		name: "a warning is synced",
 		file: "internal/quarantine/archive.go",
 		find: `a.file == "" || a.closed`, put: `BROKEN || a.file == "" || a.closed`,

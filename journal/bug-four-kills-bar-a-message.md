@@ -1,0 +1,11 @@
+# With no sandbox, four kills bar a sound message for over a minute
+
+`four_kills_bar_a_message`. **Open.**
+
+**How it shows.** It is what is left of [kills_bar_a_message](bug-kills-bar-a-message.md). In a program with no working sandbox, a message that was running at four kills fails unrun for 80 s,
+and eight times as long after each further one. Nothing is lost: a client gets an error, and mail or a timer is tried again or parked. `TestBugFourKillsBarAMessage` shows it.
+
+**Why it is not fixed.** Such a node finds the same record after four kills as after four runs of a handler that calls `os.Exit` or takes all memory. A term that stayed under 15 s
+would let that handler kill a node four times a minute, for ever. Only a run in another process tells them apart, and that is the sandbox.
+
+**To avoid it,** use `keelhaul.Main` or set `Node.Isolate`, and have `Setup` open no port when `keelhaul.Sandboxed()`.
