@@ -152,6 +152,9 @@ func (m *Membership) noteWallClock(from ident.Node, wall, median int64, asked, h
 	if machine := m.contacts.seats[i].machine(); machine != m.cfg.Self.Machine {
 		m.recallPassed()
 		m.wallClocks.note(machine, wall, median, asked, heard)
+		if heard.since(asked) > setBack/2 {
+			return // our clock may be that far ahead and seem to agree, and the peer's would then seem to go back
+		}
 		_, reached := m.Time()
 		m.wallClocks.passed.Store(&moment{reached.UnixNano(), m.clock.now()})
 		if m.cfg.Passed != nil {

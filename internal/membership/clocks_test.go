@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
 // steppable gives each node a wall clock that the test can set off, in the order of their start.
@@ -124,6 +126,23 @@ func TestOfTwoClocksOneThatRunsFastIsNotFollowed(t *testing.T) {
 		_, reached := c.nodes[1].Time()
 		if early := time.Until(reached) - time.Duration(steps[0].Load()); early > 100*time.Millisecond {
 			t.Errorf("after ten minutes, timers fire %v early", early)
+		}
+	}, steppable(steps))
+}
+
+// A slow answer cannot show that our clock is ahead. When a prompt one does, the peer's clock has not gone backwards.
+func TestSlowAnswerDoesNotKeepTimersEarly(t *testing.T) {
+	steps := make([]atomic.Int64, 2)
+	settled(t, 2, func(c *cluster) {
+		steps[0].Store(int64(3 * time.Second))
+		c.net.Degrade([]string{c.nodes[0].ip}, []string{c.nodes[1].ip}, memnet.Conditions{Delay: 3200 * time.Millisecond})
+		time.Sleep(time.Second)
+		steps[1].Store(int64(20 * time.Millisecond)) // clocks drift, so earlier answers do not count for ever
+		time.Sleep(4 * time.Second)
+		c.net.Heal()
+		time.Sleep(time.Minute)
+		if _, reached := c.nodes[0].Time(); time.Until(reached) > 100*time.Millisecond {
+			t.Errorf("a minute later, timers fire %v early", time.Until(reached))
 		}
 	}, steppable(steps))
 }
