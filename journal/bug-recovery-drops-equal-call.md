@@ -19,4 +19,8 @@ but its siblings have come before in another shape, it is parked, as changed mai
 **Cost.** Siblings take 8 more bytes, and their receiver one more lookup and one more row, which expires. Mail from a sender that has been recovered takes one more lookup. Not measured.
 Some mail that is new now waits for an operator. One who retries a repeat by mistake has it paid twice, as it is booked twice.
 
+**Attacked.** An independent reviewer found a message that was applied twice with no question asked. When the repeated turn itself came of a sibling, the shape of its own siblings
+told only how many they were. So if `x, y` became `y, z` and only `y` had come, it passed as new. The shape now has their bodies at every depth (`TestBugRecoveryRepeatsMailOfASibling`).
+The cost is that more new mail waits for an operator, when a recovery falls between sibling turns that each send one actor several messages of one name.
+
 **What is left.** These rows expire with the history, [as the others do](bug-recovery-repeats-mail.md), and for the same reason. A turn that is taken again later than that can still give two calls one key, as `TestBugRecoveryRepeatsUntracedMail` shows.

@@ -96,8 +96,8 @@ func (c Cause) Effects(n int, labels func(int) []string, body func(int) []byte) 
 		if len(ranked) > 1 {
 			if sum := rankByBodies(ranked, body); kin == nil {
 				shape, kin = sum[:shapeBytes], first[:]
-			} else { // without the bodies, or the effects of one turn's siblings would seldom have one shape
-				shape = shape.Then(uint64(len(ranked)))[:shapeBytes]
+			} else {
+				shape = shape.Then(0, string(sum))[:shapeBytes]
 			}
 		}
 		for rank, i := range ranked {

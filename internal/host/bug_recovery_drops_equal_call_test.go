@@ -17,12 +17,16 @@ import (
 // orders is the mail of one and the same turn of diary a, numbered from first. Each piece has
 // diary b write its line and make a call, and all those calls are equal.
 func (w *world) orders(first uint64, lines ...string) (mail []*pb.Mail) {
+	return w.ordersOf(app.Cause(nil).Then(0, "turn"), first, lines...)
+}
+
+func (w *world) ordersOf(turn app.Cause, first uint64, lines ...string) (mail []*pb.Mail) {
 	for i, line := range lines {
 		body, err := json.Marshal(note{Line: line, Errand: &errand{Call: "bank", Request: "it"}})
 		w.Must(err)
 		mail = append(mail, &pb.Mail{Number: first + uint64(i), Message: "note", Body: body})
 	}
-	causes := app.Cause(nil).Then(0, "turn").Effects(len(mail), func(int) []string { return []string{"mail"} }, func(i int) []byte { return mail[i].Body })
+	causes := turn.Effects(len(mail), func(int) []string { return []string{"mail"} }, func(i int) []byte { return mail[i].Body })
 	for i, m := range mail {
 		m.Cause = causes[i]
 	}
@@ -118,5 +122,18 @@ func TestMailThatIsRetriedAsNewsHasANewCause(t *testing.T) {
 		if _, keys, _ := bank.seen(); keys != 2 {
 			t.Errorf("two payments have %d keys", keys)
 		}
+	})
+}
+
+// The turn that is taken again is itself one of two siblings. It sends as many as before, and the one that had come has another rank.
+func TestBugRecoveryRepeatsMailOfASibling(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		var bank outside
+		w.providers = []actor.Provider{bank.provide("bank", actor.Limits{}, succeed)}
+		w.moveTo(w.Nodes[1])
+		turn := w.orders(1, "one", "two")[0].Cause
+		w.relayPast(w.ordersOf(turn, 1, "y", "x")[:1], nil)
+		w.relayPast(w.ordersOf(turn, afterRecovery, "y", "z"), func(number uint64) bool { return number == afterRecovery })
+		w.wantLines("b", "y", "did it", "z", "did it")
 	})
 }
