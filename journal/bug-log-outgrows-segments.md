@@ -18,3 +18,5 @@ The same load now peaks at 32 MiB.
 disk would. Throughput under that load was not measured.
 
 **Tried.** With the wait alone, still counting files, the log reached 94 MiB.
+
+**Attacked.** An independent reviewer tried to make entries wait for ever, with single frames longer than the whole limit, beside checkpoints and across restarts. It held (`TestBrakeLetsGoAfterHugeFrames`).

@@ -15,3 +15,6 @@ The tests are in `internal/replication/bug_old_disk_during_a_change_test.go`. Wi
 one more commit. The answer to a recall has lost a field.
 
 To have such a replica hand its log to the voters was considered. It needs a second way to write a log, beside Raft's.
+
+**Attacked.** A [swap of voters](bug-zone-lost-during-move.md) holds back no entries from the two replicas, as a single change does. It need not, since each of its quorums has a majority of the old voters and of the new.
+`TestOldDiskAtEitherEndOfASwap` takes the leader's disk back after a write at each end of a swap, in 24 arrangements of who missed what. None lost the write.

@@ -20,5 +20,6 @@ as after any loss. Its rows stay until then. A leader's own successor is promote
 **Attacked.** Every use of the voters was read against the joint quorums. The simulator's nodes have no zones, so 40 seeds were run with every move forced to be a swap, held open for up to 4 s. All held, through 210 swaps.
 One hole was found. With four zones, a move of two replicas can come to five voters without a swap, and the wrong leaver could then go first and leave one zone two votes of four.
 Now the leaver that shares a place goes first (`TestLeaverThatSharesAZoneGoesFirst`).
+A second reviewer tried [an old disk at either end of a swap](bug-old-disk-during-a-change.md), and it held.
 
 **What is left.** While the table lists all four voters, the loss of their zone makes it show the shard as short of a majority, until the leader reports the swap's end.

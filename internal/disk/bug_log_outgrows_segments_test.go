@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,6 +43,40 @@ func TestBugLogOutgrowsSegments(t *testing.T) {
 		defer r.Close()
 		for i := range uint64(entries) {
 			if got, err := r.Get(i); err != nil || !bytes.Equal(got, value) {
+				t.Fatalf("entry %d is lost: %v", i, err)
+			}
+		}
+	})
+}
+
+// One frame may take the log from short to far too long, beside a checkpoint or just before a restart. Entries must not wait for ever.
+func TestBrakeLetsGoAfterHugeFrames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		files := vfs.NewMem()
+		d := mustOpen(t, files, WithSegments(16<<10))
+		enrol(t, d)
+		var values [][]byte
+		for i := range uint64(90) {
+			values = append(values, noise([]int{600 << 10, 10, 20 << 10, 600 << 10, 600 << 10}[i%5]))
+			var beside sync.WaitGroup
+			if i%7 == 0 {
+				beside.Go(func() { _, _ = d.checkpoints.checkpoint() })
+			}
+			stuck := time.AfterFunc(time.Minute, func() { d.Fail(errors.New("the brake holds")) })
+			b := d.DB.NewBatch()
+			b.SetEntry(1, i, values[i])
+			must(t, errors.Join(d.Sync(b), b.Close(), d.Err()))
+			beside.Wait()
+			if stuck.Stop(); i%11 == 0 {
+				must(t, d.Close())
+				d = mustOpen(t, files, WithSegments(16<<10))
+			}
+		}
+		defer d.Close()
+		r := d.DB.Entries(1)
+		defer r.Close()
+		for i, want := range values {
+			if got, err := r.Get(uint64(i)); err != nil || !bytes.Equal(got, want) {
 				t.Fatalf("entry %d is lost: %v", i, err)
 			}
 		}
