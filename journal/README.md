@@ -237,6 +237,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
+- [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
 - [`lone_node_forgets_its_tail`](bug-lone-node-forgets-its-tail.md) A log that was cut short was accepted in silence.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.

@@ -18,3 +18,5 @@ And `actor.Dropped` did not work behind a marshaler.
 **Attacked.** Each probe decoded the whole value, so a map of 2,000 entries whose field had gained `omitempty` used them up, and its actor got 503 for good.
 A probe now takes only the part that it asks about (`TestLargeValuesAreNotTooManyToProbe`). One element then stood for others like it,
 which [hid a field in a list of many kinds](bug-many-kinds-hide-a-field.md). None does now.
+
+**Attacked again.** A kind that lay in a nested object still hid a zero, and a 65th kind hid a client's fee of 900. Both went with [that fix](bug-many-kinds-hide-a-field.md).

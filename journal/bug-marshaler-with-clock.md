@@ -18,3 +18,7 @@ And a member that one release derives and another stores is overwritten by the f
 passed for derived: "frozen" was saved again as "plain". Now each part of the value is nudged (`nudge.go`). A member is not derived if the unmarshaler heeds what
 the marshaler then writes there, or if it alone shows some text of the value (`TestLenientEnumIsNotTakenForDerived`). That costs up to 256 more encodes and decodes for each derived
 member, while it differs. A text that the unmarshaler works out from the clock, and keeps in a field, looks just like such an enum and is refused. Work it out in the marshaler.
+
+**Attacked again.** A lenient enum still passed for derived in three ways: if its numbers were not consecutive, if it came late in a list that the type will not have cut down, and if it
+followed an element of a kind that does derive that member. Now likely numbers are tried too, and each part is also nudged in all the elements at once (`TestLenientEnumIsSeenWhereverItIs`).
+That costs one more encode of the whole value for each field, and sometimes a decode, while a derived member differs in several elements. [Unusual numbers](bug-lenient-enum-passes-for-derived.md) still pass.

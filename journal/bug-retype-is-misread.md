@@ -36,3 +36,6 @@ do that even for one type, and two swapped fields do.
 - A digest walked global structs that a lock guards, and a write to a map there would have ended the process. A field that points to one now has no digest. `TestWhatALockGuardsIsNotWalked`.
 
 A `Migrate` or a `Convert` that reads stored bytes into an `any` is refused like any other retype. It can use `json.RawMessage`.
+
+**Attacked again.** A derived field still stopped a binary state whose form had grown, or ranged over a map. Both are [fixed](bug-nested-derived-field-stops-actor.md).
+The changes that keep marks from keys, digests of mail and the limit on a turn were read again, without new tests, and no fault was seen.

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,20 +12,24 @@ import (
 // but its marshaler knows them. So each number and flag of the value is nudged, and whatever the
 // marshaler then writes for the member is given to the unmarshaler. An enum that is kept
 // as text shows itself by being written in that member, and in no other.
+//
+// That is done first to one element of each list, in as little JSON as will do. The others
+// may be of other kinds, so then it is done to all of them at once.
 func (p *probe) carries(members []path) bool {
-	patterns := map[string]bool{}
+	patterns, more := map[string]bool{}, false
 	return slices.ContainsFunc(members, func(member path) bool {
 		pattern := patternOf(p.given, member)
 		if patterns[pattern] || len(patterns) == fewMembers {
+			more = true
 			return false
 		}
 		patterns[pattern] = true
 		small, at := p.narrowed(member)
 		if !small.reads() {
-			small, at = p, member
+			small, at, more = p, member, true
 		}
-		return small.heedsItsOwn(at)
-	})
+		return small.heedsItsOwn([]path{at}, false)
+	}) || more && p.heedsItsOwn(members, true)
 }
 
 // patternOf is a member's path, without indexes and the keys of large maps.
@@ -39,106 +44,177 @@ func patternOf(value any, member path) string {
 	return names.key()
 }
 
-func (p *probe) heedsItsOwn(member path) bool {
+func (p *probe) heedsItsOwn(members []path, together bool) bool {
+	size := p.bytes
 	value, _ := p.try()
+	size = p.bytes - size
 	baseline, _ := p.try()
 	if value == nil || baseline == nil {
 		return false
 	}
-	object, name := member[:len(member)-1].of(p.given).(map[string]any), member.name()
-	defer func(given any) { object[name] = given }(object[name])
+	set := func(member path, to any) { member[:len(member)-1].of(p.given).(map[string]any)[member.name()] = to }
+	given, keys, likes := make([]any, len(members)), map[string]bool{}, map[string]bool{}
+	for i, member := range members {
+		given[i], keys[member.key()], likes[member.like()] = member.of(p.given), true, true
+	}
+	defer func() {
+		for i, member := range members {
+			set(member, given[i])
+		}
+	}()
 	first, _ := p.marshal(value)
-	n := nudging{left: 2 * fewMembers}
-	return n.each(reflect.ValueOf(value).Elem(), reflect.ValueOf(baseline).Elem(), func() bool {
-		defer func() { _ = recover() }() // the marshaler objects, or no longer writes the member
-		data, err := p.marshal(value)
-		if err != nil {
-			return false
+	before := tree(first)
+	heeds := func(written any) bool {
+		for i, member := range members {
+			if set(member, given[i]); member.find(written) != nil {
+				set(member, member.find(written))
+			}
 		}
-		written := tree(data)
-		if showsOnlyIn(member, tree(first), written) {
-			return true
-		}
-		object[name] = member.of(written)
 		other, ok := p.try()
 		return ok && !identical(baseline, other)
+	}
+	n := nudging{left: 2 * fewMembers, together: together, spare: probeBytes / 16 / size}
+	return heeds(before) || n.each([]twins{{reflect.ValueOf(value).Elem(), reflect.ValueOf(baseline).Elem()}}, func() (heeded, elsewhere bool) {
+		defer func() { _ = recover() }() // the marshaler objects
+		data, err := p.marshal(value)
+		if err != nil || bytes.Equal(data, first) {
+			return false, false
+		}
+		written := tree(data)
+		shows, elsewhere := showsIn(keys, likes, len(members[0]), before, written)
+		if shows && !elsewhere {
+			return true, false
+		}
+		changed := slices.ContainsFunc(members, func(member path) bool { return !reflect.DeepEqual(member.find(before), member.find(written)) })
+		return changed && heeds(written), elsewhere
 	})
 }
 
-// showsOnlyIn reports whether a nudged text has come out in a member, and changed nothing else.
-func showsOnlyIn(member path, before, after any) (shows bool) {
+// showsIn reports whether a nudged text has come out in one of some members, and whether anything
+// has changed but those and their likes in other elements. The members lie at one depth.
+func showsIn(members, likes map[string]bool, depth int, before, after any) (shows, elsewhere bool) {
 	var found divergences
 	found.find(before, after, nil)
 	for _, d := range found {
-		if len(d.at) < len(member) || !slices.Equal(d.at[:len(member)], member) {
-			return false
+		if len(d.at) < depth || !likes[d.at[:depth].like()] {
+			return false, true
 		}
 		text, _ := d.written.(string)
-		shows = shows || strings.Contains(strings.ToLower(text), nudgedText)
+		shows = shows || strings.Contains(strings.ToLower(text), nudgedText) && members[d.at[:depth].key()]
 	}
-	return shows
+	return shows, false
 }
 
+// like is [path.key] without the indexes.
+func (p path) like() string { return slices.DeleteFunc(slices.Clone(p), isIndex).key() }
+
 // nudging changes the numbers, flags and texts of a value, one at a time.
-type nudging struct{ left int } // how many more parts it may visit
+type nudging struct {
+	left     int  // how many more parts it may visit
+	spare    int  // how many more times it may try [enumNumbers]
+	together bool // it changes a part in all the elements of a list or a map at once
+}
 
 const nudgedText = "nudged"
 
-// each reports whether try holds after any one change. The twin was read from
-// the same JSON, so whatever the two share is global, and is left alone.
-func (n *nudging) each(v, twin reflect.Value, try func() bool) bool {
-	if n.left--; n.left < 0 {
+// enumNumbers are those that an enum is likely to have, if they are not consecutive.
+var enumNumbers = []int64{2, 3, 4, 5, 8, 10, 16, 20, 30, 32, 40, 50, 64, 100, 128, 200, 256, 1000, -1, 'A', 'B', 'C'}
+
+// twins are a part of a value, and that of another which was read from the same
+// JSON. Whatever the two share is global, and is left alone.
+type twins struct{ v, twin reflect.Value }
+
+// trial reports whether a change was heeded, and whether it showed outside the members that are asked about.
+type trial func() (heeded, elsewhere bool)
+
+// each reports whether any one change is heeded. The parts are of one type, and are changed together.
+func (n *nudging) each(parts []twins, try trial) bool {
+	if n.left--; n.left < 0 || len(parts) == 0 {
 		return false
 	}
+	v := parts[0].v
 	kind := v.Kind()
-	if (kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map) && (v.IsNil() || twin.IsNil() || v.Pointer() == twin.Pointer()) {
-		return false
+	if kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map {
+		parts = slices.DeleteFunc(parts, func(p twins) bool { return p.v.IsNil() || p.twin.IsNil() || p.v.Pointer() == p.twin.Pointer() })
 	}
+	with := func(change func(reflect.Value)) (heeded, elsewhere bool) {
+		was := make([]reflect.Value, len(parts))
+		for i, p := range parts {
+			was[i] = reflect.New(v.Type()).Elem()
+			was[i].Set(p.v)
+		}
+		for _, p := range parts {
+			change(p.v)
+		}
+		heeded, elsewhere = try()
+		for i, p := range parts {
+			p.v.Set(was[i])
+		}
+		return heeded, elsewhere
+	}
+	var (
+		inner  []twins
+		heeded bool
+	)
 	switch {
 	case kind == reflect.Bool:
-		defer v.SetBool(v.Bool())
-		v.SetBool(!v.Bool())
-		return try()
-	case v.CanInt():
-		defer v.SetInt(v.Int())
-		v.SetInt(v.Int() ^ 1)
-		return try()
-	case v.CanUint():
-		defer v.SetUint(v.Uint())
-		v.SetUint(v.Uint() ^ 1)
-		return try()
+		heeded, _ = with(func(v reflect.Value) { v.SetBool(!v.Bool()) })
 	case kind == reflect.String:
-		defer v.SetString(v.String())
-		v.SetString(nudgedText)
-		return try()
+		heeded, _ = with(func(v reflect.Value) { v.SetString(nudgedText) })
+	case v.CanInt() || v.CanUint():
+		int64Type, elsewhere := reflect.TypeFor[int64](), false
+		heeded, elsewhere = with(func(v reflect.Value) { v.Set(reflect.ValueOf(v.Convert(int64Type).Int() ^ 1).Convert(v.Type())) })
+		for i := 0; i < len(enumNumbers) && !heeded && !elsewhere && n.spare > 0; i++ { // one that shows elsewhere is kept there
+			heeded, elsewhere = with(func(v reflect.Value) { v.Set(reflect.ValueOf(enumNumbers[i]).Convert(v.Type())) })
+			n.spare--
+		}
 	case kind == reflect.Pointer:
-		return n.each(v.Elem(), twin.Elem(), try)
+		for _, p := range parts {
+			inner = append(inner, twins{p.v.Elem(), p.twin.Elem()})
+		}
+		return n.each(inner, try)
 	case kind == reflect.Struct:
-		for i := range v.NumField() {
-			if f := v.Type().Field(i); mayHoldData(f) && n.each(exposed(v.Field(i)), exposed(twin.Field(i)), try) {
-				return true
+		for i := 0; i < v.NumField() && !heeded; i++ {
+			if inner = nil; mayHoldData(v.Type().Field(i)) {
+				for _, p := range parts {
+					inner = append(inner, twins{exposed(p.v.Field(i)), exposed(p.twin.Field(i))})
+				}
+				heeded = n.each(inner, try)
 			}
 		}
 	case kind == reflect.Slice || kind == reflect.Array:
-		for i := range min(v.Len(), twin.Len(), 2) {
-			if n.each(v.Index(i), twin.Index(i), try) {
-				return true
+		for _, p := range parts {
+			for i := 0; i < min(p.v.Len(), p.twin.Len()) && (i < 2 || n.together && v.Type().Elem().Kind() != reflect.Uint8); i++ {
+				inner = append(inner, twins{p.v.Index(i), p.twin.Index(i)})
 			}
 		}
+		return n.elements(inner, try)
 	case kind == reflect.Map:
-		for _, key := range v.MapKeys() {
-			was, other := v.MapIndex(key), twin.MapIndex(key)
-			if !other.IsValid() {
-				continue
-			}
-			element := withAddress(was)
-			found := n.each(element, withAddress(other), func() bool { v.SetMapIndex(key, element); return try() })
-			if v.SetMapIndex(key, was); found {
-				return true
+		var stores []func() // elements are changed in copies
+		for _, p := range parts {
+			for _, key := range p.v.MapKeys() {
+				if other := p.twin.MapIndex(key); other.IsValid() {
+					element := withAddress(p.v.MapIndex(key))
+					inner, stores = append(inner, twins{element, withAddress(other)}), append(stores, func() { p.v.SetMapIndex(key, element) })
+				}
 			}
 		}
+		store := func() {
+			for _, store := range stores {
+				store()
+			}
+		}
+		defer store()
+		return n.elements(inner, func() (bool, bool) { store(); return try() })
 	}
-	return false
+	return heeded
+}
+
+func (n *nudging) elements(all []twins, try trial) bool {
+	if n.together {
+		return n.each(all, try)
+	}
+	return slices.ContainsFunc(all, func(one twins) bool { return n.each([]twins{one}, try) })
 }
 
 // mayHoldData rules out the insides of locks and times, which other goroutines may use, and which must never be changed.
