@@ -194,9 +194,9 @@ func TestErasureIsFinishedAfterAPowerCutAtAnyStep(t *testing.T) {
 			config.Log = log
 			s, err := journal.Fence(t.Context(), config)
 			w.Must(err)
+			a, acknowledged := w.activate(s, box), make(chan bool, 1)
 			go s.Maintain()
-			acknowledged := make(chan bool, 1)
-			go func() { acknowledged <- w.activate(s, box).Erase(s.Context()) == nil }()
+			go func() { acknowledged <- a.Erase(s.Context()) == nil }()
 			select {
 			case <-log.blown:
 			case <-time.After(time.Second):

@@ -273,6 +273,9 @@ func (n *Node) stop() {
 	if n.Store != nil {
 		n.Store.Close()
 		n.transport.Close()
+		// A node waits for its hosts' goroutines before it closes the disk. Here they are the test's,
+		// and virtual time moves on only once they have seen that their sessions are over.
+		time.Sleep(time.Nanosecond)
 		_ = n.Disk.Close() // a test may have failed the disk on purpose
 		n.Store = nil
 	}
