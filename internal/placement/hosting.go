@@ -28,6 +28,10 @@ const (
 	setback       = 10 // good samples, that a bad one cancels
 	maxRelapses   = 3
 	relapseWithin = int(6 * time.Hour / SampleEvery)
+
+	// A node that has never relapsed has its shards back within two minutes of being well. The
+	// rates take half of rateSamples to show that it is, and the handover takes a moment too.
+	firstProbation = probation - rateSamples
 )
 
 // A Sample is what the nodes have reported of one period.
@@ -58,6 +62,13 @@ type HostBalancer struct {
 type record struct {
 	relapses   int
 	restoredAt int // zero if it has lost a shard since
+}
+
+func (r record) probation() int {
+	if r.relapses == 0 {
+		return firstProbation
+	}
+	return probation << (2 * r.relapses)
 }
 
 // StandIns are changes to [Shard.StandIn].
@@ -233,7 +244,7 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 			calm[s.ID] = served
 			continue
 		}
-		if r := b.records[s.Replicas[0]]; calm[s.ID] >= probation<<(2*r.relapses) {
+		if r := b.records[s.Replicas[0]]; calm[s.ID] >= r.probation() {
 			changes[s.ID] = 0
 			h.move(s, s.StandIn, s.Replicas[0])
 			b.records[s.Replicas[0]] = record{r.relapses, b.now}
