@@ -99,7 +99,7 @@ func TestACrowdedNodeHostsNothingUntilItIsWell(t *testing.T) {
 		}
 
 		s.crowded[0].Store(false)
-		time.Sleep(150 * time.Second)
+		time.Sleep(120 * time.Second)
 		if s.expect("once it is well", 4, 4, 4); !s.hostsAny(slow.Config.Name) {
 			s.t.Error("it runs no turns")
 		}
@@ -118,7 +118,7 @@ func TestHostOfABusyActorShedsShardsUntilItCools(t *testing.T) {
 		if now := s.pay("1"); now != host {
 			s.t.Errorf("the busy actor moved from %s to %s", host, now)
 		}
-		time.Sleep(150 * time.Second)
+		time.Sleep(120 * time.Second)
 		s.expect("afterwards", 4, 4, 4)
 	})
 }
