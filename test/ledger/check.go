@@ -21,6 +21,7 @@ type model struct {
 	entries map[string]int
 	timers  map[string]bool
 	turns   map[string]outcome // by id
+	sorted  []string           // room for post, since the simulator collects no garbage
 }
 
 type outcome struct {
@@ -146,7 +147,9 @@ func (m *model) post(p Post) *Seen {
 		m.timers[p.Key] = true
 	}
 	seen.Len = len(m.entries)
-	for _, key := range slices.Sorted(maps.Keys(m.entries)) {
+	m.sorted = slices.AppendSeq(m.sorted[:0], maps.Keys(m.entries))
+	slices.Sort(m.sorted)
+	for _, key := range m.sorted {
 		if key >= p.Key && len(seen.Near) < near {
 			seen.Near = append(seen.Near, key)
 		}

@@ -3,6 +3,7 @@ package memnet
 import (
 	"bytes"
 	"io"
+	"math/bits"
 	"net"
 	"net/netip"
 	"os"
@@ -95,7 +96,7 @@ func (c *conn) Write(b []byte) (written int, err error) {
 			c.changed.Wait()
 		default:
 			n := min(len(b)-written, window-c.unread)
-			c.send(segment{data: bytes.Clone(b[written : written+n])})
+			c.send(segment{data: keep(b[written : written+n])})
 			c.unread += n
 			written += n
 		}
@@ -192,8 +193,24 @@ func (c *conn) receive(s segment) {
 		c.send(segment{reset: true})
 	default:
 		c.arrived.Write(s.data)
+		if len(s.data) > 0 {
+			spares[power(len(s.data))].Put(new(s.data))
+		}
 	}
 	c.changed.Broadcast()
+}
+
+// spares holds the buffers of segments that have arrived, by size, since the simulator collects no garbage.
+var spares [bits.UintSize]sync.Pool
+
+func power(size int) int { return bits.Len(uint(size - 1)) }
+
+// keep copies b, which is not empty.
+func keep(b []byte) []byte {
+	if spare, ok := spares[power(len(b))].Get().(*[]byte); ok {
+		return append((*spare)[:0], b...)
+	}
+	return append(make([]byte, 0, 1<<power(len(b))), b...)
 }
 
 func (c *conn) opError(op string, err error) error {

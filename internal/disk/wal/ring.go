@@ -159,12 +159,17 @@ func (r *ring) prepare(number uint64, size int64) (*segment, error) {
 	return &segment{number, size, spare, file}, nil
 }
 
+var spareZeros = sync.Pool{New: func() any { return new([zerosPiece]byte) }}
+
 func (r *ring) createZeroed(path string, size int64) error {
 	file, err := r.FS.Create(path, files.Log)
 	if err != nil {
 		return err
 	}
-	zeros := make([]byte, min(size, zerosPiece))
+	piece := spareZeros.Get().(*[zerosPiece]byte)
+	defer spareZeros.Put(piece)
+	zeros := piece[:min(size, zerosPiece)]
+	clear(zeros) // a file may change what it is given to write
 	for written := int64(0); written < size && err == nil; {
 		_, err = file.Write(zeros)
 		if written += int64(len(zeros)); err == nil && (written%zerosSynced == 0 || written >= size) {
