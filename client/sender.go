@@ -23,6 +23,10 @@ const (
 	// It may be full of messages that hang, and one prompt answer then widens it.
 	reservedActors = 2
 
+	// roundWindows is how many windows it takes to give every waiting line a turn, if the
+	// lines are few enough. With one, a line would often be in two requests at once.
+	roundWindows = 4
+
 	// burst is how far sending may run ahead of an even pace. So a near host's is not paced at all.
 	burst = window.Target / 2
 
@@ -188,12 +192,15 @@ func (s *sender) takeRetries(b *batch, limit int) {
 	}
 }
 
+// takeInTurn gives each line an equal share of a round, and one message at least. If a line
+// went whole, the last in turn would wait for all the messages of all the others.
 func (s *sender) takeInTurn(b *batch, limit int) {
+	share := max(roundWindows*s.window.Size()/s.queued, 1)
 	b.calls = make([]*call, 0, min(s.queued, limit, batchSends))
 	for len(s.shards) > 0 && len(b.calls) < limit && !b.full() {
 		sh := pop(&s.shards)
 		l := pop(&sh.lines)
-		b.add(l, limit)
+		b.add(l, min(len(b.calls)+share, limit))
 		if l.queued = l.sendable() != nil; l.queued {
 			sh.lines = append(sh.lines, l)
 		} else {
