@@ -66,13 +66,16 @@ func (c *Client) dispatch() {
 	c.stirred = c.stirred[:0]
 }
 
-// start sends a batch by the node that suits its first message.
+// start sends a batch by the node that suits its first message, or of retries the one that has
+// failed most. There is always one that has failed only once, and it would lead all to the host again.
 func (c *Client) start(s *sender, b *batch) {
-	first, failures := b.calls[0].line, 0
-	if b.retry {
-		failures = first.failures
+	leader, failures := b.calls[0].line, 0
+	for _, k := range b.calls {
+		if b.retry && k.line.failures > failures {
+			leader, failures = k.line, k.line.failures
+		}
 	}
-	n := c.pick(c.routing.find(first.slice), failures)
+	n := c.pick(c.routing.find(leader.slice), failures)
 	c.workers.Go(func() { c.request(s, b, n) })
 }
 
@@ -98,6 +101,7 @@ func (c *Client) request(s *sender, b *batch, n *node) {
 		switch problem, _ := o.err.(*api.Error); {
 		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:
 			f.worked = true
+			c.noteDetour(sh, n, now)
 			c.succeeded(sh, now)
 		case problem != nil && problem.Code == api.CodeHandlerFailed:
 			// A majority has confirmed that. Behind a breaker, many slow failures would each be tried too seldom to be told.
@@ -108,6 +112,7 @@ func (c *Client) request(s *sender, b *batch, n *node) {
 			f.refused = true
 		case c.blame(n, o.err):
 			failed = append(failed, sh)
+			sh.hostFailed = sh.hostFailed || n == sh.host
 		}
 	}
 	for _, sh := range failed { // only now, as a success in the same batch speaks for the shard

@@ -39,12 +39,15 @@ func (c *Client) node(url string) *node {
 }
 
 // pick chooses where to send a shard's request, after so many failures in a row.
-// The host is best, and next the other replicas, of which one will replace it.
+// The host is best, unless there is a detour, and next the other replicas, of which one will replace it.
 // Failures go round all of these and one node more, in case it is only they that
 // cannot be asked. That is any node and not a seed, since all clients share those.
 func (c *Client) pick(sh *shard, failures int) *node {
 	var buffer [8]*node
 	candidates := buffer[:0]
+	if by := sh.detour.by; by != nil && failures <= 1 && c.usable(by) {
+		return by
+	}
 	for _, n := range sh.nodes {
 		if c.usable(n) {
 			if failures == 0 {

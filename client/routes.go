@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -119,9 +120,13 @@ func (c *Client) adopt(table api.Routes) {
 
 // place brings a shard up to date. What waits for it follows it to a new host.
 func (c *Client) place(sh *shard, route api.Route, named map[string]*node) {
-	to := c.routing.hostless
-	if sh.host, sh.nodes = named[route.Host], sh.nodes[:0]; sh.host != nil {
-		to, sh.nodes = sh.host.sender, append(sh.nodes, sh.host)
+	if host := named[route.Host]; host != sh.host {
+		sh.host, sh.hostFailed, sh.detour = host, false, detour{}
+	} else if time.Now().After(sh.detour.until) {
+		sh.detour = detour{}
+	}
+	if sh.nodes = sh.nodes[:0]; sh.host != nil {
+		sh.nodes = append(sh.nodes, sh.host)
 		if sh.stranded && !route.Stranded {
 			sh.host.nextProbe, sh.host.failures = time.Time{}, 0
 		}
@@ -131,12 +136,22 @@ func (c *Client) place(sh *shard, route api.Route, named map[string]*node) {
 			sh.nodes = append(sh.nodes, n)
 		}
 	}
+	sh.stranded = route.Stranded
+	c.assign(sh)
+}
+
+// assign gives a shard to the sender that it should have, with all that waits for it.
+func (c *Client) assign(sh *shard) {
+	to := c.routing.hostless
+	if n := cmp.Or(sh.detour.by, sh.host); n != nil {
+		to = n.sender
+	}
 	if to != sh.sender && !sh.breaker.open && len(sh.lines) > 0 {
 		sh.sender.suspend(sh)
 		to.resume(sh)
 		c.stir(to)
 	}
-	sh.sender, sh.stranded = to, route.Stranded
+	sh.sender = to
 }
 
 // dissolve hands what waits for a shard to those that have replaced it.

@@ -14,8 +14,10 @@ type shard struct {
 	host       *node   // nil if it has none
 	nodes      []*node // the host, and then the other replicas
 	stranded   bool    // the cluster expects it not to work
+	hostFailed bool    // a request by the host has, since one last worked
+	detour     detour
 
-	sender  *sender // its host's, which gives it turns while the breaker is closed
+	sender  *sender // its host's or its detour's, which gives it turns while the breaker is closed
 	breaker breaker
 	lines   []*line // that have something to send
 	actors  int     // lines with something in flight
@@ -45,7 +47,7 @@ func (sh *shard) resumeReads(n int, closed bool) {
 
 // succeeded tells a shard's breaker so.
 func (c *Client) succeeded(sh *shard, now time.Time) {
-	if sh.breaker.succeeded(now) {
+	if sh.hostFailed = false; sh.breaker.succeeded(now) {
 		c.resume(sh)
 	}
 }
@@ -56,6 +58,8 @@ func (c *Client) failed(sh *shard, left time.Time) {
 		return
 	}
 	sh.sender.suspend(sh)
+	sh.detour = detour{}
+	c.assign(sh)
 	for _, l := range sh.lines {
 		c.setStalled(l, true)
 	}
@@ -67,6 +71,7 @@ func (c *Client) resume(sh *shard) {
 	for _, l := range sh.lines {
 		l.failures = 0 // they were the shard's
 	}
+	sh.hostFailed = false
 	sh.resumeReads(len(sh.reads), true)
 	sh.sender.window.Restart(restartWindow)
 	sh.sender.resume(sh)
