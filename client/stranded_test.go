@@ -135,6 +135,7 @@ type slowNodes struct {
 	http.RoundTripper
 	perSend time.Duration
 	away    map[string]time.Duration // by IP: what the way there and back adds
+	idle    bool                     // it is the handler that is slow, so they report no queue
 
 	mu             sync.Mutex
 	busyUntil      time.Time
@@ -150,7 +151,7 @@ func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.mu.Lock()
 	wait := max(time.Until(s.busyUntil), 0) + time.Duration(bytes.Count(body, []byte(`"key"`)))*s.perSend
 	s.busyUntil, s.open, s.mostOpen = time.Now().Add(wait), s.open+1, max(s.mostOpen, s.open+1)
-	queued := wait
+	queued, idle := wait, s.idle
 	wait += s.away[r.URL.Hostname()]
 	s.mu.Unlock()
 	defer func() {
@@ -160,7 +161,7 @@ func (s *slowNodes) RoundTrip(r *http.Request) (*http.Response, error) {
 	}()
 	time.Sleep(wait)
 	resp, err := s.RoundTripper.RoundTrip(r)
-	if err == nil {
+	if err == nil && !idle {
 		resp.Header.Set(api.HeaderQueue, strconv.FormatInt(queued.Milliseconds(), 10))
 	}
 	return resp, err
@@ -230,8 +231,15 @@ func TestBacklogOfABusyActorKeepsItsPaceAndLetsOthersIn(t *testing.T) {
 
 // A second request could only wait at the host for the first.
 func TestBacklogOfOneActorGoesInOneGrowingBatchAtATime(t *testing.T) {
-	oneAtATime(t, 490, 100*time.Microsecond, 6) // too few for a full batch
-	oneAtATime(t, 3000, 2*time.Millisecond, 62) // too slow for one: 6 s of work, in batches of the window's 100 ms
+	oneAtATime(t, true, 490, 100*time.Microsecond, 6) // too few for a full batch
+	oneAtATime(t, true, 3000, 2*time.Millisecond, 15) // too slow for one
+}
+
+// Here the node says that the work waited for its processors. It refuses what has waited
+// for 500 ms, so the window keeps to 100.
+func TestBacklogOfOneActorOnABusyNodeGoesOneWindowAtATime(t *testing.T) {
+	oneAtATime(t, false, 490, 100*time.Microsecond, 6)
+	oneAtATime(t, false, 3000, 2*time.Millisecond, 62)
 }
 
 // The host idles for a round trip between those batches.
@@ -260,7 +268,7 @@ func TestBacklogOfOneActorKeepsItsHostBusy(t *testing.T) {
 	}
 }
 
-func oneAtATime(t *testing.T, messages int, perSend time.Duration, requests int) {
+func oneAtATime(t *testing.T, idle bool, messages int, perSend time.Duration, requests int) {
 	behindSlowNodes(t, func(w *world, slow *slowNodes) {
 		var seen tally
 		w.strand(&seen)
@@ -268,7 +276,7 @@ func oneAtATime(t *testing.T, messages int, perSend time.Duration, requests int)
 		time.Sleep(10 * time.Second)
 		seen.take()
 		slow.mu.Lock()
-		slow.perSend, slow.mostOpen = perSend, 0
+		slow.perSend, slow.idle, slow.mostOpen = perSend, idle, 0
 		slow.mu.Unlock()
 
 		w.Play(standin.Script{Request: seen.count})
