@@ -30,6 +30,9 @@ const (
 	// burst is how far sending may run ahead of an even pace. So a near host's is not paced at all.
 	burst = window.Target / 2
 
+	// slowTrips is how many round trips one actor's batch takes, at least, if the actor is slow.
+	slowTrips = 8
+
 	// eagerRequests start without any wait. Messages that arrive while so many are out form
 	// the next batch, so batches are of one when all is quiet, and grow with the load.
 	eagerRequests = 4
@@ -56,6 +59,7 @@ type sender struct {
 	shards  []*shard // those with lines to send, in turn
 	queued  int      // lines in those
 	retries []*line
+	slow    *line // which had the latest batch to itself, and took long over it; see [sender.done]
 
 	requests, retryRequests int          // in flight
 	connecting              atomic.Int32 // of those, the ones without a connection yet
@@ -70,6 +74,7 @@ type batch struct {
 	calls    []*call
 	bytes    int
 	retry    bool
+	only     *line // if all the calls are of one
 	left     time.Time
 	inFlight int // in the window, with these
 }
@@ -79,6 +84,11 @@ func (b *batch) full() bool { return len(b.calls) >= batchSends || b.bytes >= ba
 // add launches a line's calls until the batch has so many.
 func (b *batch) add(l *line, limit int) {
 	for k := l.sendable(); k != nil && len(b.calls) < limit && !b.full(); k = l.sendable() {
+		if len(b.calls) == 0 {
+			b.only = l
+		} else if b.only != l {
+			b.only = nil
+		}
 		l.launch(k)
 		b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
 	}
@@ -200,8 +210,11 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 	for len(s.shards) > 0 && len(b.calls) < limit && !b.full() {
 		sh := pop(&s.shards)
 		l := pop(&sh.lines)
-		b.add(l, min(len(b.calls)+share, limit))
-		if l.queued = l.sendable() != nil; l.queued {
+		held := l == s.slow && l.inFlight > 0 // the answer queues it again
+		if !held {
+			b.add(l, min(len(b.calls)+share, limit))
+		}
+		if l.queued = !held && l.sendable() != nil; l.queued {
 			sh.lines = append(sh.lines, l)
 		} else {
 			s.queued--
@@ -231,14 +244,22 @@ type feedback struct {
 }
 
 // done ends a batch.
+//
+// If one actor's batch takes far longer than a round trip, the time went on its turns, and
+// is no distance to pace by. Its next goes when none is out: a second could only wait at the host.
 func (s *sender) done(b *batch, f feedback, now time.Time) {
 	if b.retry {
 		s.retryRequests--
 	} else {
 		s.requests--
 	}
-	if f.worked {
-		s.noteTrip(max(now.Sub(b.left)-f.waited, 1), now)
+	s.slow = nil
+	switch trip := max(now.Sub(b.left)-f.waited, 1); {
+	case !f.worked:
+	case b.only != nil && len(b.calls) >= leastBatch && s.trip > 0 && trip > max(burst, slowTrips*s.trip):
+		s.slow = b.only
+	default:
+		s.noteTrip(trip, now)
 	}
 	if f.refused {
 		f.waited = max(f.waited, 2*window.Target)
