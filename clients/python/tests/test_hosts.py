@@ -146,6 +146,32 @@ class HostsTest(unittest.TestCase):
             seed.table = table(other.url, seed.url)
             until(lambda: (low.read().state, high.read().state) == (other.url, seed.url))
 
+    def test_a_retry_does_not_wait_behind_all_first_attempts(self) -> None:
+        node, others, fail = self.node(), 100, threading.Event()
+        node.results["x"], result = [problem(503, "unavailable")], node.result
+
+        def slow_to_fail(id: str) -> dict[str, Any]:
+            fail.wait()
+            return result(id)
+
+        def arrived() -> int:
+            return sum(ids.count("held") for ids, _ in node.requests)
+
+        client = keelhaul.Client(node.url, timeout=120, attempt_timeout=60)
+        with mock.patch.object(node, "result", slow_to_fail), ThreadPoolExecutor(1 + others) as pool:
+            try:
+                retried = pool.submit(client.actor("t", "x").send, "m", id="x")
+                until(lambda: node.requests)
+                for key in range(others):
+                    pool.submit(client.actor("t", str(key)).send, "m", id="held")
+                until(lambda: arrived() > 32)  # so the window is full
+                fail.set()
+                retried.result()
+                self.assertLess(arrived(), others)
+            finally:
+                fail.set()
+                node.gate.set()
+
     def test_no_call_goes_to_another_cluster(self) -> None:
         seed, stranger = self.node(), self.node()
         seed.table, stranger.cluster = table(stranger.url), "theirs"

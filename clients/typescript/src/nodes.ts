@@ -44,8 +44,9 @@ export class Nodes {
   document<T>(request: ActorRequest, { deadline, signal }: Limit): Promise<T> {
     let cutOffs = 0;
     let silence = false;
+    let attempts = 0;
     return this.#persist(request, { deadline, signal }, async (host, choose, retry) => {
-      const underWay = await host.window.enter(deadline, signal);
+      const underWay = await host.window.enter(deadline, attempts++, signal);
       if (underWay === undefined) {
         throw new Unavailable("the time ran out behind other requests, as the cluster is busy");
       }

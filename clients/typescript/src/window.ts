@@ -8,21 +8,29 @@ const targetMs = 100;
 const first = 32;
 const least = 4;
 const stuckAfterMs = 2 * targetMs;
+const earlyRetries = 2; // of each call, which go ahead of those that wait
 const longestTimerMs = 2 ** 31 - 1;
 
-/** Lets requests go in the order in which they came. */
+/**
+ * Lets requests go in the order in which they came, but for a call's first retries.
+ *
+ * Those try other nodes. If the host's own address fails every request, they would otherwise wait for all
+ * first attempts to fail, a window at a time. Later ones do wait, or stuck actors would keep the window full.
+ */
 export class Window {
   #size = first;
   #underWay = 0;
+  readonly #early = new Set<(underWay: number) => void>();
   readonly #waiting = new Set<(underWay: number) => void>();
   #stuck?: ReturnType<typeof setTimeout>;
 
   /** Waits for room, and returns how many are then under way, or nothing at the deadline or the signal. */
-  enter(deadline: number, signal?: AbortSignal): Promise<number | undefined> {
+  enter(deadline: number, failures: number, signal?: AbortSignal): Promise<number | undefined> {
     if (this.#underWay < this.#size) return Promise.resolve(++this.#underWay); // so none waits
+    const queue = failures > 0 && failures <= earlyRetries ? this.#early : this.#waiting;
     return new Promise((resolve) => {
       const end = (underWay?: number) => {
-        this.#waiting.delete(end);
+        queue.delete(end);
         clearTimeout(timer);
         signal?.removeEventListener("abort", giveUp);
         resolve(underWay);
@@ -31,8 +39,8 @@ export class Window {
       const left = deadline - performance.now();
       const timer = left < longestTimerMs ? setTimeout(giveUp, left) : undefined;
       signal?.addEventListener("abort", giveUp);
-      this.#waiting.add(end);
-      if (this.#waiting.size === 1) this.#admit(0);
+      queue.add(end);
+      if (this.#early.size + this.#waiting.size === 1) this.#admit(0);
     });
   }
 
@@ -55,11 +63,13 @@ export class Window {
    * goes, and its answer, if prompt, widens the window.
    */
   #admit(room: number): void {
-    for (const go of this.#waiting) {
-      if (room-- <= 0) break;
-      go(++this.#underWay);
+    for (const queue of [this.#early, this.#waiting]) {
+      for (const go of queue) {
+        if (room-- <= 0) break;
+        go(++this.#underWay);
+      }
     }
     clearTimeout(this.#stuck);
-    if (this.#waiting.size > 0) this.#stuck = setTimeout(() => this.#admit(1), stuckAfterMs);
+    if (this.#early.size + this.#waiting.size > 0) this.#stuck = setTimeout(() => this.#admit(1), stuckAfterMs);
   }
 }

@@ -86,6 +86,22 @@ test("calls find the host, and follow it", async () => {
   await until(async () => (await readsAt(low, "https://other")) && readsAt(high, "https://seed"));
 });
 
+test("a retry does not wait behind all first attempts", async () => {
+  const cluster = new Cluster();
+  cluster.results = { x: [problem(503, "unavailable")] };
+  const retried = cluster.send("x")[0];
+  let open!: () => void;
+  await until(async () => cluster.requests.length > 0);
+  cluster.gate = new Promise((resolve) => (open = resolve));
+  const others = Array.from({ length: 100 }, (_, key) => cluster.client.actor("t", `${key}`).send("m", {}, { id: "o" }));
+  const arrived = (id: string) => cluster.requests.map(({ ids }) => ids).join("").split(id).length - 1;
+  await until(async () => arrived("x") === 2);
+  const ahead = arrived("o");
+  open();
+  await Promise.all([retried, ...others]);
+  assert.ok(ahead < others.length, `it went after ${ahead}`);
+});
+
 test("no call goes to another cluster, and nothing away from HTTPS", async () => {
   const cluster = new Cluster();
   cluster.hosts = ["https://stranger", "http://plain"];

@@ -33,7 +33,7 @@ class _Call:
     def __init__(self, routes: Routes, request: Request) -> None:
         self._routes, self._slice = routes, request.slice
         self.tried: set[Node] = set()
-        self.cut_offs = 0
+        self.failures, self.cut_offs = 0, 0
         self.silence = False  # is all that the last attempt got
         self.retry = request.uncertain  # an earlier call may have left it in doubt
 
@@ -60,7 +60,7 @@ class Nodes:
         def attempt(call: _Call) -> Any:
             host = call.host()
             waited: float | None = None
-            under_way = host.window.enter(deadline)
+            under_way = host.window.enter(deadline, call.failures)
             if under_way is None:
                 raise Unavailable("the time ran out behind other requests, as the cluster is busy")
             upload = (len(request.entry) << min(call.cut_offs, MAX_CUT_OFFS)) / UPLOAD_SPEED
@@ -121,7 +121,7 @@ class Nodes:
             if not isinstance(failure, Problem) or failure.code == "minority":
                 self._routes.lost(call.node)
             call.tried.add(call.node)
-            call.retry = True
+            call.retry, call.failures = True, call.failures + 1
             least = max(asked, longest / 2)
             # Callers that were refused together must not return together.
             pause = random.uniform(least, 2 * least)

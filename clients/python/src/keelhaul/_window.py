@@ -11,10 +11,15 @@ from collections import deque
 TARGET = 0.1  # seconds in a node's queue: it is then never idle, and far from refusing
 FIRST, LEAST = 32, 4  # requests
 STUCK_AFTER = 2 * TARGET  # seconds without an answer, after which one more may go
+EARLY_RETRIES = 2  # of each call, which go ahead of those that wait
 
 
 class Window:
-    """Lets requests go in the order in which they came."""
+    """Lets requests go in the order in which they came, but for a call's first retries.
+
+    Those try other nodes. If the host's own address fails every request, they would otherwise wait for all
+    first attempts to fail, a window at a time. Later ones do wait, or stuck actors would keep the window full.
+    """
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
@@ -22,7 +27,7 @@ class Window:
         self._waiting: deque[threading.Condition] = deque()
         self._moved = 0.0  # when a request last began or ended
 
-    def enter(self, deadline: float) -> int | None:
+    def enter(self, deadline: float, failures: int) -> int | None:
         """Wait for room, and return how many are then under way, or None at the deadline.
 
         The window may be full of requests that hang. So if nothing moves one more goes, and its
@@ -32,7 +37,10 @@ class Window:
             if not self._waiting and self._under_way < self._size:
                 return self._admit()
             turn = threading.Condition(self._lock)
-            self._waiting.append(turn)
+            if 0 < failures <= EARLY_RETRIES:
+                self._waiting.appendleft(turn)
+            else:
+                self._waiting.append(turn)
             try:
                 while True:
                     now, wake = time.monotonic(), deadline
