@@ -32,7 +32,7 @@ retries now go ahead of those. Each actor has only one message in the window, so
 `TestBugGoClientWaitsBehindBadLinks` checks the waits, each actor's turns, and that the detour ends. The longest wait was 29.1 s, and is 4.5 s.
 Python and TypeScript each test that "a retry does not wait behind all first attempts", and fail without the change. They were not run under real bad links.
 
-The first case held when run again, on a busy machine. The longest that an actor took none of the client's messages was 8.6 s, where it had been 27.0 s.
+The first case held both times that it was run again, on a busy machine. The longest that an actor took none of the client's messages was 8.6 and 9.0 s, where it had been 27.0 s.
 
 ## Cost
 
