@@ -12,7 +12,11 @@ import (
 
 // inLull runs a test on a quiet shard, whose nodes' beats are out of step.
 func inLull(t *testing.T, test func(t *testing.T, w *world, lead *replication.Lead)) {
-	config := rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.CheckEvery, c.TrialEvery = time.Hour, time.Hour }}
+	inTunedLull(t, func(c *replication.Config) { c.CheckEvery = time.Hour }, test)
+}
+
+func inTunedLull(t *testing.T, tune func(*replication.Config), test func(t *testing.T, w *world, lead *replication.Lead)) {
+	config := rig.Config{Nodes: 3, Replicas: 3, Tune: tune}
 	inWorld(t, config, func(t *testing.T, w *world) {
 		for _, n := range w.Nodes {
 			n.Crash()
@@ -28,7 +32,8 @@ func inLull(t *testing.T, test func(t *testing.T, w *world, lead *replication.Le
 // The follower's beats are 130 ms after the leader's. A link that is slow by fits
 // brings the heartbeats now before them, and now after.
 func TestFollowerInALullAnswersAtEachOfItsOwnBeats(t *testing.T) {
-	inLull(t, func(t *testing.T, w *world, lead *replication.Lead) {
+	onlyBeats := func(c *replication.Config) { c.CheckEvery, c.TrialEvery = time.Hour, time.Hour }
+	inTunedLull(t, onlyBeats, func(t *testing.T, w *world, lead *replication.Lead) {
 		const step, beat = 10 * time.Millisecond, 500 * time.Millisecond
 		leader, follower := w.Nodes[0], w.Nodes[1]
 		writes := func() float64 {
