@@ -24,7 +24,15 @@ func (p pausing) Fit() bool {
 
 // A leader runs for 30 ms between pauses. It says that it is starved, and each pause is shorter
 // than its followers then bear. But it is longer than its callers do, so they must elect another.
-func TestBugHostThatKeepsPausing(t *testing.T) {
+func TestBugHostThatKeepsPausing(t *testing.T) { hostKeepsPausing(t, 0, 12*time.Second) }
+
+// The followers begin to count at different times, so the first to give up is refused.
+func TestHostThatKeepsPausingIsReplacedThoughOneFollowerNoticesLate(t *testing.T) {
+	hostKeepsPausing(t, 2, 15*time.Second)
+}
+
+// hostKeepsPausing hides that many of the first pauses from one follower.
+func hostKeepsPausing(t *testing.T, hidden int, within time.Duration) {
 	for _, pause := range []time.Duration{1300 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {
 			var until atomic.Int64
@@ -51,10 +59,11 @@ func TestBugHostThatKeepsPausing(t *testing.T) {
 					}
 				}
 
-				// The followers begin to count at different times, so the first to give up is refused.
-				spared.Store(uint64(w.Nodes[2].ID))
-				time.AfterFunc(2*pause, func() { spared.Store(0) })
-				stutter(15 * time.Second)
+				if hidden > 0 {
+					spared.Store(uint64(w.Nodes[2].ID))
+					time.AfterFunc(time.Duration(hidden)*pause, func() { spared.Store(0) })
+				}
+				stutter(within)
 				heir := w.Nodes[1].Lead(rig.Shard)
 				if heir == nil {
 					heir = w.Nodes[2].Lead(rig.Shard)
