@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/audit/forgery"
@@ -95,7 +96,7 @@ func (s *stage) sendExtremes() {
 // own structure, until its files have been reused. No restart may then condemn a disk.
 func hostileBytes(s *stage) {
 	frames, names := forgedFrames()
-	keyed := ofType("shipment", names[:8]...)
+	keyed := ofType("shipment", names...)
 	s.found()
 	s.track(slices.Concat(crates, keyed)...)
 	s.startShipments()
@@ -112,10 +113,11 @@ func hostileBytes(s *stage) {
 	s.loop(1, 0.5, func() {
 		var messages []message
 		round := s.serials.Add(1)
-		for _, name := range names {
-			messages = append(messages, message{actor: pick(keyed), name: "carrier_event", id: fmt.Sprint(name, round), body: `{"code":"x"}`})
+		for i, name := range names {
+			id := fmt.Sprint(strings.Map(printable, name), round)
+			messages = append(messages, message{actor: keyed[i], name: "carrier_event", id: id, body: `{"code":"x"}`})
 		}
-		s.batch(s.anyNode(), messages, 3000) // since a header cannot hold such an id
+		s.batch(s.anyNode(), messages, 3000)
 	})
 	for _, name := range []string{"term-all", "term", "kill-all", "term-all"} {
 		sleep(10)
@@ -125,6 +127,14 @@ func hostileBytes(s *stage) {
 		}
 	}
 	s.finish()
+}
+
+// printable replaces what an id cannot hold. The keys have the forgeries whole.
+func printable(r rune) rune {
+	if r <= ' ' || r == 0x7f {
+		return '_'
+	}
+	return r
 }
 
 // forgedFrames makes a frame for each of the first segments of the log, and names, for ids and keys, that hold frames too.
