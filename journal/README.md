@@ -186,6 +186,7 @@ One entry for each bug that the review after `4401034` found, or that was found 
 The [known issues](../README.md#known-issues) say which are open.
 
 - [151](151-what-the-fixes-cost.md) What the fixes cost, taken together.
+- [153](153-changed-fault-tests-checked.md) The changed fault tests, checked by a reader who wrote none of them.
 - [154](154-loosened-tests.md) What became of the tests that had been loosened.
 
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.

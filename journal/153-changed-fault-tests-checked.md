@@ -1,0 +1,75 @@
+# The changed fault tests, checked
+
+A reader who wrote none of them read every commit after `4401034` that begins "Change a fault test", and asked two things: was the old test wrong, and is the new one as strict?
+A verdict is from reading the change unless it says that something was run. Commits are named by their subjects, shortened.
+
+No check of an answer was found weakened without cause. **One plan of the audit had stopped attacking, and failed.** No bug in the system came to light.
+
+## Looser, and restored
+
+| Change | What was lost | Now |
+| --- | --- | --- |
+| forge frames of the log that nodes have | The reason is right. But the audit's `hostile-bytes` sends the forgeries as ids, which may no longer hold control characters. All 17,271 such sends got 400, so no forged id or key was written, and the plan failed. | Every name is a key, where eight were, and ids hold what they can. Run with seed 1, it holds. |
+| count a lull's packets with the trials of peers put off | One test needs that. Four others share its rig, and lost the trials too. | They have them again, and passed 20 times. |
+| Go on counting a leader's pauses (not marked as a change) | `TestBugHostThatKeepsPausing` got a harder fault, but 15 s for 12, and the plain story went. | Both stories are run, each with its own limit. They passed 20 times. |
+
+## A wait that a fix made necessary
+
+Each old test wanted a node to go on, on evidence that an old copy of its disk would also have. So each was wrong.
+
+| Change | Verdict |
+| --- | --- |
+| a replica that reboots waits for the other two | As strict. It checks that the node waits and names the absent one, and then all that it did. |
+| a planned reboot with one node down waits for that node | As strict. Four tests went with the designated peer that they tested. The simulator excuses the round as an outage, and so allows 15 s from the absent node's return. |
+| disks that all went back wait for an operator | Stricter. |
+| a node that moves while another is down waits | As strict: the wait is required at each move. Run. |
+| the simulator's operator vouches | Vouches only for a kept disk that names a lost one. But the whole time from the heal to the vouching is excused, so only the round's 45 s bound how late a node may say that it needs an operator. |
+| the recorder vouches for rebooted nodes | As strict. It asks each node once, just after the heal, so one that says it late gets no help. The 15 s begin after the vouching. |
+
+## The old test was wrong, and the new one is as strict
+
+| Change | Verdict |
+| --- | --- |
+| cut no power inside a link, in any rig | The hang was the memory file system's. No state of a disk is lost by it. |
+| count the flushes of every life | The same cuts. Flushes that a start makes no longer count, which is stricter. |
+| a skip whose host dies before it answers may be told 404 | The documented answer. The excuse is narrow, and has six cases of its own. A paused host counts as dead. |
+| the loss of a machine with half of the nodes must be survived | Stricter. It is an expected failure again. |
+| do not demand that half of the nodes call themselves a majority | The demand was against promise 5. `TestBugHalfCommits` makes the opposite one. Run. |
+| fill the lobbies again | The upper bound is exact, as before. Up to five strangers may now have been closed early, which harms nobody. Run. |
+| the delayed copy's requests carry no attempt number | Same faults and checks. `client/bars_test.go` has the case with the number. |
+| do not count the test's own wiretap | Same crowd and limit. Run: 3.8 MiB of 8. |
+| the disk that a plan cannot use | The same demands. The old one required a loss of turns. |
+| waits for rows earn a call only so much time | It adds a bound. The call of 25,000 trips is in the test that it names. |
+| one actor's backlog has 15 requests again | Stricter: an old limit is back. Run. |
+| a store without its manifest | The lone marker has `TestLossOfTheEmptyMarkersCostsNothing`. |
+| a second restore must say that it restored nothing | Stricter. |
+| end some simulated runs with disks that lose their last writes; give those rounds seeds of their own | Additions. Older seeds mean what they did. |
+| forge no more frames than fit | 100 for 500, but more bytes, and one would do to deceive. |
+| salvage must keep the turns that only a damaged replica has | Stricter. |
+| damage the log as a crash leaves it | Records have no zeros, so only padding and unused space are sampled. With every seventh byte flipped it passes too (one run, 30 s). |
+| find the log's bytes wherever its segments end | The same demands. |
+| the hostile load expects 400 for an id that no header can carry | Keys and timers' names still take the forgeries. |
+| the retention audit asks that every id is kept | Stricter. The audit no longer sees an id expire, which `docs/audit.md` says. |
+| the edges relied on unknown fields; the rename test sends each message a body that fits it; send only fields that the messages have | The same loads and answers. |
+| forged gossip carries the current label; make a new client after a restore; the TypeScript stand-in's position; the rolling upgrade's version | They follow a format or a name. |
+
+## A transcript that records a cost
+
+"The sender's transcripts follow the sharing of a round" is still compared exactly, and near clients do as well or better. Distant ones start more slowly.
+At 200 ms the first line's goodput is 25%, where it was 32%. At 800 ms the seven lines average 39%, where they were 43%, with 2,847 refusals for 3,348.
+
+## Changes that were not marked
+
+We scanned the other commits for lines removed from tests. No seed of a fault test changed, and no limit or timing but the one above.
+
+- In `make sabotage`, one row has another seed of the simulator, one is no longer tried there, and several name another test. We did not run them.
+- `TestLargeValuesAreNotTooManyToProbe` has 2,000 and 100 elements, where it had 10,000. It injects no fault. The old values still pass (one run), and are slow.
+  The same commit dropped the case of a text that a marshaler shows and does not keep.
+- The contract's test no longer sends a body of 100 levels. The hostile load and `edges.py` do.
+- The recorder allows a 425 while the message *behind* a redelivered one is missing, and in the same commit begins to check that order.
+- Thirteen scripts that showed open bugs on real processes went when those were fixed. Each has a Go test in its place, which mostly checks the cause and not the script's own measure.
+
+## The lease's tie-break
+
+It is gone from the code, the documents and the sabotage rows. Two halves both refuse: `TestBugHalfCommits` passes, and `TestBugOneMachineStopsCluster` fails with the words that `open.txt` expects.
+The README still said that any one of three machines can be lost, and now gives the condition.
