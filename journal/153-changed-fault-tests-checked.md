@@ -31,6 +31,7 @@ Each old test wanted a node to go on, on evidence that an old copy of its disk w
 | Change | Verdict |
 | --- | --- |
 | cut no power inside a link, in any rig | The hang was the memory file system's. No state of a disk is lost by it. |
+| the rig closes a disk only after the test's goroutines have left it | Checked by a second reader. A node does wait for `Maintain` before it closes its disk, so the panic was the rig's. The same steps are cut, with the same checks. A node's surviving disk is copied before the wait, but nodes that are crashed in a loop now go 1 ns apart, so the later ones first finish what takes no time. The erasure test passed 20 times. |
 | count the flushes of every life | The same cuts. Flushes that a start makes no longer count, which is stricter. |
 | a skip whose host dies before it answers may be told 404 | The documented answer. The excuse is narrow, and has six cases of its own. A paused host counts as dead. |
 | the loss of a machine with half of the nodes must be survived | Stricter. It is an expected failure again. |

@@ -211,6 +211,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
+- [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) A derived field stops its actor if the form is encrypted, or holds that field too.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
@@ -233,7 +234,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`id_forgotten_after_retention`](bug-id-forgotten-after-retention.md) A redelivery after seven days was applied again.
 - [`kill_after_move_ends_shard`](bug-kill-after-move-ends-shard.md) A power cut just after a move left a shard without a leader for good.
 - [`kill_parks_large_handler`](bug-kill-parks-large-handler.md) Two kills ended a sound handler that needs 160 MiB.
+- [`killed_sandbox_is_proof`](bug-killed-sandbox-is-proof.md) A kill of a sandbox counted as proof against the code in it.
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
+- [`kills_fail_a_sound_call`](bug-kills-fail-a-sound-call.md) Kills of sandboxes, or a restart after old crashes, fail a sound call.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
 - [`large_packets_stall_shard`](bug-large-packets-stall-shard.md) A leader whose large packets were lost stopped its shard.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
@@ -314,6 +317,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`silence_passes_for_a_narrow_link`](bug-silence-passes-for-a-narrow-link.md) After a long silence, a large message waited long past the heal.
 - [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
+- [`slow_answer_hides_clock_error`](bug-slow-answer-hides-clock-error.md) A slow answer hides a clock that is ahead, and timers fire early.
 - [`slow_bodies_keep_out_batches`](bug-slow-bodies-keep-out-batches.md) One token's slow bodies kept out other tokens' large batches.
 - [`slow_failure_is_never_told`](bug-slow-failure-is-never-told.md) A handler that failed slowly hung its sender.
 - [`slow_links_stop_shards`](bug-slow-links-stop-shards.md) On a slow network no failover ended.

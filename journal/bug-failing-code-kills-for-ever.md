@@ -12,3 +12,5 @@ The node then died together with its sandbox, before it could take that crash as
 **Tests.** `TestBugFailingCodeKillsForEver`, and `TestABystanderOfTwoCrashesReturnsToTheNode`. On the real nodes 58 messages now cost two deaths (one run).
 
 **Cost.** Sound code that works only in a node, and was busy at two such crashes, fails for that long: 10 s at first, and longer while the culprit goes on crashing a sandbox that they share, or the node.
+
+**Attacked.** Its row in `make sabotage` was run, and its test catches it. The cost comes back [at each restart](bug-kills-fail-a-sound-call.md), however old the two crashes are.

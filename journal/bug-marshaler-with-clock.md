@@ -22,3 +22,6 @@ member, while it differs. A text that the unmarshaler works out from the clock, 
 **Attacked again.** A lenient enum still passed for derived in three ways: if its numbers were not consecutive, if it came late in a list that the type will not have cut down, and if it
 followed an element of a kind that does derive that member. Now likely numbers are tried too, and each part is also nudged in all the elements at once (`TestLenientEnumIsSeenWhereverItIs`).
 That costs one more encode of the whole value for each field, and sometimes a decode, while a derived member differs in several elements. [Unusual numbers](bug-lenient-enum-passes-for-derived.md) still pass.
+
+**Attacked with ordinary types.** Lists and maps of up to 300 lines, each with empty members left out and a number, a flag and a text from the clock, are read as they were stored (`TestDerivedMembersInEveryElementStopNoActor`).
+A derived member with `omitempty` [still stops its actor](bug-derived-field-in-form-stops-actor.md) on a day when it is left out.

@@ -20,3 +20,7 @@ To change a field between a struct and a pointer to it now needs a `Migrate`.
 **What is left.** A form whose very bytes differ each time, as when it is encrypted or compresses a map, cannot show that a field has no part in it. There the turn still fails with a clear error, and the field needs the tag `json:"-"`.
 
 **Rejected.** Excusing an outer field for one derived part, which would let two swapped numbers beside it through.
+
+**Attacked.** An independent reviewer found two faults in how a field is changed, and both are fixed. An array was never changed, so a derived one stopped its actor (`TestDerivedArrayStopsNoActor`).
+A float of -0.5 was changed to itself, so a stored one that was misread as that passed for derived (`TestNoStoredFloatPassesForDerived`).
+Encrypted forms, and those that hold the derived field too, are [an open bug](bug-derived-field-in-form-stops-actor.md). By reading, so is a derived interface that has become nil, and a form that both ranges over a map and has grown.

@@ -23,4 +23,6 @@ Some mail that is new now waits for an operator. One who retries a repeat by mis
 told only how many they were. So if `x, y` became `y, z` and only `y` had come, it passed as new. The shape now has their bodies at every depth (`TestBugRecoveryRepeatsMailOfASibling`).
 The cost is that more new mail waits for an operator, when a recovery falls between sibling turns that each send one actor several messages of one name.
 
+**Attacked again.** Six sets of bodies, below up to three generations of siblings, all have shapes of their own, and their order does not count (`TestShapeTellsBodiesAtEveryDepth`). No fault was found.
+
 **What is left.** These rows expire with the history, [as the others do](bug-recovery-repeats-mail.md), and for the same reason. A turn that is taken again later than that can still give two calls one key, as `TestBugRecoveryRepeatsUntracedMail` shows.

@@ -28,4 +28,4 @@ field, which is absent from older histories.
 **Not built.** A child for each piece of code would blame exactly, but two kills would then start dozens of processes on a node.
 
 **Attacked.** Code that also fails [got past rules 1 and 2](bug-failing-code-kills-for-ever.md) by rule 3, which is fixed. By reading: a child ignores the signals that stop a node.
-But SIGKILL of the child alone counts as its crash, so code that was alone in it stays in the sandbox for an hour, where its failures are final.
+SIGKILL of the child alone [counted as proof](bug-killed-sandbox-is-proof.md), which is fixed.

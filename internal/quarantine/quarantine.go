@@ -301,9 +301,10 @@ func (q *Quarantine) blamesSandbox(id callID, failure *sandbox.Failure) bool {
 }
 
 // sandboxCrashed keeps the code that was in a crashed sandbox from returning to the node,
-// whether or not any one call can be shown to crash. If it was alone there, that is proof.
-func (q *Quarantine) sandboxCrashed(ran []sandbox.Code) {
-	if len(ran) == 1 {
+// whether or not any one call can be shown to crash. If it was alone there, that is proof,
+// unless the sandbox was killed, which anyone may have done.
+func (q *Quarantine) sandboxCrashed(ran []sandbox.Code, end *sandbox.Failure) {
+	if len(ran) == 1 && !end.Killed {
 		q.crashComplaint.Do(func() {
 			q.env.Log.Error("a sandbox has crashed, and its code stays out of the node", "code", ran[0].String())
 		})

@@ -134,6 +134,8 @@ type Failure struct {
 	Stack string
 	// Starved says that it overran in a sandbox, and spent most of its time waiting for rows.
 	Starved bool
+	// Killed says that its process ended by SIGKILL, which may have come from outside.
+	Killed bool
 }
 
 // Kind tells the failures that the runtime treats differently.

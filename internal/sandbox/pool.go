@@ -31,8 +31,8 @@ const (
 // that a call has left behind. Those are told to Crashed, like any other.
 type Pool struct {
 	// Crashed, if it is set before the first call, is told whenever the shared child has
-	// ended by itself, with all the code that it ran.
-	Crashed func([]Code)
+	// ended by itself, with all the code that it ran, and how it ended.
+	Crashed func([]Code, *Failure)
 
 	launch    Launch
 	repeating chan struct{}
@@ -136,7 +136,7 @@ func (p *Pool) watch(s *sharedChild) {
 	killed, ran := s.killed, slices.Collect(maps.Keys(s.ran))
 	p.mu.Unlock()
 	if !killed && p.Crashed != nil && closed(s.ready) && p.checkSound() == nil {
-		p.Crashed(ran)
+		p.Crashed(ran, s.exit)
 	}
 }
 

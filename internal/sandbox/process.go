@@ -124,6 +124,7 @@ func Crash(status, printed string) *Failure {
 			break
 		}
 	}
+	f.Killed = status == "signal: killed"
 	f.Stack = limits.Cut(status+"\n"+printed, limits.Crash)
 	return f
 }

@@ -418,7 +418,11 @@ func disturb(v reflect.Value, depth int) bool {
 	case v.CanUint():
 		v.SetUint(^v.Uint())
 	case v.CanFloat():
-		v.SetFloat(-v.Float() - 1)
+		if was := v.Float(); was == -0.5 || math.IsNaN(was) { // which the other way would leave as they are
+			v.SetFloat(1)
+		} else {
+			v.SetFloat(-was - 1)
+		}
 	case kind == reflect.Bool:
 		v.SetBool(!v.Bool())
 	case kind == reflect.String:
@@ -428,6 +432,12 @@ func disturb(v reflect.Value, depth int) bool {
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			if mayHoldData(v.Type().Field(i)) && !disturb(exposed(v.Field(i)), depth-1) {
+				return false
+			}
+		}
+	case kind == reflect.Array:
+		for i := range v.Len() {
+			if !disturb(v.Index(i), depth-1) {
 				return false
 			}
 		}

@@ -1,0 +1,107 @@
+package schema
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"testing"
+)
+
+func readADayLater[T any](t *testing.T, state *T) *T {
+	t.Helper()
+	data, err := EncodeState(state)
+	if err != nil {
+		t.Fatal(err)
+	}
+	booksDays++
+	back := new(T)
+	if err := DecodeState(data, back); err != nil {
+		t.Errorf("a day later a %T cannot be read: %v", state, err)
+	}
+	return back
+}
+
+// agedDues works out an array from the clock.
+type agedDues struct {
+	Owed uint32
+	Ages [3]int
+}
+
+func (a *agedDues) MarshalBinary() ([]byte, error) { return putWords(a.Owed) }
+
+func (a *agedDues) UnmarshalBinary(data []byte) error {
+	*a = agedDues{word(data, 0), [3]int{booksDays}}
+	return nil
+}
+
+func TestDerivedArrayStopsNoActor(t *testing.T) {
+	readADayLater(t, &agedDues{900, [3]int{booksDays}})
+}
+
+// Two releases of a rate. The second reads its sign the other way round.
+type (
+	signedRate  struct{ Rate float32 }
+	negatedRate signedRate
+)
+
+func (r *signedRate) MarshalBinary() ([]byte, error)  { return putWords(math.Float32bits(r.Rate)) }
+func (r *negatedRate) MarshalBinary() ([]byte, error) { return putWords(math.Float32bits(-r.Rate)) }
+
+func (r *signedRate) UnmarshalBinary(data []byte) error {
+	r.Rate = math.Float32frombits(word(data, 0))
+	return nil
+}
+
+func (r *negatedRate) UnmarshalBinary(data []byte) error {
+	r.Rate = -math.Float32frombits(word(data, 0))
+	return nil
+}
+
+func TestNoStoredFloatPassesForDerived(t *testing.T) {
+	for _, rate := range []float32{0.5, -0.5, 1, -1, 1e30} {
+		data, err := EncodeState(&signedRate{rate})
+		wantError(t, rate, err, "")
+		wantError(t, rate, DecodeState(data, new(negatedRate)), "as another value")
+	}
+}
+
+// shownLine adds members for its readers, from the clock and from its fields.
+type (
+	shownLine plainLine
+	plainLine struct {
+		Name  string `json:"name"`
+		Cents int    `json:"cents,omitempty"`
+		Due   int    `json:"due"`
+		Paid  bool   `json:"paid,omitempty"`
+	}
+)
+
+func (l shownLine) MarshalJSON() ([]byte, error) {
+	return json.Marshal(struct {
+		plainLine
+		Age   int    `json:"age"`
+		Late  bool   `json:"late"`
+		Label string `json:"label"`
+	}{plainLine(l), booksDays - l.Due, !l.Paid && booksDays%2 == 0, fmt.Sprint(l.Name, " on day ", booksDays)})
+}
+
+func (l *shownLine) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*plainLine)(l)) }
+
+func TestDerivedMembersInEveryElementStopNoActor(t *testing.T) {
+	type invoice struct {
+		Lines  []shownLine
+		ByName map[string]shownLine
+	}
+	for _, lines := range []int{1, 5, 300} {
+		was := invoice{ByName: map[string]shownLine{}}
+		for i := range lines {
+			l := shownLine{fmt.Sprint("line ", i), i % 3, i, i%2 == 1}
+			was.Lines, was.ByName[l.Name] = append(was.Lines, l), l
+		}
+		for range 2 {
+			if is := readADayLater(t, &was); !t.Failed() && fmt.Sprint(*is) != fmt.Sprint(was) {
+				t.Errorf("%d lines are read as others", lines)
+			}
+		}
+	}
+}
