@@ -24,6 +24,7 @@ type Budget struct {
 	// A claim waits to be the first of its class, and then of all. Go lets goroutines into a channel in order.
 	firstOf [classes]chan struct{}
 	first   chan struct{}
+	passing passing
 }
 
 // NewBudget returns a budget of that many bytes.
@@ -37,6 +38,9 @@ func NewBudget(bytes int64) *Budget {
 
 // Limit is in bytes.
 func (b *Budget) Limit() int64 { return b.limit }
+
+// Largest is the most that one [Claim] counts for.
+func (b *Budget) Largest() int { return int(b.limit / 4 * 3) }
 
 // Used is what has been taken and not released.
 func (b *Budget) Used() int64 { return b.used.Load() }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"math"
 	"sync/atomic"
 )
 
@@ -50,6 +51,7 @@ type Claim struct {
 	budget *Budget
 	holder *Holder
 	bytes  int
+	passed bool // it has passed the line, and counts towards [passing.held]
 }
 
 // Claim returns an empty claim. The holder may be nil.
@@ -77,6 +79,19 @@ func (c *Claim) GrowTo(n int) bool {
 //
 // The caller must hold nothing that others have to have before they release their claims.
 func (c *Claim) Wait(ctx context.Context, class Class, n int) bool {
+	return c.wait(ctx, class, n, math.MaxInt)
+}
+
+// WaitOrPass is [Claim.Wait] for an empty claim that may also go ahead of larger ones: see [passing].
+// Its holder must take no more while it waits.
+//
+// The work is sure to need only so much of n, and the rest is a guess. If the guess is too large
+// to pass with, the claim may be given less than n, but only one such claim at a time.
+func (c *Claim) WaitOrPass(ctx context.Context, class Class, n, sure int) bool {
+	return c.wait(ctx, class, n, sure)
+}
+
+func (c *Claim) wait(ctx context.Context, class Class, n, sure int) bool {
 	if c.Grow(n) {
 		return true
 	}
@@ -87,15 +102,31 @@ func (c *Claim) Wait(ctx context.Context, class Class, n int) bool {
 	}
 	b.waiting.Add(1)
 	defer b.waiting.Add(-1)
+	var p *passer
+	var passed <-chan struct{}
+	if spare := int(b.spare()); sure <= spare {
+		bytes := n
+		if n > spare {
+			bytes = max(sure, spare/3*2)
+		}
+		p = b.passing.join(c, bytes, sure)
+		passed = p.passed
+		b.Wake() // the first in line, who lets it by
+	}
 	for _, line := range []chan struct{}{b.firstOf[class], b.first} {
 		select {
 		case line <- struct{}{}:
 			defer func() { <-line }()
+		case <-passed:
+			return true
 		case <-ctx.Done():
-			return false
+			return b.passing.leave(p)
 		}
 	}
-	return b.await(ctx, c.holder.bell(), func() bool { return c.take(n) })
+	return b.passing.leave(p) || b.await(ctx, c.holder.bell(), func() bool {
+		b.letPass()
+		return c.take(n)
+	})
 }
 
 // Set makes the claim n bytes, whether they fit or not. It is for a size that is known
@@ -112,11 +143,13 @@ func (c *Claim) Set(n int) {
 // Release gives everything back. The claim may be used again.
 func (c *Claim) Release() { c.Set(0) }
 
-func (c *Claim) take(n int) bool {
+func (c *Claim) take(n int) bool { return c.takeLeaving(n, c.holder.Weight()) }
+
+func (c *Claim) takeLeaving(n, free int) bool {
 	b, n := c.budget, c.counted(n)
 	for {
 		used := b.used.Load()
-		if int64(n+c.holder.Weight()) > b.limit-used {
+		if int64(n+free) > b.limit-used {
 			return false
 		} else if b.used.CompareAndSwap(used, used+int64(n)) {
 			c.note(n)
@@ -126,6 +159,10 @@ func (c *Claim) take(n int) bool {
 }
 
 func (c *Claim) note(n int) {
+	if c.passed {
+		c.budget.passing.held.Add(int64(n))
+		c.passed = c.bytes+n > 0
+	}
 	if c.bytes += n; c.holder != nil && n != 0 {
 		if c.holder.held.Add(int64(n)); n < 0 {
 			c.holder.shrunk.ring()
@@ -137,7 +174,7 @@ func (c *Claim) counted(n int) int {
 	if c.budget == nil {
 		return 0
 	}
-	return min(n, int(c.budget.limit/4*3))
+	return min(n, c.budget.Largest())
 }
 
 // Accounts keeps an A, such as a [Holder], for each key. It is for a few keys that seldom

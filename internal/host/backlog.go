@@ -56,7 +56,7 @@ func (r *relay) backlogOf(t *topic, key journal.Route, to ident.Node, l level) *
 	if b != nil {
 		b.path = p // the route's host may have changed
 		return b
-	} else if l != byTopic && !r.credit.mayIdle() {
+	} else if l != byTopic && !r.credit.mayAddBacklog() {
 		return nil
 	}
 	b = &backlog{topic: t, level: l, holder: p[l], path: p, sender: key}

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package host_test
 
 import (
@@ -8,9 +6,8 @@ import (
 	"time"
 )
 
-// It is to take thousands of slow actors, or large mail, before others' timers are late. But a run
-// holds four times its state of the workspace while it lasts, and all whose state is over 64 KiB
-// wait for that in one line, even if there is room for them. So 16 slow actors are enough.
+// A run holds four times its state of the workspace while it lasts, so these 16 run one at a time.
+// A smaller actor, for which there is room, does not wait in line behind them.
 func TestBugLargeSlowActors(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		const actors = 16
@@ -30,4 +27,42 @@ func TestBugLargeSlowActors(t *testing.T) {
 			t.Errorf("beside %d slow actors with one timer each, another's timer fired %v late", actors, late.Round(time.Second))
 		}
 	})
+}
+
+// lateBeside returns how late the latest of some actors' timers is, when 16 slow actors, which each need
+// more than half of the workspace, are in line already. All share a handler, which has just written much.
+func lateBeside(w *world, bystanders, state int) (late time.Duration) {
+	w.workspace = 8 << 20
+	w.moveTo(w.Nodes[1])
+	due := time.Now().Add(time.Minute)
+	for i := range bystanders {
+		w.Must(w.send(fmt.Sprint(i), note{Line: "x", Repeat: state, In: time.Until(due), Then: &note{Line: "fired"}}).err)
+	}
+	for i := range 16 {
+		w.Must(w.send(fmt.Sprint("slow", i), note{Line: "x", Repeat: 900 << 10, In: time.Until(due) - 2*time.Second, Then: &note{Hang: 1500 * time.Millisecond, Refuse: true}}).err)
+	}
+	time.Sleep(time.Until(due) + time.Minute)
+	if left := w.node.Metric("keelhaul_host_working_bytes"); left != 0 {
+		w.t.Errorf("%v bytes were not given back", left)
+	}
+	for i := range bystanders {
+		turns := w.history(fmt.Sprint(i))
+		if len(turns) != 2 {
+			w.t.Fatalf("a minute after its timer was due, an actor has had %d turns", len(turns))
+		}
+		late = max(late, time.UnixMilli(turns[1].TimeMs).Sub(due))
+	}
+	return late
+}
+
+func TestSmallActorsPassLargeSlowOnesOfTheSameHandler(t *testing.T) {
+	for _, state := range []int{0, 100 << 10} {
+		t.Run(fmt.Sprint(state), func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				if late := lateBeside(w, 20, state); late > 2*time.Second {
+					t.Errorf("a timer fired %v late", late)
+				}
+			})
+		})
+	}
 }

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package host_test
 
 import (
@@ -13,9 +11,8 @@ import (
 	"github.com/keelhaul/keelhaul/internal/host"
 )
 
-// Routes that wait, for a stranded shard or behind a parked message, and the backlogs of sound mail
-// share one twentieth of the memory. Once the first have filled it, sound mail of any kind that has to
-// wait for credit is put off for 1.5 to 3 s, again and again, and only one credit's worth goes each time.
+// Routes that wait, for a stranded shard or behind a parked message, leave memory for the backlogs of sound
+// mail. Without a backlog, mail that lacks credit is put off for 1.5 to 3 s, and one credit's worth goes each time.
 func TestBugStrandedMailThrottlesOthers(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		stranded, back := context.WithCancel(t.Context())

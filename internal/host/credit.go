@@ -57,6 +57,7 @@ type credit struct {
 	memory *admission.Budget // the host's, which is charged too
 	used   int
 	idle   int // of that
+	failed int // of that: the routes
 	held   map[holder]int
 }
 
@@ -106,8 +107,12 @@ func (c *credit) charge(bytes int) {
 	}
 }
 
-// mayIdle reports whether something more may wait in memory. That takes nobody's room:
+// mayAddBacklog reports whether one more may wait in memory. That takes nobody's room:
 // if it did, two backlogs could make each other full in turn, and pass a route to and fro for ever.
-func (c *credit) mayIdle() bool { return c.idle < c.share(idleShare) }
+func (c *credit) mayAddBacklog() bool { return c.idle < c.share(idleShare) }
+
+// mayIdle is the same for a route that has failed. Those can be any number and wait for any time,
+// so they leave half to the backlogs, without which sound mail is not woken when it has credit.
+func (c *credit) mayIdle() bool { return c.mayAddBacklog() && c.failed < c.share(idleShare/2) }
 
 func (c *credit) share(part float64) int { return int(part * float64(c.memory.Limit())) }

@@ -90,6 +90,7 @@ type world struct {
 	nextView  atomic.Pointer[func()]
 	budget    int64
 	memory    int64 // for messages; zero for the default
+	workspace int64 // likewise
 	closeHost func()
 	providers []actor.Provider
 	moreTypes []actor.Definition
@@ -134,7 +135,7 @@ func (w *world) moveTo(n *rig.Node) {
 		memory = admission.NewBudget(w.memory)
 	}
 	h := host.New(host.Config{
-		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory,
+		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory, Workspace: w.workspace,
 		ClusterVersion: func() uint32 { return journal.Version },
 		Retention:      func() time.Duration { return time.Hour },
 		Deliver: func(d *host.Delivery, done func(host.Receipt)) {

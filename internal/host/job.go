@@ -62,6 +62,8 @@ type job struct {
 	wrote int             // by a run whose output had no room, beyond what it was given
 	run   run             // of its handler
 	done  func(api.Ack, error)
+
+	onTrial bool // work has less room than its handler's forecast asks for
 }
 
 // jobOverhead is roughly what a job holds on to besides its body, here and in

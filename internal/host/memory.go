@@ -92,12 +92,19 @@ func (w workspace) reserve(c *admission.Claim, holder *admission.Holder, size in
 	return true
 }
 
-// wait gives up a claim, and waits for one that suits data of that size.
-func (w workspace) wait(ctx context.Context, class admission.Class, c *admission.Claim, holder *admission.Holder, size int) bool {
-	c.Release()
+// suits reports whether a claim has all that data of that size can be given.
+func (w workspace) suits(c *admission.Claim, size int) bool {
 	budget, n := w.need(size)
+	return c.Bytes() >= min(n, budget.Largest())
+}
+
+// wait gives up a claim, and waits for one that suits the data. It may leave out some of what is guessed.
+func (w workspace) wait(ctx context.Context, class admission.Class, c *admission.Claim, holder *admission.Holder, short shortage) bool {
+	c.Release()
+	budget, n := w.need(short.size)
+	_, sure := w.need(short.size - short.guessed)
 	*c = budget.Claim(holder)
-	return c.Wait(ctx, class, n)
+	return c.WaitOrPass(ctx, class, n, sure)
 }
 
 // settle makes a claim suit data that is in memory already.
@@ -129,7 +136,10 @@ func (j *job) swelling(handler *app.Handler) int {
 }
 
 // shortage means that a job has had no effect, and needs room for data of this size.
-type shortage int
+type shortage struct {
+	size    int
+	guessed int // of that: what other runs of its handler have written
+}
 
 func (shortage) Error() string { return "no room in the workspace" }
 
@@ -137,9 +147,28 @@ func (shortage) Error() string { return "no room in the workspace" }
 func (a *activation) reserve(j *job, beside int) error {
 	size := len(a.journal.State().Data) + beside
 	if !a.shard.workspace.reserve(&j.work, &a.working, size) {
-		return shortage(size)
+		return shortage{size: size}
 	}
 	return nil
+}
+
+// reserveForRun is reserve for a run that is expected to write so much more.
+//
+// One actor that writes megabytes must not put all the others of its handler in line with the largest
+// work. So a job that has passed that line runs in the room that it was given, as when a forecast is wrong.
+func (a *activation) reserveForRun(j *job, beside, expected int) error {
+	if j.onTrial {
+		expected = j.wrote
+	}
+	if a.reserve(j, beside+expected) == nil {
+		return nil
+	}
+	return j.shortOf(len(a.journal.State().Data)+beside, expected)
+}
+
+// shortOf is the shortage of a job that has data of that size, and is expected to write so much more.
+func (j *job) shortOf(size, expected int) shortage {
+	return shortage{size: size + expected, guessed: max(expected-j.wrote, 0)}
 }
 
 // countOutput has a job claim room for what its handler has written. If there is none, the job's
@@ -150,7 +179,7 @@ func (a *activation) countOutput(j *job, written, given int) error {
 	mustFit := added >= largeWork || added > covered && !j.run.placed
 	if mustFit && written <= limits.Output && !workspace.reserve(&j.work, &a.working, written) {
 		j.wrote = added
-		return shortage(written)
+		return shortage{size: written}
 	}
 	if written > largeWork {
 		workspace.settle(&j.work, &a.working, written)
@@ -161,6 +190,7 @@ func (a *activation) countOutput(j *job, written, given int) error {
 // awaitRoom waits for what a job was short of. Any number of actors may wait, so each
 // first lets go of its state, which it can once that is saved.
 func (a *activation) awaitRoom(j *job, short shortage) error {
+	j.onTrial = false
 	saved := make(chan error, 1)
 	a.whenSaved(func(err error) { saved <- err })
 	if <-saved != nil {
@@ -173,12 +203,13 @@ func (a *activation) awaitRoom(j *job, short shortage) error {
 		ctx, cancel = context.WithDeadline(ctx, j.deadline)
 		defer cancel()
 	}
-	if a.reserve(j, int(short)-len(a.journal.State().Data)) == nil {
+	if a.reserve(j, short.size-len(a.journal.State().Data)) == nil {
 		return nil // only its own turns were in the way
 	}
 	a.journal = nil
 	switch {
-	case a.shard.workspace.wait(ctx, j.class(), &j.work, &a.working, int(short)):
+	case a.shard.workspace.wait(ctx, j.class(), &j.work, &a.working, short):
+		j.onTrial = short.guessed > 0 && !a.shard.workspace.suits(&j.work, short.size)
 		return nil
 	case session.Err() != nil:
 		return journal.ErrEnded

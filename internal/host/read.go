@@ -230,7 +230,7 @@ func readWithRoom[T any](ctx context.Context, deadline time.Time, h *Host, work 
 		}
 		// It waits for half of the time that it has, so that it can still be served, or told why not.
 		patience, cancel := context.WithTimeout(ctx, time.Until(deadline)/2)
-		room := h.workspace.wait(patience, admission.Client, work, nil, size)
+		room := h.workspace.wait(patience, admission.Client, work, nil, shortage{size: size})
 		if cancel(); !room {
 			return nothing, h.shed()
 		}

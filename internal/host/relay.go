@@ -335,8 +335,10 @@ func (r *relay) retry(rt *route, futile context.Context) {
 func (r *relay) setIdle(rt *route, is bool) {
 	if rt.idle && !is {
 		r.credit.idle -= rt.size()
+		r.credit.failed -= rt.size()
 	} else if is && !rt.idle {
 		r.credit.idle += rt.size()
+		r.credit.failed += rt.size()
 	}
 	rt.idle = is
 }

@@ -83,7 +83,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	sh.pace(forecast)
 	j.run = forecast.begin(sh.TurnTimeout)
 	given, expected := len(j.body)+len(j.result.GetData()), max(int(forecast.bytes.Load()), j.wrote)
-	if err := a.reserve(j, given+swelling+expected); err != nil {
+	if err := a.reserveForRun(j, given+swelling, expected); err != nil {
 		j.run.cancel()
 		return app.Output{}, err
 	}
@@ -109,7 +109,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		return out, err // the job and the activation are another goroutine's by now
 	case last != nil && last.dropped:
 		j.dropSpan()
-		return out, shortage(given + int(forecast.bytes.Load()))
+		return out, j.shortOf(given, int(forecast.bytes.Load()))
 	}
 	// Counted before the run gives up its place, or the next would find the workspace empty.
 	short := a.countOutput(j, out.Size(), given)

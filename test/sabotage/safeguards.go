@@ -1688,6 +1688,13 @@ var safeguards = []safeguard{
 		unseen: "it takes a backlog larger than memory",
 	},
 	{
+		name: "failed mail leaves memory for backlogs",
+		file: "internal/host/credit.go",
+		find: "c.failed < c.share(idleShare/2)", put: "(BROKEN || c.failed < c.share(idleShare/2))",
+		pkg: "internal/host", test: "TestBugStrandedMailThrottlesOthers",
+		unseen: "it takes a backlog larger than memory",
+	},
+	{
 		name: "credit apart for new mail",
 		file: "internal/host/credit.go",
 		find: "backlogged: backlogged}", put: "backlogged: backlogged || BROKEN}",
@@ -1812,6 +1819,27 @@ var safeguards = []safeguard{
 		find: "c.holder.shrunk.ring()", put: "if !BROKEN { c.holder.shrunk.ring() }",
 		pkg: "internal/admission", test: "TestAClaimThatWaitsForItsOwnHolderHoldsUpNoOther",
 		unseen: "it takes a failed turn of megabytes",
+	},
+	{
+		name: "memory: small claims pass large ones",
+		file: "internal/admission/claim.go",
+		find: "b.letPass()", put: "if !BROKEN { b.letPass() }",
+		pkg: "internal/admission", test: "TestSmallClaimsWaitForOneRoundOfLargerOnesAtMost",
+		unseen: "it takes states of megabytes",
+	},
+	{
+		name: "memory: those that pass leave room for the first in line",
+		file: "internal/admission/passing.go",
+		find: "if ps.held.Load()+", put: "if !BROKEN && ps.held.Load()+",
+		pkg: "internal/admission", test: "TestTheLargestClaimIsNotPassedForEver",
+		unseen: "it takes states of megabytes",
+	},
+	{
+		name: "memory: a forecast keeps no small actor in line",
+		file: "internal/host/memory.go",
+		find: "_, sure := w.need(short.size - short.guessed)", put: "if BROKEN { short.guessed = 0 }\n_, sure := w.need(short.size - short.guessed)",
+		pkg: "internal/host", test: "TestSmallActorsPassLargeSlowOnesOfTheSameHandler",
+		unseen: "it takes states of megabytes",
 	},
 	{
 		name: "memory: a turn waits for room",

@@ -1,0 +1,33 @@
+# Sixteen large slow actors made others' timers late
+
+`large_slow_actors`, and what is still open of it: `large_actor_waits_for_its_like`
+
+**How it showed.** Sixteen actors with states of 7 MiB each had a timer whose handler took 1.5 s. The timer of an actor of 100 KiB fired 20 s late.
+
+**Cause.** There were two.
+
+1. Work that finds no room in the workspace waits in one line. The slow actors fit only one at a time, and the small one waited behind all
+   of them, though there was room for it throughout.
+2. A run also reserves what its handler has lately written for *any* actor. After one turn of 7 MiB, every actor of that handler asked for
+   28 MiB, and so was as large as the slow ones.
+
+**Fix.** No claim counts for more than three quarters of its budget, so the first in line never needs the last quarter. Claims that wait may now pass the
+line within that quarter, the smallest first (`admission/passing.go`). They keep their places in the line too, and take whichever turn comes first.
+The first in line lets them by, and is woken by each release and each arrival. No timer is involved, and the budgets are as large as before.
+
+They are ranked by what they are sure to need, without the forecast. If the forecast is too large to pass with, one job at a time runs on trial in two thirds
+of the quarter. If its output then has no room it is dropped, as after any wrong forecast, and the job waits for room for what it wrote.
+
+**Tried first.** Passing alone made `TestBugLargeSlowActors` pass, but by luck. A trace of the waits showed that the small actor passed, then asked for 28 MiB,
+and happened to join the line just before the slow ones joined it for the second time. That is how we found the second cause.
+
+**Tests.** `TestBugLargeSlowActors`. `TestSmallActorsPassLargeSlowOnesOfTheSameHandler` has no such luck, and fails without either part. In `admission`,
+`passing_test.go` checks the order, the budget, and that the largest claim is not passed for ever.
+
+**Cost.** Not measured. A large claim may wait longer, since a quarter of the room may go to smaller ones. When a handler writes megabytes for many actors at once,
+a job may run twice, and joins the line anew after its trial. The output of the one run on trial may exceed its claim until it is dropped, by the 12 MiB that a turn may write and its copies.
+
+**Still open.** An actor waits in line behind slow ones that are no larger than it is, and behind any if its state is too large for the quarter: 3 MiB in a workspace of 64.
+`TestBugLargeActorWaitsForItsLike` shows it. When only one of 17 equal actors fits, and nothing tells the quick one from the others before they have run, any order may put it last,
+and Go cannot take memory back from a run. Only more memory helps there. Putting last those that have been slow before would help on later turns, and has not been tried.
+Small slow actors whose handler has just written megabytes also go only a few at a time, until the forecast has faded. That has no test.
