@@ -12,6 +12,22 @@ The first two worked before states had [digests](bug-retype-is-misread.md). A ty
 
 **Cause.** A field is excused only if changing it leaves the form as it was, which the first two cannot show. The third looks just like a member that this release has no field for.
 
-**Considered, and not tried.** Excusing a field whose change is not read back. A release that has stopped reading a stored field looks the same, and would lose its value in silence, which is worse.
+**No reader can tell.** Take one release that reads `Days` from the form, and one that works it out as 30. For a state of 30 days they store the same form and the same digests.
+A reader that sets `Days` to 14 is right after the second, and has lost a stored value after the first. It has the same bytes and the same code in both cases. So a fix must have the writer store more.
+The same holds for the third state: the stored `"late":true` is just what a later release with a real field `Late` would store.
+
+**Tried, and taken out again.** Both cured the first two states, and both let a wrong value through without an error. Neither touches the third.
+
+1. The reader excuses a field whose change is not read back, whatever became of the form. A release that had stopped reading a stored field then lost it:
+   `TestOnlyTheDerivedPartsOfAFieldAreExcused` and `TestStoredFieldThatLooksDerivedIsNotExcused` failed.
+2. The writer changes each of the state's own fields, to zero and to another value, and stores no digest for one that is read back as before both times. That still refuses the release that has stopped reading.
+   But a stored field that takes unknown values for its default lost its digest too, and a release with another default read 30 days as 14. `TestStoredFieldThatLooksDerivedIsNotExcused` failed.
+   It also costs every binary state up to six more calls of its methods for each field in each save, some of them on values that the program never made.
+
+**Left to try.** For the third state, the writer could mark each member without which it reads the same value, and a reader could drop those. That changes what is stored.
+See [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md), which needs the same knowledge.
+
+**Why the digests stay.** Without them, a release that swapped two numbers in a form read what was owed as what was paid, gave no error, and saved that over the right value. It could happen to any binary state.
+This bug needs an unusual type, names the field in its error, and leaves the stored state as it was, for a release with the tag to read.
 
 **The way out.** Tag the field `json:"-"`, and write a derived member always.

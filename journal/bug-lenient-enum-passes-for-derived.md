@@ -14,3 +14,9 @@ reads a later release's name as the default, and saves that. Fewer numbers are t
 
 **Rejected.** Refusing whenever some number of the value shows nowhere in the JSON. A number that only another kind of element uses looks the same, and its actor would stop for good.
 Undoing the fix for `marshaler_with_clock`: that stopped an actor for good within one release, and this needs two releases and an unmarshaler that hides its errors.
+
+**Why more probing cannot close it.** Take a type whose member is derived, and one that is the same but for one number and one name, which it writes and reads. They answer every probe alike
+unless it hits on that number or that name. The first must be read and the second refused, so a reader that has only the JSON and the type's methods is wrong about one of them.
+
+**Left to try.** The writer has what the reader lacks: the value itself. It could take each member away, see whether it then reads another value, and mark those that matter. A reader would never excuse a marked member.
+That changes what is stored, adds decodes to every save of a type with a marshaler, and does nothing for what is stored already. It has not been built.
