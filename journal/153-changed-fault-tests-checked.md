@@ -42,6 +42,8 @@ Each old test wanted a node to go on, on evidence that an old copy of its disk w
 | the disk that a plan cannot use | The same demands. The old one required a loss of turns. |
 | waits for rows earn a call only so much time | It adds a bound. The call of 25,000 trips is in the test that it names. |
 | one actor's backlog has 15 requests again | Stricter: an old limit is back. Run. |
+| a cooled node has 120 s again | Stricter. |
+| the rig closes a disk only after the test's goroutines have left it | What survives a cut is fixed before the added nanosecond. The erasure is cut at the same steps. |
 | a store without its manifest | The lone marker has `TestLossOfTheEmptyMarkersCostsNothing`. |
 | a second restore must say that it restored nothing | Stricter. |
 | end some simulated runs with disks that lose their last writes; give those rounds seeds of their own | Additions. Older seeds mean what they did. |
@@ -74,3 +76,7 @@ We scanned the other commits for lines removed from tests. No seed of a fault te
 
 It is gone from the code, the documents and the sabotage rows. Two halves both refuse: `TestBugHalfCommits` passes, and `TestBugOneMachineStopsCluster` fails with the words that `open.txt` expects.
 The README still said that any one of three machines can be lost, and now gives the condition.
+
+## This check's own changes
+
+The commits that restored the above have not had a second reader.
