@@ -186,6 +186,7 @@ One entry for each bug that the review after `4401034` found, or that was found 
 The [known issues](../README.md#known-issues) say which are open.
 
 - [151](151-what-the-fixes-cost.md) What the fixes cost, taken together.
+- [152](152-the-promises-checked-again.md) The promises, checked again after the fixes.
 - [153](153-changed-fault-tests-checked.md) The changed fault tests, checked by a reader who wrote none of them.
 - [154](154-loosened-tests.md) What became of the tests that had been loosened.
 
@@ -342,6 +343,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
+- [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Open. Both true disks were put back, and their shards stayed down.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
 - [`typescript_nan_becomes_zero`](bug-typescript-nan-becomes-zero.md) TypeScript sent NaN as null, which was saved as 0.
