@@ -186,9 +186,9 @@ One entry for each bug that the review after `4401034` found, or that was found 
 The [known issues](../README.md#known-issues) say which are open.
 
 - [151](151-what-the-fixes-cost.md) What the fixes cost, taken together.
-- [152](152-the-promises-checked-again.md) The promises, checked again after the fixes.
-- [153](153-changed-fault-tests-checked.md) The changed fault tests, checked by a reader who wrote none of them.
-- [154](154-loosened-tests.md) What became of the tests that had been loosened.
+- [152](152-the-promises-checked-again.md) The promises, checked again.
+- [153](153-changed-fault-tests-checked.md) The changed fault tests, checked.
+- [154](154-loosened-tests.md) Tests that had been loosened.
 
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
@@ -225,7 +225,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
+- [`go_client_waits_behind_bad_links`](bug-go-client-waits-behind-bad-links.md) The Go client held messages while one node's links to its peers were bad.
 - [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
+- [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
 - [`history_never_ends`](bug-history-never-ends.md) A long history was never returned.
 - [`host_that_keeps_pausing`](bug-host-that-keeps-pausing.md) A host that kept pausing kept shards that nobody could reach.
@@ -240,7 +242,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`kills_fail_a_sound_call`](bug-kills-fail-a-sound-call.md) Kills of sandboxes, or a restart after old crashes, fail a sound call.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
 - [`large_packets_stall_shard`](bug-large-packets-stall-shard.md) A leader whose large packets were lost stopped its shard.
-- [`large_slow_actors`](bug-large-slow-actors.md) Sixteen slow actors with large states made others' timers late.
+- [`large_slow_actors`](bug-large-slow-actors.md) Sixteen large slow actors made others' timers late.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
@@ -264,7 +266,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
 - [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
-- [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts `ca.crt`.
+- [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
@@ -343,7 +345,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
-- [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Open. Both true disks were put back, and their shards stayed down.
+- [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Both true disks were put back, and their shards stayed down.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
 - [`typescript_nan_becomes_zero`](bug-typescript-nan-becomes-zero.md) TypeScript sent NaN as null, which was saved as 0.
