@@ -1,0 +1,80 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/client"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/memnet"
+	"github.com/keelhaul/keelhaul/test/standin"
+)
+
+// The bad node keeps changing, so detours begin, fail and end while pipelines are in flight by
+// the old way. Frozen nodes apply their copies late, and some answers are lost.
+func TestOrderAcrossDetours(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			inWorld(t, client.Config{}, func(w *world) { wanderingFault(w, seed) })
+		})
+	}
+}
+
+func wanderingFault(w *world, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	w.warm()
+	w.Net.SetConditions(memnet.Conditions{Delay: time.Millisecond, Jitter: 5 * time.Millisecond})
+	var bad, answers atomic.Int64
+	w.Play(standin.Script{
+		Before: func(node int, _ *api.Send) *api.Error {
+			if int64(node) != bad.Load() {
+				return nil
+			} else if seed%2 == 0 {
+				return standin.Hang
+			}
+			return scripted(api.CodeUnavailable)
+		},
+		After: func(_ *api.Send, r *api.Result) {
+			if answers.Add(1)%97 == 0 {
+				*r = api.Result{Err: scripted(api.CodeUnavailable)}
+			}
+		},
+	})
+
+	lines, serial := map[string][]*sent{}, 0
+	for range 8 {
+		bad.Store(int64(random.IntN(standin.Nodes + 1)))
+		for range 25 {
+			key := keyOn(random.IntN(4), random.IntN(3))
+			for range []int{1, 1, 3, 40}[random.IntN(4)] {
+				serial++
+				lines[key] = append(lines[key], w.send(w.Context(), key, strconv.Itoa(serial), client.InOrderNew))
+			}
+			if node := standin.IP(random.IntN(standin.Nodes)); random.IntN(40) == 0 {
+				w.Net.Freeze(node)
+				time.AfterFunc(3*time.Second, func() { w.Net.Thaw(node) })
+			}
+			time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+		}
+	}
+	bad.Store(-1)
+	for _, line := range lines {
+		for i, s := range line {
+			if got := s.want(nil).ack.Position; int(got) != i+1 {
+				w.Fatalf("message %s was told position %d, want %d", s.id, got, i+1)
+			}
+		}
+	}
+	time.Sleep(time.Minute) // for any stray copy to land
+	for key, line := range lines {
+		var ids []string
+		for _, s := range line {
+			ids = append(ids, s.id)
+		}
+		w.wantTurns(key, ids...)
+	}
+}
