@@ -79,4 +79,13 @@ The README still said that any one of three machines can be lost, and now gives 
 
 ## This check's own changes
 
-The commits that restored the above have not had a second reader.
+A second reader, who wrote none of them, checked the commits that restored the above, and two more.
+
+| Change | Verdict |
+|---|---|
+| a host that keeps pausing has 12 s again | Stricter: the plain story is back with its limit, and the late follower's is unchanged. Both passed three runs. |
+| only the test that times a follower's packets puts the trials off | Stricter: the four others have the rig that they had at first. They passed three runs. |
+| a cooled node has 120 s again | Stricter, and both tests passed one run. The product changed to meet it: the first probation is 90 s. |
+| the transcripts of that probation | Fair, and still compared exactly. Every move is the same and 30 s sooner. One input changed: the setback's bad sample comes after 60 s, since at 90 s the probation would be over. It still costs 30 s. |
+| the audit's hostile bytes reach the disk in keys | Fair, by reading alone. Every forgery is now a key (96 bytes, of 256 allowed) and is written to in each round, where eight were. Ids lose the forgeries, but no node accepts such an id. |
+| `memnet` uses a segment's buffer again | Safe, by reading. A buffer goes back only after its segment has left the flight and been copied into the reader's buffer. A lost segment stays in the flight and is not given back, a dropped one is left to the collector, and streams duplicate nothing. The package passed under the race detector. |

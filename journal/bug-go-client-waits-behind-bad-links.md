@@ -39,3 +39,9 @@ The first case held both times that it was run again, on a busy machine. The lon
 A detour adds a hop to the shard's messages for 10 to 15 s, even if the host has recovered. One slow message can start it, if its retry is answered by another node.
 While the fault lasts, each end of a detour costs the messages of that moment two or three attempts. In Python and TypeScript, a first attempt may wait for others' retries.
 No format or protocol changes.
+
+## Attacks on the fix
+
+`TestOrderAcrossDetours` moves the fault from node to node under pipelines of up to 40 messages, freezes nodes so that their copies land late, and loses answers.
+Coverage shows that detours begin in it. In 45 runs of its four seeds, 20 of them under the race detector, every message took one turn, in order, and was told its right position.
+It runs against the scripted cluster, and changes no routes. A split or a new host during a detour was only read, and nothing was found.

@@ -31,3 +31,13 @@ a job may run twice, and joins the line anew after its trial. The output of the 
 `TestBugLargeActorWaitsForItsLike` shows it. When only one of 17 equal actors fits, and nothing tells the quick one from the others before they have run, any order may put it last,
 and Go cannot take memory back from a run. Only more memory helps there. Putting last those that have been slow before would help on later turns, and has not been tried.
 Small slow actors whose handler has just written megabytes also go only a few at a time, until the forecast has faded. That has no test.
+
+## Attacks on the fix
+
+None broke it.
+
+- `TestPassingLeaksNothingAndStrandsNobody`: claims of all sizes and classes pass, give up, grow and shrink at the same moments. No byte or waiter was left, and the race detector saw nothing.
+- `TestARunThatOutgrowsItsTrialTakesOneTurn`: timers run on trial, write too much, and are dropped. A trace showed that all four were. Each took one turn and sent its mail once.
+- A slow handler's run on trial might have been dropped every time, for a forecast above its room. It is not: the encoder compares with the forecast that the run began with.
+- The tests were repeated on a busy machine, with 1 to 8 processors, and none failed. `TestBugLargeSlowActors` ran 55 times; in the 20 that were measured the timer was under 1 ms late, of 15 s allowed.
+  `TestSmallActorsPassLargeSlowOnesOfTheSameHandler` ran over 270 times; in the 233 that were measured it was at most 4 ms late, of 2 s. It also passed 22 runs under the race detector, where the other is left out for its bulk.
