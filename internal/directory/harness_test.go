@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/bits"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -196,6 +198,8 @@ type testNode struct {
 	c        *testCluster
 	name, ip string
 	fs       *vfs.MemFS
+
+	slowSetAside atomic.Bool // files that were set aside take time to open
 }
 
 // A life is one run of a node, wired much as package node does it.
@@ -210,7 +214,7 @@ func (n *testNode) start() {
 	c := n.c
 	c.lives++
 	e := env.Env{
-		Now: time.Now, Rand: env.Seeded(1, c.lives), Net: c.net.Host(n.ip), FS: memdisk.Mount(n.fs), Metrics: prometheus.NewRegistry(),
+		Now: time.Now, Rand: env.Seeded(1, c.lives), Net: c.net.Host(n.ip), FS: errorfs.Wrap(memdisk.Mount(n.fs), errorfs.InjectorFunc(n.delay)), Metrics: prometheus.NewRegistry(),
 		Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.name),
 	}
 	d, err := disk.Open(e, "data", n.name)
@@ -265,6 +269,13 @@ func (n *testNode) start() {
 }
 
 // kill is a crash that loses unsynced writes.
+func (n *testNode) delay(op errorfs.Op) error {
+	if op.Kind == errorfs.OpOpen && n.slowSetAside.Load() && strings.Contains(op.Path, "set-aside") {
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
 func (n *testNode) kill() {
 	if n.life != nil {
 		n.c.net.Crash(n.ip)

@@ -130,8 +130,10 @@ func TestShardToBeSalvagedNeverStartsEmpty(t *testing.T) {
 	withFounded(t, 1, func(c *testCluster) {
 		n := c.nodes[0]
 		c.condemn(n)
+		n.slowSetAside.Store(true) // or the shards might all be brought in before the kill
 		c.salvage(n)
 		n.kill()
+		n.slowSetAside.Store(false)
 		c.must(n.fs.Rename("data/set-aside", "elsewhere"))
 		n.start()
 		time.Sleep(time.Minute)
