@@ -15,7 +15,8 @@ deposed leader that lacks the entry could be told that its log matches. See `int
 We did not let the removed replica stand for election. That would mend this case alone, and not a voter that
 has missed a promotion which a learner knows of.
 
-**Test.** `TestBugRemovedReplicaBlocksElection` in `internal/replication`.
+**Test.** `TestBugRemovedReplicaBlocksElection` in `internal/replication`. Since [a later fix](bug-old-disk-during-a-change.md), a replica that is being removed is sent nothing beyond its removal,
+so that test now passes without this fix too. `TestLeaderDiesWhenOnlyTheNewcomerKnowsOfItsPromotion` has the case that still needs it, and `make sabotage` uses that.
 
 **Cost.** A new field of about ten bytes on pre-votes and their answers. Nothing while a group has a leader.
 

@@ -880,10 +880,10 @@ var safeguards = []safeguard{
 		unseen: "its nodes have no zones",
 	},
 	{
-		name: "voters tell each other of a removal",
+		name: "voters tell each other of a change",
 		file: "internal/replication/decided.go",
 		find: "if d == nil ||", put: "if BROKEN || d == nil ||",
-		test:   "TestBugRemovedReplicaBlocksElection",
+		test:   "TestLeaderDiesWhenOnlyTheNewcomerKnowsOfItsPromotion",
 		unseen: "its dead leaders come back",
 	},
 	{
