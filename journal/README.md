@@ -189,6 +189,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [152](152-the-promises-checked-again.md) The promises, checked again.
 - [153](153-changed-fault-tests-checked.md) The changed fault tests, checked.
 - [154](154-loosened-tests.md) Tests that had been loosened.
+- [155](155-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes.
 
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
@@ -248,6 +249,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
 - [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
+- [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller gets 429.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
 - [`lone_node_forgets_its_tail`](bug-lone-node-forgets-its-tail.md) A log that was cut short was accepted in silence.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.
