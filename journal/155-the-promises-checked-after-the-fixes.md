@@ -36,7 +36,7 @@ Seeds 301 and 302 are new. Seed 14 had its nodes on core 27, where `runs.txt` sa
 It was 23.6 s at `f9e6931`, and 21.0 and 23.8 s at 4401034. The cores were only 23% busy, so other work is not the reason, and the 1.7 times of
 [`heal_with_backlog`](bug-heal-with-backlog.md) is too low for this case. That bug stays open.
 
-`resume` now counts a Go client's wait only while its actor takes none of that client's messages, which in seed 14 was at most 7.6 s.
+`resume` counts, as it did at 4401034, a Go client's wait only while its actor takes none of that client's messages, which in seed 14 was at most 7.6 s.
 By the whole wait of a message, seed 14 would still fail, and so would seeds 1 (18.7 s), 9 (15.8 s) and 11 (17.7 s). Seed 25 would not (7.2 s).
 
 ## The audit

@@ -32,7 +32,7 @@ The recorder wants the whole backlog done within a minute, and that limit stays.
 
 ## Cost
 
-**A large backlog on starved nodes takes longer to drain: about 1.7 times as long above.** We suppose that a host does less in a given time when
+**A large backlog on starved nodes takes longer to drain: about 1.7 times as long above, and 2.6 times [on quiet cores](155-the-promises-checked-after-the-fixes.md).** We suppose that a host does less in a given time when
 each actor's messages come singly, but did not profile it. If so, a client that is offered more than the hosts can take in that way falls behind
 where it once caught up. A backlog of few actors still goes in large shares.
 
