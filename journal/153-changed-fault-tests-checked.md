@@ -89,3 +89,12 @@ A second reader, who wrote none of them, checked the commits that restored the a
 | the transcripts of that probation | Fair, and still compared exactly. Every move is the same and 30 s sooner. One input changed: the setback's bad sample comes after 60 s, since at 90 s the probation would be over. It still costs 30 s. |
 | the audit's hostile bytes reach the disk in keys | Fair, by reading alone. Every forgery is now a key (96 bytes, of 256 allowed) and is written to in each round, where eight were. Ids lose the forgeries, but no node accepts such an id. |
 | `memnet` uses a segment's buffer again | Safe, by reading. A buffer goes back only after its segment has left the flight and been copied into the reader's buffer. A lost segment stays in the flight and is not given back, a dropped one is left to the collector, and streams duplicate nothing. The package passed under the race detector. |
+
+## Two later changes
+
+A reader who wrote neither checked these.
+
+| Change | Verdict |
+|---|---|
+| the salvaging node is surely killed before it has brought its shards in | Fair, and stricter. By reading, nothing in the old form put the kill before the end of the import; its misses were not reproduced here. Limits and checks are unchanged. With the safeguard broken, the new form failed five runs of five. The wrapped file system delays only this test, and `internal/directory` passed one run. |
+| the sabotage row "voters tell each other of a change" names a new test | Fair. With the safeguard broken, the old test passed five runs of five, and the new one failed all five for want of a leader. The old test stays, unchanged. The new one fails if its case does not arise, and passed 20 runs under `-race -cpu 1`. |
