@@ -268,7 +268,6 @@ func (n *testNode) start() {
 	n.life = l
 }
 
-// kill is a crash that loses unsynced writes.
 func (n *testNode) delay(op errorfs.Op) error {
 	if op.Kind == errorfs.OpOpen && n.slowSetAside.Load() && strings.Contains(op.Path, "set-aside") {
 		time.Sleep(time.Millisecond)
@@ -276,6 +275,7 @@ func (n *testNode) delay(op errorfs.Op) error {
 	return nil
 }
 
+// kill is a crash that loses unsynced writes.
 func (n *testNode) kill() {
 	if n.life != nil {
 		n.c.net.Crash(n.ip)
