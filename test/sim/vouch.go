@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -29,7 +30,8 @@ func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
 	}
 	slices.Sort(rebooted)
 	rebooted = slices.DeleteFunc(slices.Compact(rebooted), func(i int) bool { return slices.Contains(lost, i) })
-	healed, since := s.recorder.Now(), map[int]time.Time{}
+	healed, began, since := s.recorder.Now(), time.Now(), map[int]time.Time{}
+	asked := map[int]bool{} // a poll that fails in between does not make a node late
 	for len(lost) > 0 && len(rebooted) > 0 {
 		for _, i := range rebooted {
 			m := s.machines[i]
@@ -39,7 +41,10 @@ func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
 			case err == nil || !strings.Contains(err.Error(), "keelhaul vouch") || !slices.ContainsFunc(lost, names):
 				delete(since, i)
 			case since[i].IsZero():
-				since[i] = time.Now()
+				if since[i] = time.Now(); !asked[i] && since[i].Sub(began) > checker.ResumeWithin {
+					s.fail(fmt.Errorf("%s took %v to say that it needs an operator", m.name, since[i].Sub(began)))
+				}
+				asked[i] = true
 			case time.Since(since[i]) >= vouchAfter:
 				s.log.Warn("VOUCH", "node", m.name)
 				s.fail(s.request(http.MethodPost, m.url()+"/v1/cluster/vouch", 5*time.Second, struct{}{}, nil))
