@@ -16,7 +16,8 @@ In 2 runs of 160 some shard changed four times, so overload is not the cause. Th
 Those drills also only note late answers. [`late_answers`](../test/bugs/real/late_answers.sh) is an open bug.
 
 **No simulated seed draws turns of 8 MiB.** A run that repeats has no collector, and is stopped at 3 GiB. Even without such turns, seeds 94 and 4081 had outgrown that, though they kept every promise when given more.
-We left the limit, and made less garbage: see `test/sim/thrift.go`. Seed 4081 fell from about 3.5 GiB to 2.9, so it is still close. What remains is mostly Pebble's, such as the blocks that the replicas' checksums read.
+We left the limit, and made less garbage: see `test/sim/thrift.go`. Seed 4081 fell from about 3.5 GiB to 2.9, which was still close. What remained was mostly Pebble's, such as the blocks that the replicas' checksums read.
+So the simulator is now built with a copy of Pebble that uses its buffers again: see `test/sim/sweep/pebble.go`. Both seeds fell to 2.0 GiB, and their histories are the same to the byte.
 Sharing equal tables between nodes saved nothing. Huge turns are simulated only by `TestHugeTurnsUnderFaults`.
 
 ## Not changed

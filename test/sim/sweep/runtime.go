@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 )
 
@@ -21,8 +20,10 @@ import (
 //go:embed seeded.go.txt
 var additions []byte
 
-// edits replace text that must occur exactly once in a file of package runtime.
-var edits = []struct{ file, old, new string }{
+// An edit replaces text that must occur exactly once in a file.
+type edit struct{ file, old, new string }
+
+var runtimeEdits = []edit{
 	// Hash keys, and whatever else is drawn before the simulation starts.
 	{"rand.go", "globalRand.state.Init(*seed)", "globalRand.state.Init([32]byte{})"},
 	// Map order and math/rand, the order of select cases, and that of timers due together.
@@ -68,24 +69,19 @@ func build(program string) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	goroot, err := exec.Command("go", "env", "GOROOT").Output()
+	goroot, err := goSays("env", "GOROOT")
 	if err != nil {
-		return fmt.Errorf("go env GOROOT: %w", err)
+		return err
 	}
-	source := filepath.Join(strings.TrimSpace(string(goroot)), "src", "runtime")
-	files := map[string]string{"seeded.go": string(additions)}
-	for _, e := range edits {
-		if files[e.file] == "" {
-			text, err := os.ReadFile(filepath.Join(source, e.file))
-			if err != nil {
-				return err
-			}
-			files[e.file] = string(text)
-		}
-		if strings.Count(files[e.file], e.old) != 1 {
-			return fmt.Errorf("runtime/%s of %s does not have %q exactly once; bring test/sim/sweep/runtime.go up to date", e.file, runtime.Version(), e.old)
-		}
-		files[e.file] = strings.Replace(files[e.file], e.old, e.new, 1)
+	source := filepath.Join(goroot, "src", "runtime")
+	files, err := applyEdits(source, runtimeEdits)
+	if err != nil {
+		return err
+	}
+	files["seeded.go"] = string(additions)
+	goMod, err := copyPebble(filepath.Join(dir, "pebble"))
+	if err != nil {
+		return err
 	}
 
 	var overlay struct{ Replace map[string]string }
@@ -96,9 +92,13 @@ func build(program string) error {
 			return err
 		}
 	}
+	texts := map[string]string{"go.mod": goMod}
 	for name, text := range files {
-		edited := filepath.Join(dir, name+".txt")
-		overlay.Replace[filepath.Join(source, name)] = edited
+		texts[filepath.Join(source, name)] = text
+	}
+	for path, text := range texts {
+		edited := filepath.Join(dir, filepath.Base(path)+".txt")
+		overlay.Replace[path] = edited
 		if err := os.WriteFile(edited, []byte(text), 0o644); err != nil {
 			return err
 		}
@@ -109,11 +109,42 @@ func build(program string) error {
 		return err
 	}
 
-	cmd := exec.Command("go", "test", "-c", "-vet=off", "-tags=seeded", "-overlay", listFile, "-o", program, "./test/sim")
+	// Without -trimpath, the build cache would take each copy of Pebble for another.
+	cmd := exec.Command("go", "test", "-c", "-vet=off", "-trimpath", "-tags=seeded", "-overlay", listFile, "-o", program, "./test/sim")
 	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
 	cmd.Stdout, cmd.Stderr = os.Stderr, os.Stderr
 	if err := cmd.Run(); err != nil {
 		return fmt.Errorf("building the simulator (this must run from the repository's root, with a Go that is installed outside GOMODCACHE): %w", err)
 	}
 	return nil
+}
+
+// applyEdits returns the new text of each file that they change, by its name in the folder source.
+func applyEdits(source string, edits []edit) (map[string]string, error) {
+	files := map[string]string{}
+	for _, e := range edits {
+		path := filepath.Join(source, e.file)
+		if files[e.file] == "" {
+			text, err := os.ReadFile(path)
+			if err != nil {
+				return nil, err
+			}
+			files[e.file] = string(text)
+		}
+		if strings.Count(files[e.file], e.old) != 1 {
+			return nil, fmt.Errorf("%s does not have %q exactly once; bring the edits in test/sim/sweep up to date", path, e.old)
+		}
+		files[e.file] = strings.Replace(files[e.file], e.old, e.new, 1)
+	}
+	return files, nil
+}
+
+func goSays(args ...string) (string, error) {
+	cmd := exec.Command("go", args...)
+	cmd.Stderr = os.Stderr
+	output, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("go %s: %w", strings.Join(args, " "), err)
+	}
+	return strings.TrimSpace(string(output)), nil
 }

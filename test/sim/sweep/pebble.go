@@ -1,0 +1,89 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// Pebble leaves its buffers to the collector, which a run that repeats does not have. So the
+// simulator is built with a copy of it that uses them again. The edits change only where bytes
+// are kept, so a seed runs as it would without. They need no locks: no goroutine is preempted.
+
+const pebbleModule = "github.com/cockroachdb/pebble/v2"
+
+var pebbleEdits = []edit{
+	// Blocks and write buffers, which Pebble frees by hand when it is built with cgo.
+	{"internal/manual/manual_nocgo.go", "slice := make([]byte, n)", "slice := take(n)"},
+	{"internal/manual/manual_nocgo.go", "recordFree(purpose, b.n)\n}", `recordFree(purpose, b.n)
+		if b.n > 0 {
+			spares[classOf(b.n)] = append(spares[classOf(b.n)], b.data)
+		}
+	}
+
+	var spares [64 * 4][]unsafe.Pointer
+
+	// There are four classes of size to each power of two.
+	func sizeOf(class int) uintptr { return uintptr(4+class%4) << (class / 4) }
+
+	func classOf(n uintptr) (class int) {
+		for sizeOf(class) < n {
+			class++
+		}
+		return class
+	}
+
+	func take(n uintptr) []byte {
+		class := classOf(n)
+		last := len(spares[class]) - 1
+		if last < 0 {
+			return make([]byte, n, sizeOf(class))
+		}
+		slice := unsafe.Slice((*byte)(spares[class][last]), n)
+		spares[class] = spares[class][:last]
+		clear(slice)
+		return slice
+	}`},
+	// A table's writer hands its encoder on to the next. All stores have the same schema of keys.
+	{"sstable/colblk_writer.go", "\tw.dataBlock.Init(o.KeySchema)\n", `if last := len(encoders) - 1; last >= 0 {
+		w.dataBlock.DataBlockEncoder, encoders = encoders[last], encoders[:last]
+		w.dataBlock.Reset()
+	} else {
+		w.dataBlock.Init(o.KeySchema)
+	}
+	`},
+	{"sstable/colblk_writer.go", "*w = RawColumnWriter{meta: w.meta, err: errWriterClosed}\n\treturn nil\n}", `encoders = append(encoders, w.dataBlock.DataBlockEncoder)
+		*w = RawColumnWriter{meta: w.meta, err: errWriterClosed}
+		return nil
+	}
+
+	var encoders []colblk.DataBlockEncoder`},
+	{"sstable/colblk/block.go", "cap(e.buf) > maxBlockRetainedSize", "false"},
+	// Tables here are small, and most have one block of index.
+	{"sstable/colblk_writer.go", "make([]byte, len(blk)*16)", "make([]byte, len(blk))"},
+	{"sstable/block/compression.go", "tempBufferInitialSize = 32 * 1024", "tempBufferInitialSize = 64"},
+	{"sstable/block/compression.go", "tempBufferMaxReusedSize = 256 * 1024", "tempBufferMaxReusedSize = 1 << 30"},
+}
+
+// copyPebble puts the edited module in dir, and returns a go.mod that takes it from there.
+// An overlay would not do, since it may not cover the module cache.
+func copyPebble(dir string) (goMod string, err error) {
+	source, err := goSays("list", "-f", "{{.Dir}}", pebbleModule)
+	if err != nil {
+		return "", err
+	}
+	if err := os.CopyFS(dir, os.DirFS(source)); err != nil {
+		return "", err
+	}
+	files, err := applyEdits(source, pebbleEdits)
+	if err != nil {
+		return "", err
+	}
+	for name, text := range files {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644); err != nil {
+			return "", err
+		}
+	}
+	own, err := os.ReadFile("go.mod")
+	return fmt.Sprintf("%s\nreplace %s => %q\n", own, pebbleModule, dir), err
+}
