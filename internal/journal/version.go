@@ -16,7 +16,7 @@ const (
 	Baseline = 3
 
 	// Version is the newest cluster version that this program speaks.
-	Version = Baseline
+	Version = 4
 )
 
 // VersionFor is the cluster version that a turn's entry needs.
