@@ -15,7 +15,7 @@ and `Turn.Now` and a turn's `time_ms` are that time, so a delay that is set on a
 - Where the node's own clock lies within a peer's bounds, that peer votes for it. So with sound clocks nothing changes.
 
 **What is left.** With two votes, as on two machines or after both have restarted while the third is down, nobody can tell which clock is right. Timers then wait
-for the earlier, and so may be late but not early; other turns get the node's own clock. An error smaller than the best round trip is not seen.
+for the earlier, and so may be late but not early; other turns get the node's own clock. An error smaller than the best round trip is not seen in a turn's time, though [timers allow for it](bug-slow-answer-hides-clock-error.md).
 A clock that was wrong when its machine died keeps that vote until the machine is back or removed.
 
 **Tests.** `TestBugClockAheadFiresEarly`, and `clocks_test.go` in `internal/membership`. `make sabotage` breaks it.

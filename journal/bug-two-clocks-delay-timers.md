@@ -20,7 +20,7 @@ It is made to run a little slow, so it is never ahead of the true time, and cloc
 does while a daemon slews it, was 30 s early after ten minutes. Hence the 2 s (`TestOfTwoClocksOneThatRunsFastIsNotFollowed`). A clock that runs slow looks the same from the other side, and so makes timers late.
 A second reviewer found that one slow answer could do the same. A clock 3 s ahead seems to agree with an answer that took 3.2 s, so its time was remembered as reached, and the peer's right clock
 then seemed to have gone back: timers stayed 3 s early, less 21 s a day. Now only an answer that took at most 1 s moves what is remembered (`TestSlowAnswerDoesNotKeepTimersEarly`).
-The cost is that over a link which is always slower than that, a clock that is set back can make timers late again. Until the next answer, a slow one [still hides an error](bug-slow-answer-hides-clock-error.md) as large as its delay. A third reviewer showed that by a test, and found nothing else by reading.
+The cost is that over a link which is always slower than that, a clock that is set back can make timers late again. A third reviewer showed that until the next answer, a slow one [still hid an error](bug-slow-answer-hides-clock-error.md) as large as its delay. That is fixed too.
 
 ## What is left, and why it has no fix
 

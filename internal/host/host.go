@@ -60,6 +60,8 @@ type Config struct {
 	// Time gives the time of day, and one no later that has surely been reached. Timers fire
 	// by the second. By default both are Env.Now.
 	Time func() (now, reached time.Time)
+	// TimerTime is the time of a timer's turn, which lies between those two. By default it is the second.
+	TimerTime func() time.Time
 	// Lineage is the same in a cluster and in those that are restored from it, and in no other.
 	Lineage func() ident.Cluster
 	// ClusterVersion is the newest that every member is known to speak.
@@ -132,6 +134,12 @@ func New(c Config) *Host {
 		c.Time = func() (now, reached time.Time) {
 			now = c.Env.Now()
 			return now, now
+		}
+	}
+	if c.TimerTime == nil {
+		c.TimerTime = func() time.Time {
+			_, reached := c.Time()
+			return reached
 		}
 	}
 	if c.Lineage == nil {

@@ -89,13 +89,12 @@ func (t *timers) nowMs() int64 {
 	return reached.UnixMilli()
 }
 
-// timeOf is the time of a job's turn. A timer's is the one that it came due by, so
-// that a clock which may be ahead makes it neither fire early nor skip beats.
+// timeOf is the time of a job's turn.
 func (h *Host) timeOf(j *job) time.Time {
-	now, reached := h.Time()
 	if j.timer != "" {
-		return reached
+		return h.TimerTime()
 	}
+	now, _ := h.Time()
 	return now
 }
 

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,9 @@ const clocksKept = 6
 // that merely falls behind may be right: ours may run fast, or be slewed, and then our [clock] does too.
 const setBack = 2 * time.Second
 
+// clockWait is how long after its first lease a node's timers wait to hear another machine's clock. No answer that counts takes longer.
+const clockWait = leaseTerm + 2*beatInterval
+
 // wallClocks tells the time of day so that one machine's wrong clock does not matter.
 //
 // Every answer to a beat has the peer's wall clock, which it read after we asked and
@@ -24,6 +29,8 @@ const setBack = 2 * time.Second
 //
 // Each machine has one vote, however many nodes run on it. A peer whose bounds
 // contain our own time votes for that, so where the clocks agree nothing is changed.
+// But the bounds are as wide as the answer was slow, and can hide that we are ahead. So
+// on whether a timer is due, a peer votes for the earliest time that its last answer allows.
 //
 // Two votes decide nothing. But the one peer may remember a third machine, which died before we
 // started, so its median is then a third vote. That is never passed on, so no error can go round.
@@ -31,6 +38,9 @@ const setBack = 2 * time.Second
 type wallClocks struct {
 	readings atomic.Pointer[[]reading] // oldest first; replaced whole
 	passed   atomic.Pointer[moment]    // nil until there is one
+
+	alone       atomic.Bool  // no seat is on another machine
+	firstLeased atomic.Int64 // an instant, or never
 }
 
 // moment says that a time of day, in Unix nanoseconds, had come by an instant.
@@ -49,6 +59,8 @@ func (m *moment) by(now instant) int64 {
 type reading struct {
 	machine     string
 	least, most int64
+	// floor is least by the last answer alone. Earlier ones are carried on by our clock, which may run fast.
+	floor int64
 	// If hasMedian, the median of the clocks that the machine has read is that much more than its own.
 	hasMedian bool
 	toMedian  int64
@@ -62,6 +74,14 @@ func (r reading) vote(off, own int64, before, after instant) int64 {
 	return own
 }
 
+// floorVote is the same for a time that must not be early.
+func (r reading) floorVote(off, _ int64, before, _ instant) int64 {
+	return r.floor + off + int64(before)
+}
+
+// A voter is [reading.vote] or [reading.floorVote].
+type voter func(r reading, off, own int64, before, after instant) int64
+
 func (w *wallClocks) load() []reading {
 	if p := w.readings.Load(); p != nil {
 		return *p
@@ -71,7 +91,7 @@ func (w *wallClocks) load() []reading {
 
 // note takes in an answer. It and keep are not called at the same time.
 func (w *wallClocks) note(machine string, wall, median int64, asked, heard instant) {
-	r := reading{machine, wall - int64(heard), wall - int64(asked), median != 0, median - wall}
+	r := reading{machine, wall - int64(heard), wall - int64(asked), wall - int64(heard), median != 0, median - wall}
 	next := make([]reading, 0, clocksKept+1)
 	for _, old := range w.load() {
 		if old.machine != machine {
@@ -86,7 +106,8 @@ func (w *wallClocks) note(machine string, wall, median int64, asked, heard insta
 }
 
 // keep forgets the machines that have no seat.
-func (w *wallClocks) keep(seats []Seat) {
+func (w *wallClocks) keep(seats []Seat, self Member) {
+	w.alone.Store(!slices.ContainsFunc(seats, func(s Seat) bool { return s.apartFrom(self) }))
 	next := slices.DeleteFunc(slices.Clone(w.load()), func(r reading) bool {
 		return !slices.ContainsFunc(seats, func(s Seat) bool { return s.machine() == r.machine })
 	})
@@ -95,13 +116,13 @@ func (w *wallClocks) keep(seats []Seat) {
 
 // middle returns the lower and the upper median of the votes, which differ only if those are even in number.
 // Our own wall clock was read between before and after.
-func (w *wallClocks) middle(own int64, before, after instant) (lower, upper int64) {
+func (w *wallClocks) middle(vote voter, own int64, before, after instant) (lower, upper int64) {
 	readings, votes := w.load(), append(make([]int64, 0, clocksKept+1), own)
 	for _, r := range readings {
-		votes = append(votes, r.vote(0, own, before, after))
+		votes = append(votes, vote(r, 0, own, before, after))
 	}
 	if len(readings) == 1 && readings[0].hasMedian {
-		votes = append(votes, readings[0].vote(readings[0].toMedian, own, before, after))
+		votes = append(votes, vote(readings[0], readings[0].toMedian, own, before, after))
 	}
 	slices.Sort(votes)
 	if passed := w.passed.Load(); len(votes) == 2 && passed != nil && votes[0] < passed.wall-int64(setBack) {
@@ -119,18 +140,66 @@ func (s Seat) machine() string {
 	return s.Machine
 }
 
+// apartFrom reports whether the seat is taken, by a node with another wall clock.
+func (s Seat) apartFrom(m Member) bool { return s.ID != 0 && s.ID != m.ID && s.machine() != m.Machine }
+
+// unheard reports whether there are other machines, and none has told its time.
+func (w *wallClocks) unheard() bool { return len(w.load()) == 0 && !w.alone.Load() }
+
 // Time gives two readings of the time of day. now is this node's clock, unless most machines
-// contradict that. reached is never later, and is a time that most of their clocks have reached:
+// contradict that. reached is never later, and is a time that most of their clocks have surely reached:
 // of two clocks that differ, nobody can tell which is right, and a timer must wait for both.
+// It lags the others by as long as their last answers were on the way, and so it can go backwards.
 func (m *Membership) Time() (now, reached time.Time) {
+	now, earlier := m.likelyTimes()
+	if reached = m.surelyReached(); reached.Before(earlier) {
+		return now, reached
+	}
+	return now, earlier
+}
+
+// TimerTime is the time for a timer's turn. Of two clocks that differ it is the earlier, so that no beat is skipped.
+// But it does not lag, which would shorten the delays that the turn sets.
+func (m *Membership) TimerTime() time.Time {
+	_, earlier := m.likelyTimes()
+	return earlier
+}
+
+func (m *Membership) likelyTimes() (now, earlier time.Time) {
 	before := m.clock.now()
 	wall := m.cfg.Env.Now()
 	own := wall.UnixNano()
-	lower, upper := m.wallClocks.middle(own, before, m.clock.now())
+	lower, upper := m.wallClocks.middle(reading.vote, own, before, m.clock.now())
 	if lower == own && upper == own {
 		return wall, wall
 	}
 	return time.Unix(0, min(max(own, lower), upper)), time.Unix(0, lower)
+}
+
+func (m *Membership) surelyReached() time.Time {
+	w, before := &m.wallClocks, m.clock.now()
+	// A lease can come through a node on this machine, whose clock proves nothing.
+	if leased := instant(w.firstLeased.Load()); w.unheard() && (leased == never || before.since(leased) < clockWait) {
+		return time.Unix(0, 0)
+	}
+	lower, _ := w.middle(reading.floorVote, m.cfg.Env.Now().UnixNano(), before, before)
+	return time.Unix(0, lower)
+}
+
+// clocksToAsk lists nodes on other machines while timers wait for their time, which chance
+// might not pick soon enough. It prefers those that were heard of last. The caller holds mu.
+func (m *Membership) clocksToAsk(now instant) (peers []netip.AddrPort) {
+	if !m.wallClocks.unheard() || now.since(instant(m.wallClocks.firstLeased.Load())) >= clockWait {
+		return nil
+	}
+	apart := slices.DeleteFunc(slices.Clone(m.contacts.seats), func(s Seat) bool { return !s.apartFrom(m.cfg.Self) })
+	slices.SortStableFunc(apart, func(a, b Seat) int { return cmp.Compare(m.contacts.with(b.ID), m.contacts.with(a.ID)) })
+	for _, s := range apart[:min(len(apart), hurryFanout)] {
+		if addr, ok := m.addrOf(s.ID); ok {
+			peers = append(peers, addr)
+		}
+	}
+	return peers
 }
 
 // tellWallClock gives this node's clock and its median, for an answer. The caller holds mu.
@@ -138,7 +207,7 @@ func (m *Membership) tellWallClock() (wall, median int64) {
 	before := m.clock.now()
 	wall = m.cfg.Env.Now().UnixNano()
 	if len(m.wallClocks.load()) >= 2 {
-		median, _ = m.wallClocks.middle(wall, before, m.clock.now())
+		median, _ = m.wallClocks.middle(reading.floorVote, wall, before, before)
 	}
 	return wall, median
 }
@@ -153,7 +222,7 @@ func (m *Membership) noteWallClock(from ident.Node, wall, median int64, asked, h
 		m.recallPassed()
 		m.wallClocks.note(machine, wall, median, asked, heard)
 		if heard.since(asked) > setBack/2 {
-			return // our clock may be that far ahead and seem to agree, and the peer's would then seem to go back
+			return // the peer's clock may seem to have gone back, and ours, which may run fast, would then go on alone
 		}
 		_, reached := m.Time()
 		m.wallClocks.passed.Store(&moment{reached.UnixNano(), m.clock.now()})

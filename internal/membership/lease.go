@@ -40,7 +40,7 @@ func (m *Membership) SetRoster(seats []Seat) {
 	wasSeated := m.contacts.seated()
 	m.contacts.reseat(seats)
 	m.census.dirty = m.census.dirty || m.twins.contested()
-	m.wallClocks.keep(seats)
+	m.wallClocks.keep(seats, m.cfg.Self)
 	m.contacts.declare(m.self.Willing)
 	newlySeated := m.contacts.seated() && !wasSeated
 	m.renew(m.clock.now())
@@ -80,6 +80,7 @@ func (m *Membership) renew(now instant) {
 			m.metrics.lapses.Inc()
 		}
 		m.held = held
+		m.wallClocks.firstLeased.CompareAndSwap(int64(never), int64(now))
 		m.signal()
 		m.log.leaseChanged(held, len(m.contacts.index))
 	}
@@ -91,7 +92,7 @@ func (m *Membership) beat() {
 	now := m.clock.now()
 	m.renew(now)
 	m.distances.review(now)
-	peers := m.choosePeers(now)
+	peers := append(m.choosePeers(now), m.clocksToAsk(now)...)
 	question := m.newBeat()
 	m.mu.Unlock()
 

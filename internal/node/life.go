@@ -129,6 +129,7 @@ func begin(cfg Config) (*life, error) {
 	l.host = host.New(host.Config{
 		Env: e, Name: cfg.Name, Types: cfg.Types, Services: cfg.Services, Quarantine: l.quarantine, DB: d.DB, Fail: d.Fail, Tracer: l.tracer,
 		Time:           l.members.Time,
+		TimerTime:      l.members.TimerTime,
 		Lineage:        func() ident.Cluster { return l.directory.Table().Lineage() },
 		Retention:      func() time.Duration { return l.directory.Table().Retention },
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },

@@ -547,8 +547,15 @@ var safeguards = []safeguard{
 	{
 		name: "one wrong clock is outvoted",
 		file: "internal/membership/clocks.go",
-		find: "if lower == own && upper == own {", put: "if BROKEN || lower == own && upper == own {",
+		find: "for _, r := range readings {", put: "if BROKEN {\nreturn own, own\n}\nfor _, r := range readings {",
 		pkg: "test/misuse", test: "TestBugClockAheadFiresEarly",
+		unseen: "its checker judges a timer by its host's clock",
+	},
+	{
+		name: "a slow answer makes no timer early",
+		file: "internal/membership/clocks.go",
+		find: "reached.Before(earlier) {", put: "!BROKEN && reached.Before(earlier) {",
+		pkg: "internal/membership", test: "TestBugSlowAnswerHidesClockError",
 		unseen: "its checker judges a timer by its host's clock",
 	},
 	{
