@@ -323,7 +323,9 @@ func (s *Store) Unsure() (waits []Wait) {
 	for _, g := range s.all() {
 		g.mu.Lock()
 		switch {
-		case g.stopped || g.mayStand() || !g.desc.votes(s.self):
+		case g.stopped || g.mayStand():
+		case !g.desc.votes(s.self) && !g.newestDescriptor().votes(s.self):
+			// While it is unsure it takes no entries, so only the answers can tell it of its promotion.
 		case g.unsure():
 			waits = append(waits, Wait{g.shard, g.silent(g.newestDescriptor())})
 		case g.leader == raft.None:
