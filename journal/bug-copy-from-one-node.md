@@ -14,3 +14,6 @@ This stays open as `copy_from_one_node_alone`.
 
 **Attacked.** The proof holds: the copy was made before any other node existed, so nothing on it can differ from a cluster of one that never grew. To save the `--join` list
 and wait when it has changed would catch only some. But the harm outlasted the absence of the others, which is [now fixed](bug-copy-from-one-node-keeps-its-fork.md).
+
+**Attacked again.** It still holds. A mark of growth outside the data folder, or a flag that growth requires, would catch a restored folder. But an image of the whole disk takes
+both back, and what then boots is a cluster of one after a power cut, which must need no operator. To listen for longer only helps if the others are back by then.

@@ -19,3 +19,11 @@ To treat each pause or cut as a reboot would stop a shard whenever one replica i
 committed with A, or there were no such turns. B's memory and disk are the same in both cases, and so are C's. In the second, promise 5 has them go on.
 A clock does not help, since a revert may set it back too. Only the hypervisor knows. Some tell the guest by a generation id, which Keelhaul does not read.
 The window is a little wider than was said: a reverted node that makes as many syncs as it lost, before it meets a witness, passes too.
+
+**Attacked again.** No complete fix is possible, but two steps above are too quick.
+
+- Promise 5 does not settle it, since 6 wins. What does is that a process must restart without an operator while another replica is down. A snapshot that is taken while B's process
+  is down, and is resumed with the clock running on, leaves B and C exactly as that restart does. The open test is this story.
+- A clock can help. If the revert sets B's monotonic clock back, C can see that less time has passed on B than on itself. No cut, restart or pause of a process does that.
+  A pause of the whole machine does, and would have to count as a reboot. This would catch reverts under hypervisors that restore the clock, and none under the others.
+  It needs a clock that outlasts the process in every handshake, a bound on delay and drift, and a running node that can become unsure. It has not been built.

@@ -339,12 +339,37 @@ func (g *governor) callBack(ctx context.Context, m placement.Member) error {
 func (g *governor) admit(t *placement.Table, m placement.Member) (placement.Rows, error) {
 	view := g.members.View()
 	rows, err := conflictIf(t.Admit(m, view.Alive))
-	if err != nil || rows.Empty() || t.Named(m.Name) != nil {
+	if err != nil || rows.Empty() {
 		return rows, err
+	}
+	if old := t.Named(m.Name); old != nil {
+		if err := checkSpare(t, view, old); err != nil {
+			return placement.Rows{}, err
+		}
+		return rows, nil
 	}
 	working := len(slices.DeleteFunc(memberIDs(t.Members), func(n ident.Node) bool { return !view.Willing(n) }))
 	if 2*working <= len(t.Members)+1 && time.Since(g.lastAdmitted) < admissionGap {
 		return placement.Rows{}, api.Errorf(api.CodeOverloaded, "nodes are admitted a few at a time")
 	}
 	return rows, nil
+}
+
+// checkSpare refuses to retire a disk for its successor while one of its groups has a majority only by counting
+// a node that runs but does not vote. That one may be on an old copy too, and this disk the last with some turns.
+func checkSpare(t *placement.Table, view *membership.View, old *placement.Member) error {
+	succeeded := map[string]bool{} // gossip is slow to give up on a node's former disk
+	for _, m := range view.Members() {
+		succeeded[m.Name] = succeeded[m.Name] || m.SetAside
+	}
+	for s := range t.Groups {
+		votes := func(n ident.Node) bool {
+			return n != old.ID && t.Seated(n) && view.Votes(n, s.ID) && !succeeded[t.Member(n).Name]
+		}
+		if slices.Contains(s.Replicas, old.ID) && !s.Quorate(votes) {
+			return api.Errorf(api.CodeConflict, "%v has no majority without the disk that %s had before, until its other nodes are ready: "+
+				"if this lasts, put that disk back, or see what they wait for", s, old.Name)
+		}
+	}
+	return nil
 }

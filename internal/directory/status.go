@@ -134,7 +134,7 @@ func countShards(t *placement.Table, view *membership.View, inMajority bool) api
 	copies := t.Copies(t.Shards[0].ID)
 	for i := range t.Shards {
 		s := &t.Shards[i]
-		if !inMajority || !s.Quorate(sound) {
+		if !inMajority || !s.Quorate(func(n ident.Node) bool { return t.Seated(n) && view.Votes(n, s.ID) }) {
 			counts.Unavailable++
 		}
 		if short(s, copies) {

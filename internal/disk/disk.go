@@ -72,6 +72,7 @@ type Disk struct {
 	name    string
 	node    ident.Node
 	cluster atomic.Uint64
+	member  atomic.Bool // it has enrolled, or is about to
 
 	order    chan struct{} // held while a sync takes its number and its place in the log
 	numbered uint64        // the last number taken; guarded by order
@@ -243,6 +244,7 @@ func (d *Disk) load() error {
 	d.numbered, d.node = id.Syncs, id.Node
 	d.durable.Store(id.Syncs)
 	d.cluster.Store(uint64(id.Cluster))
+	d.member.Store(id.Node != 0)
 	d.trusted.Store(d.node == 0) // a new identity has no past to contradict
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
@@ -287,6 +289,7 @@ func (d *Disk) Enrol(b *Batch, c ident.Cluster) error {
 		return err
 	}
 	b.Set(identityKey, id)
+	d.member.Store(true)
 	if err := d.Sync(b); err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ type Origin struct {
 type lineage struct {
 	page  *page
 	unmap func() // nil if the page is ordinary memory
+	node  uint64 // the disk's identity
 
 	origin  Origin
 	rulings uint64 // on the disk; changed only by [Disk.saveClaims], and only if the page agrees
@@ -71,14 +72,16 @@ func (l *lineage) open(d *Disk, path string) error {
 	l.mapPage(d.env, path)
 
 	p := l.page
-	if p.node.Load() != uint64(d.node) {
-		// An earlier identity's page is destroyed, and with it that disk's means
-		// of coming back on the word of one peer.
-		p.node.Store(0)
-		p.syncs.Store(0)
-		p.rulings.Store(0)
-		p.id.Store(d.env.Rand.Uint64() | 1)
-		p.node.Store(uint64(d.node))
+	l.node, l.origin.Claim = uint64(d.node), Claim{Syncs: d.Syncs(), Page: p.id.Load()}
+	if !l.owns() {
+		l.origin.Claim.Page = d.env.Rand.Uint64() | 1
+	}
+	l.unsaved = encodePair(l.origin.Claim.Page, 0)
+	if p.node.Load() == 0 {
+		l.take()
+	}
+	if !l.owns() {
+		return nil
 	}
 	seen := p.syncs.Load()
 	switch ranHere := seen > 0 && lastPage == p.id.Load(); {
@@ -89,9 +92,33 @@ func (l *lineage) open(d *Disk, path string) error {
 	case ranHere:
 		l.origin.Verdict = PageAgrees
 	}
-	l.origin.Claim = Claim{Syncs: d.Syncs(), Page: p.id.Load()}
-	l.unsaved = encodePair(p.id.Load(), 0)
 	return nil
+}
+
+func (l *lineage) owns() bool { return l.page.node.Load() == l.node }
+
+// take makes the page this disk's. An earlier identity's is destroyed, and with it that disk's
+// proof that it is current. So this waits until the disk is both trusted and a member: the
+// empty disk of a node that is refused, or a retired one, may yet make way for the true one.
+//
+// Every later sync is recorded, and has a higher number than those that were not.
+func (l *lineage) take() {
+	if l.owns() {
+		return
+	}
+	p := l.page
+	p.node.Store(0)
+	p.syncs.Store(0)
+	p.rulings.Store(l.rulings)
+	p.id.Store(l.origin.Claim.Page)
+	p.node.Store(l.node)
+}
+
+// record stores the number of a sync that has returned.
+func (l *lineage) record(number uint64) {
+	if l.owns() {
+		raise(&l.page.syncs, number)
+	}
 }
 
 func (l *lineage) mapPage(e env.Env, path string) {
@@ -108,9 +135,12 @@ func (l *lineage) mapPage(e env.Env, path string) {
 }
 
 // drain adds the row to a batch that is about to take a number.
-func (l *lineage) drain(b *Batch) {
+func (l *lineage) drain(b *Batch, member bool) {
+	if member {
+		l.take()
+	}
 	row := l.unsaved
-	if row == nil {
+	if row == nil || !l.owns() {
 		return
 	}
 	l.unsaved = nil

@@ -48,7 +48,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	d.passed.drain(b)
 	if numbered {
 		d.numbered = max(d.numbered, d.Boot()<<bootShift) + 1
-		d.lineage.drain(b)
+		d.lineage.drain(b, d.member.Load())
 		b.Set(syncsKey, binary.BigEndian.AppendUint64(nil, d.numbered))
 	}
 	at, err := d.DB.commit(b)
@@ -68,7 +68,7 @@ func (p *Pending) Wait() error {
 		return err
 	}
 	if p.number > d.lineage.origin.Claim.Syncs { // or it is a number from before the disk was trusted
-		raise(&d.lineage.page.syncs, p.number) // first, because durable is what leaves the node
+		d.lineage.record(p.number) // first, because durable is what leaves the node
 		raise(&d.durable, p.number)
 	}
 	return nil

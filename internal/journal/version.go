@@ -15,6 +15,9 @@ const (
 	// needs the number: a backup, and a data folder that was to be kept fit for an earlier program.
 	Baseline = 3
 
+	// VotelessVersion has nodes gossip in which shards their replicas wait.
+	VotelessVersion = 4
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 4
 )

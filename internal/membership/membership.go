@@ -242,6 +242,9 @@ func (m *Membership) SetBehind(behind bool) { m.edit(func(p *profile) { p.Behind
 // SetStalled tells every node how many shards are stalled on this one.
 func (m *Membership) SetStalled(shards int) { m.edit(func(p *profile) { p.Stalled = uint32(shards) }) }
 
+// SetVoteless tells every node in which shards this one's replicas wait.
+func (m *Membership) SetVoteless(shards Shards) { m.edit(func(p *profile) { p.Voteless = shards }) }
+
 // edit changes this node's profile: in its own view at once, and then in the others'.
 func (m *Membership) edit(change func(*profile)) {
 	m.mu.Lock()

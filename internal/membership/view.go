@@ -26,7 +26,16 @@ type Member struct {
 
 	// SetAside says that it only remembers its Cluster: it has set its disk aside, and the new one has not joined.
 	SetAside bool
+
+	// Voteless is the shards in which its replica is of no help to a majority, although it is Willing.
+	Voteless Shards
 }
+
+// Shards is a set that is small enough to gossip. With each shard it has those whose ids are the same modulo 64.
+type Shards uint64
+
+// With returns the set with one more shard.
+func (s Shards) With(shard ident.Shard) Shards { return s | 1<<(shard%64) }
 
 // Enrolled reports whether the node's disk belongs to a cluster, and so has a table.
 func (m Member) Enrolled() bool { return m.Cluster != 0 && !m.SetAside }
@@ -60,6 +69,12 @@ func (v *View) Alive(id ident.Node) bool {
 func (v *View) Willing(id ident.Node) bool {
 	i, ok := v.index[id]
 	return ok && v.members[i].Willing
+}
+
+// Votes reports whether the node is willing, and does not say that its replica of the shard waits.
+func (v *View) Votes(id ident.Node, shard ident.Shard) bool {
+	m, _ := v.Member(id)
+	return m.Willing && m.Voteless.With(shard) != m.Voteless
 }
 
 // Behind reports whether the node is alive and has yet to catch up.

@@ -146,6 +146,9 @@ func (s *supervisor) review() {
 	fit := s.Fit()
 	unsure := s.watchUnsure(table)
 	s.watchCatchUp(fit, unsure)
+	if fit {
+		s.tellVoteless(table) // before it says that it is willing
+	}
 	if fit != s.fit {
 		s.members.SetWilling(fit)
 		s.fitSince = time.Now()

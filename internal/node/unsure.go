@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
 	"github.com/keelhaul/keelhaul/internal/witness"
@@ -18,6 +19,10 @@ const (
 	settleAfter = 10 * time.Second
 	// unsureLogEvery is how often a lasting wait is logged.
 	unsureLogEvery = 30 * time.Second
+	// votelessEvery keeps replicas that end their waits one by one from flooding gossip.
+	votelessEvery = time.Second
+	// electionGrace is how long the replicas of a node that was away may take to find their leaders.
+	electionGrace = 10 * time.Second
 )
 
 // unsureWatch is what the supervisor remembers of replicas that wait for their peers after a reboot.
@@ -25,6 +30,9 @@ type unsureWatch struct {
 	over   bool      // once in this life, none has waited
 	since  time.Time // zero if none does
 	logged time.Time
+
+	shards membership.Shards // of the wait that /readyz tells of
+	toldAt time.Time         // when gossip was last given a set that is not empty
 }
 
 // watchUnsure keeps the reason for /readyz, and reports whether any replica waits.
@@ -33,12 +41,13 @@ func (s *supervisor) watchUnsure(t *placement.Table) bool {
 		return false
 	}
 	w := &s.unsureWatch
-	shards, names := 0, []string{}
+	w.shards = 0
+	shards, set, names := 0, membership.Shards(0), []string{}
 	for _, wait := range s.store.Unsure() {
 		if row := t.Shard(wait.Shard); row != nil && !row.Involves(s.self.ID) {
 			continue // the shard has gone on without it
 		}
-		shards++
+		shards, set = shards+1, set.With(wait.Shard)
 		for _, id := range wait.For {
 			names = append(names, s.awaited(t, id))
 		}
@@ -63,11 +72,29 @@ func (s *supervisor) watchUnsure(t *placement.Table) bool {
 			"; start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node"
 	}
 	s.unsure.Store(&why)
+	w.shards = set
 	if lasting && time.Since(w.logged) >= unsureLogEvery {
 		w.logged = time.Now()
 		s.cfg.Env.Log.Warn("this node is not ready: " + why)
 	}
 	return true
+}
+
+// tellVoteless has gossip say which of a fit node's replicas wait, so that no node counts their votes.
+func (s *supervisor) tellVoteless(t *placement.Table) {
+	w := &s.unsureWatch
+	shards := w.shards
+	if s.behind && s.fit && time.Since(s.fitSince) >= electionGrace {
+		for _, shard := range s.store.Leaderless() {
+			shards = shards.With(shard)
+		}
+	}
+	if shards == 0 || t.ClusterVersion < journal.VotelessVersion {
+		s.members.SetVoteless(0)
+	} else if time.Since(w.toldAt) >= votelessEvery {
+		w.toldAt = time.Now()
+		s.members.SetVoteless(shards)
+	}
 }
 
 // awaited names a disk. If its node is up on another, to start that is no help.

@@ -60,12 +60,29 @@ func (s *Store) Lagging() (lagging bool) {
 		if g.cannotElect() {
 			g.graceFrom = now
 		}
-		lagging = lagging || now-max(g.currentAt, g.graceFrom) > lagLimit
+		lagging = lagging || g.lags(now)
 	})
 	if !missing {
 		s.completeAt.Store(int64(s.now()))
 	}
 	return lagging || s.now()-tick(s.completeAt.Load()) > missingLimit
+}
+
+func (g *group) lags(now tick) bool { return now-max(g.currentAt, g.graceFrom) > lagLimit }
+
+// Leaderless lists the replicas that have long been missing, or without a leader although enough of their
+// voters are up. Such a replica helps to commit nothing. Call it after [Store.Lagging].
+func (s *Store) Leaderless() (shards []ident.Shard) {
+	for _, shard := range s.listed() {
+		lost := s.now()-tick(s.completeAt.Load()) > missingLimit
+		if g := s.group(shard); g != nil {
+			g.do(func() { lost = g.leader == raft.None && g.lags(s.now()) })
+		}
+		if lost {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
 }
 
 // eachListed visits the replicas that the node should have, under their locks. It reports

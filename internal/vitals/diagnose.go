@@ -113,8 +113,8 @@ func (d *diagnosis) shards() {
 		d.add("minority", api.Critical, nil, fmt.Sprintf("Node %s is not in touch with a majority of the cluster, and refuses work.", c.Node),
 			"Ask a node that it takes for dead. If that one is well, mend the network between them; otherwise start the nodes that are down.")
 	case c.Shards.Unavailable > 0:
-		d.add("unavailable", api.Critical, nil, fmt.Sprintf("Most replicas are out of reach for %d of %d shards, whose actors wait.", c.Shards.Unavailable, c.Shards.Total),
-			"Start the nodes that are down, or mend the network. Nothing is lost while their disks are whole.")
+		d.add("unavailable", api.Critical, nil, fmt.Sprintf("Most replicas are out of reach, or wait, for %d of %d shards, whose actors wait.", c.Shards.Unavailable, c.Shards.Total),
+			"Start the nodes that are down, or mend the network. A node that waits says why. Nothing is lost while their disks are whole.")
 	case hostless > 0:
 		d.add("hostless", api.Critical, nil, fmt.Sprintf("No node reports hosting %d of %d shards.", hostless, c.Shards.Total),
 			"A failover takes seconds, so look again. If it lasts, check that the replicas reach each other on the port after --listen.")

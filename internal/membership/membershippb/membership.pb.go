@@ -44,7 +44,9 @@ type Profile struct {
 	// The member only remembers its cluster, from a disk that it has set aside.
 	SetAside bool `protobuf:"varint,13,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	// The latest changes of address that the member's disk has seen, oldest first.
-	Moves         []*Move `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*Move `protobuf:"bytes,14,rep,name=moves,proto3" json:"moves,omitempty"`
+	// The shards in which the member's replica is of no help to a majority: a bit for each id, modulo 64.
+	Voteless      uint64 `protobuf:"fixed64,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Profile) GetMoves() []*Move {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *Profile) GetVoteless() uint64 {
+	if x != nil {
+		return x.Voteless
+	}
+	return 0
 }
 
 // Move says that a disk had that sync number when it left that place.
@@ -415,7 +424,7 @@ var File_internal_membership_membershippb_membership_proto protoreflect.FileDesc
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xef\x02\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\x8b\x03\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -431,7 +440,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x06behind\x18\v \x01(\bR\x06behind\x12\x18\n" +
 	"\astalled\x18\f \x01(\rR\astalled\x12\x1b\n" +
 	"\tset_aside\x18\r \x01(\bR\bsetAside\x12/\n" +
-	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\"0\n" +
+	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\x12\x1a\n" +
+	"\bvoteless\x18\x0f \x01(\x06R\bvoteless\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x82\x03\n" +
