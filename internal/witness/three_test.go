@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -144,6 +145,8 @@ func TestPageOfAnEarlierIdentityIsGone(t *testing.T) {
 		stop(a, b)
 		first := b.files
 		b.wipe()
+		batch := b.disk.DB.NewBatch()
+		b.world.must(errors.Join(b.disk.Enrol(batch, 1), batch.Close()))
 		stop(b)
 		b.files = first
 		b.restart("none yet from n0")
