@@ -29,6 +29,8 @@ type Scenario struct {
 	Retention, Idle time.Duration
 	Rounds          []Round
 	Hostility
+	// RareCallers ends the run with the round in rare.go, which changes nothing before it.
+	RareCallers bool
 }
 
 // Round is one or more faults, which hit a cluster that is whole.

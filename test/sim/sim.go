@@ -4,7 +4,8 @@
 //
 // A seed draws a [Scenario]: a cluster, a load, and a few rounds of faults.
 // After each round the cluster must become whole again by itself, and after the
-// last one every send, charge and timer must finish.
+// last one every send, charge and timer must finish. In a sweep, callers who are rare
+// and impatient must then be served at every node; see rare.go.
 //
 // There are two ways to run a seed. Under plain go test, the seed fixes the
 // scenario, but Go's scheduler, map order and select stay random, so no two runs
@@ -76,7 +77,11 @@ func Run(t *testing.T, scenario Scenario, log io.Writer, report func(*testing.T,
 		seedRuntime(scenario.Seed)
 		s := newSimulation(scenario, log)
 		stopPayments := s.servePayments()
-		s.fail(s.play())
+		err := s.play()
+		if err == nil && s.RareCallers {
+			err = s.playQuietRound()
+		}
+		s.fail(err)
 		stopPayments()
 		s.shutDown()
 

@@ -19,6 +19,7 @@ import (
 var (
 	seedFlag = flag.Uint64("seed", 0, "the seed for TestOne")
 	outFlag  = flag.String("out", "", "the folder for TestOne's trace, history and verdicts")
+	rareFlag = flag.Bool("rare", false, "end TestOne with the round of rare callers")
 )
 
 // play prints the trace of a run that fails, since on Go's own runtime it will not come again.
@@ -115,6 +116,7 @@ func TestOne(t *testing.T) {
 	}
 	trace, history, verdicts := create("trace.log"), create("history.jsonl"), create("verdicts.json")
 	scenario := Draw(*seedFlag)
+	scenario.RareCallers = *rareFlag
 	fmt.Println(scenario)
 	Run(t, scenario, trace, func(_ *testing.T, o Outcome) {
 		check(o.History.Save(history))

@@ -144,7 +144,7 @@ func run(program string, seed uint64, dir string) result {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), runLimit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, program, "-test.run=^TestOne$", "-seed", fmt.Sprint(seed), "-out", ".")
+	cmd := exec.CommandContext(ctx, program, "-test.run=^TestOne$", "-seed", fmt.Sprint(seed), "-rare", "-out", ".")
 	cmd.Dir = dir
 	cmd.Env = []string{"GOMAXPROCS=1", "GOGC=off", "GOTRACEBACK=all"}
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) } // for its stacks
