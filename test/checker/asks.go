@@ -66,10 +66,10 @@ func checkAsk(x *index, v *Verdict, a *actor, asked, sequel *Turn, q question) {
 	case sequel.Result != timedOut && sequel.Result != answer:
 		v.violate(a.name, "turn %s is not the answer of %s", show(sequel), show(q.Turn))
 	}
-	if delay, late := x.lateByWallClock(v, asked.TimeMs, q.TimeMs); late {
+	if delay, late := x.lateByWallClock(v, asked.TimeMs, q.TimeMs, a.name, q.account); late {
 		v.violate(a.name, "the question of position %d took %v to reach %s", asked.Position, delay, q.account)
 	}
-	if delay, late := x.lateByWallClock(v, min(q.TimeMs, dueMs), sequel.TimeMs); late {
+	if delay, late := x.lateByWallClock(v, min(q.TimeMs, dueMs), sequel.TimeMs, a.name, q.account); late {
 		v.violate(a.name, "turn %s came %v after its answer or its time-out", show(sequel), delay)
 	}
 }

@@ -69,7 +69,7 @@ func checkCall(x *index, v *Verdict, a *actor, settle, sequel *Turn, attempts []
 	if last := attempts[len(attempts)-1]; !(last.Paid && sequel.Result == replied || last.Declined && sequel.Result == refused) {
 		v.violate(a.name, "the result %s is not what the provider did: %s", show(sequel), show(last))
 	}
-	if delay, late := x.lateByWallClock(v, settle.TimeMs, attempts[0].TimeMs); late {
+	if delay, late := x.lateByWallClock(v, settle.TimeMs, attempts[0].TimeMs, a.name); late {
 		v.violate(a.name, "the settle at position %d took %v to reach the provider", settle.Position, delay)
 	}
 }

@@ -120,6 +120,12 @@ func good() *story {
 	return s
 }
 
+// allBut returns every slice but an actor's.
+func allBut(name string) []ident.Range {
+	a, _ := ident.ParseActor(name)
+	return []ident.Range{{End: a.Slice()}, {Start: a.Slice() + 1, End: ident.Slices}}
+}
+
 func TestGoodHistories(t *testing.T) {
 	for name, vary := range map[string]func(*story){
 		"as it is": func(*story) {},
@@ -130,6 +136,11 @@ func TestGoodHistories(t *testing.T) {
 		"the first answer was lost":            func(s *story) { s.attempt("c").Duplicate = true },
 		"a long wait is within an outage": func(s *story) {
 			s.Faults = append(s.Faults, Fault{Outage: true, Start: 50 * sec, End: 100 * sec})
+			s.fail(51*sec, "n2", api.CodeUnavailable, "e", CarrierEvent, scan)
+			s.send(114*sec, "e", CarrierEvent, scan)
+		},
+		"an outage spares only others": func(s *story) {
+			s.Faults = append(s.Faults, Fault{Outage: true, Start: 50 * sec, End: 100 * sec, Spared: allBut(box)})
 			s.fail(51*sec, "n2", api.CodeUnavailable, "e", CarrierEvent, scan)
 			s.send(114*sec, "e", CarrierEvent, scan)
 		},
@@ -222,6 +233,16 @@ var badHistories = []struct {
 		s.Faults = append(s.Faults, Fault{Outage: true, Start: 50 * sec, End: 60 * sec})
 		s.fail(50*sec, "n2", api.CodeUnavailable, "e", CarrierEvent, scan)
 		s.fail(76*sec, "n2", api.CodeUnavailable, "e", CarrierEvent, scan)
+	}},
+	{"an actor waits for an outage that spared it", Resumption, "waited", func(s *story) {
+		s.Faults = append(s.Faults, Fault{Outage: true, Start: 55 * sec, End: 60 * sec, Spared: allBut("shipment/other")})
+		s.fail(50*sec, "n2", api.CodeUnavailable, "e", CarrierEvent, scan)
+		s.send(66*sec, "e", CarrierEvent, scan)
+	}},
+	{"a timer waits for an outage that spared it", Timers, "had not fired", func(s *story) {
+		s.Faults = append(s.Faults, Fault{Outage: true, Start: 50 * sec, End: 60 * sec, Spared: allBut("shipment/other")})
+		s.send(44*sec, "e", SetDeadline, later)
+		s.fire(61*sec, later)
 	}},
 
 	{"an empty disk answers", Disks, "had not caught up", func(s *story) { s.read(37*sec, "n3", 0) }},

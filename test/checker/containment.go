@@ -207,7 +207,7 @@ func checkNeighbours(x *index, v *Verdict) {
 				from = a.Return // an actor that has been migrated waits for a host that can read it
 			}
 		}
-		wait := x.unexcused(from, to)
+		wait := x.unexcused(from, to, t.Actor)
 		v.WorstMs = max(v.WorstMs, wait.Milliseconds())
 		if wait > ResumeWithin {
 			v.violate(label(t.Actor), "%v waited from %v to %v; no fault excuses %v of that", t, from, to, wait)

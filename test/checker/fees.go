@@ -54,7 +54,7 @@ func checkFees(x *index, v *Verdict) {
 			if c.account != "account/"+t.Body.Account || c.Body != (Body{Shipment: key, Number: f.number, Cents: t.Body.Cents}) {
 				v.violate(a.name, "fee %d was %s, but %s was charged %s", f.number, show(t.Body), c.account, show(c.Body))
 			}
-			if delay, late := x.lateByWallClock(v, t.TimeMs, c.TimeMs); late {
+			if delay, late := x.lateByWallClock(v, t.TimeMs, c.TimeMs, a.name, c.account); late {
 				v.violate(a.name, "fee %d, released at %v, took %v to reach %s", f.number, x.offset(t.TimeMs), delay, c.account)
 			}
 		}

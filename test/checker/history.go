@@ -140,6 +140,8 @@ type Fault struct {
 	// Outage says that some actors could not work until End, by no fault of the
 	// system: a majority of the nodes, or of a journal's replicas, was out of reach.
 	Outage bool `json:"outage,omitzero"`
+	// Spared are the actors that had no need to wait. The fault excuses nothing that involves only them.
+	Spared []ident.Range `json:"spared,omitzero"`
 	// LostDisk says that Nodes came back at End with an empty, old or damaged disk.
 	LostDisk bool `json:"lost_disk,omitzero"`
 	// Upgrade says that Nodes came back at End with a newer program.

@@ -3,6 +3,8 @@ package checker
 import (
 	"slices"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // ResumeWithin is how long a fault may hold up an actor, a timer or a charge.
@@ -22,7 +24,7 @@ func checkResumption(x *index, v *Verdict) {
 			if slices.ContainsFunc(x.Faults, func(f Fault) bool { return f.Start <= to && from <= f.End+ResumeWithin }) {
 				v.Checked++
 			}
-			wait := x.unexcused(from, to)
+			wait := x.unexcused(from, to, a.name)
 			v.WorstMs = max(v.WorstMs, wait.Milliseconds())
 			if wait > ResumeWithin {
 				v.violate(a.name, "%q waited from %v to %v, over %d attempts; no fault excuses %v of that", m.id, from, to, len(m.attempts), wait)
@@ -47,14 +49,16 @@ func (m *message) waited() (from, to time.Duration) {
 // unexcused returns the longest part of a wait during which no fault began and
 // no outage was in force. The heal of any other fault does not restart the
 // clock: the actor should have resumed without it.
-func (x *index) unexcused(from, to time.Duration) time.Duration {
+//
+// The actors are all those that the awaited work needs. If there are none, it needs the whole cluster.
+func (x *index) unexcused(from, to time.Duration, actors ...string) time.Duration {
 	var excuses [][2]time.Duration
 	for _, f := range x.Faults {
 		until := f.Start
 		if f.Outage {
 			until = f.End
 		}
-		if f.Start < to && from < until {
+		if f.Start < to && from < until && !f.spares(actors) {
 			excuses = append(excuses, [2]time.Duration{f.Start, until})
 		}
 	}
@@ -66,10 +70,21 @@ func (x *index) unexcused(from, to time.Duration) time.Duration {
 	return max(longest, to-from)
 }
 
+// spares reports whether there are some actors, and all are among those that the fault spared.
+func (f *Fault) spares(actors []string) bool {
+	for _, name := range actors {
+		a, _ := ident.ParseActor(name) // one that no node would accept has a slice all the same
+		if !slices.ContainsFunc(f.Spared, func(r ident.Range) bool { return r.Contains(a.Slice()) }) {
+			return false
+		}
+	}
+	return len(actors) > 0
+}
+
 // lateByWallClock measures a wait between two readings of nodes' clocks, giving
 // the system the benefit of their error, and notes it in the verdict.
-func (x *index) lateByWallClock(v *Verdict, fromMs, toMs int64) (wait time.Duration, late bool) {
-	wait = x.unexcused(x.offset(fromMs)+x.ClockError, x.offset(toMs)-x.ClockError)
+func (x *index) lateByWallClock(v *Verdict, fromMs, toMs int64, actors ...string) (wait time.Duration, late bool) {
+	wait = x.unexcused(x.offset(fromMs)+x.ClockError, x.offset(toMs)-x.ClockError, actors...)
 	v.WorstMs = max(v.WorstMs, wait.Milliseconds())
 	return wait, wait > ResumeWithin
 }

@@ -15,7 +15,7 @@ func checkTimers(x *index, v *Verdict) {
 		// A timer's wait ends when it fires, is cancelled or replaced, or the history ends.
 		checkWait := func(set *Turn, untilMs int64) {
 			v.Checked++
-			if delay, late := x.lateByWallClock(v, max(set.Body.DueMs, set.TimeMs), untilMs); late {
+			if delay, late := x.lateByWallClock(v, max(set.Body.DueMs, set.TimeMs), untilMs, a.name); late {
 				v.violate(a.name, "the timer set at position %d, due at %v, had not fired %v later", set.Position, x.offset(set.Body.DueMs), delay)
 			}
 		}

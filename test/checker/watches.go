@@ -37,7 +37,7 @@ func checkWatches(x *index, v *Verdict) {
 			if from >= to {
 				return
 			}
-			wait := x.unexcused(from, to)
+			wait := x.unexcused(from, to, a.name)
 			v.WorstMs = max(v.WorstMs, wait.Milliseconds())
 			if wait > ResumeWithin {
 				v.violate(a.name, "position %d could be had from %v, and a watcher at %s still lacked it at %v", p, from, w.Node, to)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/test/checker"
 )
 
@@ -18,7 +20,7 @@ import (
 // vouchAfter is how long a wait must have lasted. One that was about to end has ended by then.
 const vouchAfter = 3 * time.Second
 
-// vouchWhereDue does so until whole is closed, and records the wait as an outage.
+// vouchWhereDue does so until whole is closed, and records the wait as an outage of the shards that it stopped.
 func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
 	var lost, rebooted []int
 	for _, f := range r.Faults {
@@ -32,6 +34,7 @@ func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
 	rebooted = slices.DeleteFunc(slices.Compact(rebooted), func(i int) bool { return slices.Contains(lost, i) })
 	healed, began, since := s.recorder.Now(), time.Now(), map[int]time.Time{}
 	asked := map[int]bool{} // a poll that fails in between does not make a node late
+	vouched := map[int]bool{}
 	for len(lost) > 0 && len(rebooted) > 0 {
 		for _, i := range rebooted {
 			m := s.machines[i]
@@ -46,9 +49,15 @@ func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
 				}
 				asked[i] = true
 			case time.Since(since[i]) >= vouchAfter:
-				s.log.Warn("VOUCH", "node", m.name)
+				waiting := slices.DeleteFunc(slices.Clone(rebooted), func(j int) bool { return !asked[j] || vouched[j] })
+				var vitals api.Vitals
+				s.fail(s.request(http.MethodGet, m.url()+"/v1/cluster/vitals", 5*time.Second, nil, &vitals))
+				spared := sparedBy(vitals.Shards, m.name, each(waiting, nodeName), each(lost, nodeName))
+				s.log.Warn("VOUCH", "node", m.name, "shards", len(vitals.Shards), "spared", len(spared))
 				s.fail(s.request(http.MethodPost, m.url()+"/v1/cluster/vouch", 5*time.Second, struct{}{}, nil))
-				s.recorder.Fault(checker.Fault{Kind: "no witness", Nodes: []string{m.name}, Start: healed, End: s.recorder.Now(), Outage: true})
+				// It has no Nodes, for that would excuse every watcher at this one.
+				s.recorder.Fault(checker.Fault{Kind: "no witness", Detail: m.name, Start: healed, End: s.recorder.Now(), Outage: true, Spared: spared})
+				vouched[i] = true
 				delete(since, i)
 			}
 		}
@@ -58,4 +67,19 @@ func (s *simulation) vouchWhereDue(r Round, whole <-chan struct{}) {
 		case <-time.After(250 * time.Millisecond):
 		}
 	}
+}
+
+// sparedBy returns the shards that need not wait until a node is vouched for. One must wait only if it has
+// a replica on that node and one on a lost disk, and no majority on the nodes that neither wait nor lost theirs.
+// The table does not say who votes in a shard that is moving, so no such majority is counted on there.
+func sparedBy(shards []api.ShardVitals, node string, waiting, lost []string) (spared []ident.Range) {
+	isLost := func(name string) bool { return slices.Contains(lost, name) }
+	for _, s := range shards {
+		all := slices.Concat(s.Replicas, s.Target)
+		able := slices.DeleteFunc(slices.Clone(s.Replicas), func(name string) bool { return isLost(name) || slices.Contains(waiting, name) })
+		if !slices.Contains(all, node) || !slices.ContainsFunc(all, isLost) || len(s.Target) == 0 && 2*len(able) > len(s.Replicas) {
+			spared = append(spared, ident.Range{Start: s.Start, End: s.End})
+		}
+	}
+	return spared
 }
