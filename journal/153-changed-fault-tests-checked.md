@@ -23,7 +23,7 @@ Each old test wanted a node to go on, on evidence that an old copy of its disk w
 | a planned reboot with one node down waits for that node | As strict. Four tests went with the designated peer that they tested. The simulator excuses the round as an outage, and so allows 15 s from the absent node's return. |
 | disks that all went back wait for an operator | Stricter. |
 | a node that moves while another is down waits | As strict: the wait is required at each move. Run. |
-| the simulator's operator vouches | Vouches only for a kept disk that names a lost one. At first only the round's 45 s bounded how late a node might say that it needs an operator; now it must within 15 s of the heal. A second reader found that sound, but **still looser than at 4401034** in such rounds: the time up to the vouching is excused for all actors, even on shards that do not wait, and their 15 s begin after it. |
+| the simulator's operator vouches | Vouches only for a kept disk that names a lost one. At first only the round's 45 s bounded how late a node might say that it needs an operator; now it must within 15 s of the heal. A second reader found that sound, but **still looser than at 4401034** in such rounds: the time up to the vouching is excused for all actors, even on shards that do not wait, and their 15 s begin after it. It has [since been narrowed](156-a-stricter-simulator.md) to the shards that wait. |
 | the recorder vouches for rebooted nodes | As strict. It asks each node once, just after the heal, so one that says it late gets no help. The 15 s begin after the vouching. |
 
 ## The old test was wrong, and the new one is as strict
