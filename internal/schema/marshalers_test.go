@@ -57,12 +57,28 @@ func (n *named) UnmarshalJSON(data []byte) error {
 	return err
 }
 
+// moody shows its readers a text that it works out as it reads, and does not keep.
+type moody struct {
+	Mood string `json:"-"`
+}
+
+func (m moody) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]string{"feeling": m.Mood})
+}
+
+func (m *moody) UnmarshalJSON([]byte) error {
+	m.Mood = "calm"
+	return nil
+}
+
 // No probe that guesses values shows that such a member is read, so it passed for one that is derived.
 func TestLenientEnumIsNotTakenForDerived(t *testing.T) {
 	wantError(t, "a known name", Decode([]byte(`{"grade":"chilled"}`), new(gradedFewer)), "")
 	wantError(t, "a later name", Decode([]byte(`{"grade":"frozen"}`), new(gradedFewer)), "as another")
 	wantError(t, "kept as text", Decode([]byte(`{"grades":["FROZEN"],"Port":"p","nextPort":"p"}`), new(named)), "as another")
 	wantError(t, "a derived copy", Decode([]byte(`{"grades":["PLAIN"],"Port":"p","nextPort":"q"}`), new(named)), "")
+	// It answers as named does to every name but one, so to excuse it would excuse that too.
+	wantError(t, "a field that is not kept", Decode([]byte(`{"feeling":"late"}`), new(moody)), "as another")
 	wantError(t, "in a list", Decode([]byte(`[{"grade":"plain"},{"grade":"frozen"}]`), new(own[[]gradedFewer])), "as another")
 }
 
@@ -124,13 +140,15 @@ func TestLargeValuesAreNotTooManyToProbe(t *testing.T) {
 		Scan string
 		Fees []fee
 	}
-	scan := strings.Repeat("x", 1<<19)
+	scan, fees := strings.Repeat("x", 1<<19), numbered(`{"Cents":%d,"note":""}`, 10_000)
 	for _, c := range []struct {
 		data string
 		into any
 	}{
 		{"{" + numbered(`"k%d":{"Cents":1,"note":""}`, 2000) + "}", new(own[map[string]fee])},
 		{`{"Scan":"` + scan + `","Fees":[` + numbered(`{"Cents":%d,"note":""}`, 2000) + "]}", new(own[beside])},
+		{`{"Scan":"` + scan[:1<<18] + `","Fees":[` + fees + "]}", new(own[beside])},
+		{`{"N":10000,"Fees":[` + fees + "]}", new(counted[fee])},
 		{`{"N":100,"Scan":"` + scan + `","Fees":[` + numbered(`{"Cents":%d,"note":""}`, 100) + "]}", new(counted[fee])},
 	} {
 		wantError(t, reflect.TypeOf(c.into), Decode([]byte(c.data), c.into), "")
