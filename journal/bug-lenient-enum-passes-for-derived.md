@@ -1,22 +1,51 @@
 # A lenient enum with unusual numbers may read a later name as its default
 
-`lenient_enum_passes_for_derived`. Open. It is what is left of the attacks on the fix for [`marshaler_with_clock`](bug-marshaler-with-clock.md).
+`lenient_enum_passes_for_derived`. **Fixed where the writer can see that the member is read; open for the rest.** It came from the attacks on the fix for [`marshaler_with_clock`](bug-marshaler-with-clock.md).
 
-**Cause.** A member passes for derived if the struct has no field of its name, and nothing shows that the unmarshaler reads it. One that accepts any value of any kind
+**Cause.** A member passed for derived if the struct had no field of its name, and nothing showed that the unmarshaler reads it. One that accepts any value of any kind
 shows that only when it is given a name that it knows. Its marshaler writes those names, but only for the right numbers. If none of the numbers that are tried is right, an old host
-reads a later release's name as the default, and saves that. Fewer numbers are tried in a value of over about 50 KB that cannot be cut down, and no part after the first 256 is tried.
+reads a later release's name as the default, and saves that. A type that derives the member, and one that is the same but for one number and one name, answer every other probe alike.
 
-**Test.** `TestBugLenientEnumPassesForDerived`, which is expected to fail.
+**Fix.** The writer has the value, and marks the members that hold it (`internal/schema/evidence.go`): a tab between the name and the colon. A reader never takes a marked member for derived.
+A member is marked if the Go value has a field or a key of its name, if the value is read differently without it, or if it is read differently with what the zero value writes there.
+The last finds a default that has changed. Members of one name are tried in all the elements of a list at once, and each is judged by what is then written for it.
+A member that is in doubt gets no mark, and the reader probes it as before. So a want of evidence stops no actor.
+
+**Tests.** `TestAMemberThatItsWriterKeptIsNeverTakenForDerived` and `TestADefaultThatHasChangedIsSeen` fail without it. `TestNoDerivedMemberIsMarkedAsKept` moves the clock during a save.
+`TestMarksOfMembersNeverChange`, `TestMarksOfMembersGiveWayAtALimit`, `TestLookingForMarksFailsNoSave`.
+
+**Format.** No version is raised. Replicas store these bytes without reading them, and version 3 already passes over tabs and takes them out of keys.
+8ebcda1 and this build each read six states that the other had saved. A host of the earlier build does not heed the marks.
+
+**Cost.** By `BenchmarkSave`, the median of five alternating runs on a very busy machine, where runs of one build differed by up to 1.8 times:
+
+| State | Before | After | Bytes before | After |
+| --- | --- | --- | --- | --- |
+| no marshaler | 0.9 µs | 0.9 µs | 110 | 110 |
+| six fields behind a marshaler | 13 µs | 30 µs | 110 | 116 |
+| 100 of those | 1.1 ms | 2.3 ms | 11,101 | 11,701 |
+| an enum in an object | 10 µs | 31 µs | 19 | 20 |
+| four fields and three derived members | 21 µs | 57 µs | 94 | 104 |
+| 100 of those | 1.4 ms | 5.8 ms | 9,501 | 10,501 |
+
+A save now also gives an unmarshaler JSON that lacks a member, and has a marshaler write what that yields, and the zero value. An error or a panic there fails nothing.
+A release that derives a member which an earlier one stored is now refused once the two differ, where it overwrote it.
+
+**What is left.** Wherever there is no mark, an enum with unusual numbers still passes. Two tests show it, and are expected to fail.
+
+- `TestBugLenientEnumPassesForDerived`: a value that was last saved before there were marks, or by a type with no unmarshaler, which pays for none.
+  So too for a value that its marks would take over a limit, for over 1 MiB behind one unmarshaler, and for members that come after the tries have run out: 64 names or 4 MiB in a value, and 16 MiB in a save.
+- `TestBugLenientEnumPassesForDerivedAtZero`: the releases have different names for the default, and no other name is written for zero. The writer's type then answers just as one that derives the member.
+
+For the first, the stored bytes are those that a derived member would have left. For the second, the writer is as blind as the reader. No test of the type's methods can decide either.
 
 **The way out.** Have the unmarshaler return an error for a name that it does not know, or give the field the member's name.
 
 **Tried.** Nudging each number to its neighbour, and then to 22 likely others. That finds enums in tens, hundreds and powers of two, but no list is complete.
 
+A stricter rule, with no probes: a member is derived only if its writer found the value whole without it, and every field shown by a member of its own name. It passes both open tests.
+But every value that is stored already with a member from the clock would stop at the upgrade, as would every new one whose struct has a field under another name. Five tests of sound types failed,
+among them `TestWhatAMarshalerMayWriteDifferently`. That stops ordinary actors for certain, to save one that needs two releases and an unmarshaler that hides its errors.
+
 **Rejected.** Refusing whenever some number of the value shows nowhere in the JSON. A number that only another kind of element uses looks the same, and its actor would stop for good.
-Undoing the fix for `marshaler_with_clock`: that stopped an actor for good within one release, and this needs two releases and an unmarshaler that hides its errors.
-
-**Why more probing cannot close it.** Take a type whose member is derived, and one that is the same but for one number and one name, which it writes and reads. They answer every probe alike
-unless it hits on that number or that name. The first must be read and the second refused, so a reader that has only the JSON and the type's methods is wrong about one of them.
-
-**Left to try.** The writer has what the reader lacks: the value itself. It could take each member away, see whether it then reads another value, and mark those that matter. A reader would never excuse a marked member.
-That changes what is stored, adds decodes to every save of a type with a marshaler, and does nothing for what is stored already. It has not been built.
+A digest of the Go value: a release that renumbered an enum, which is safe since names are stored, would stop every actor that has a member from the clock.

@@ -10,7 +10,7 @@ the unmarshaler does not read it. Both are needed, since a lenient unmarshaler m
 **Cost.** Six more decodes of that value on each read, while the figure differs from the stored one. Not measured.
 
 **What is left.** A derived member that was stored and is now left out looks just like a field of a later release, and gets 503 until it is always written, or declared `actor.Dropped`.
-And a member that one release derives and another stores is overwritten by the first. Give it a new name when it changes sides.
+And a member that one release derives and another stores is overwritten by the first, unless the second has marked it. Give it a new name when it changes sides.
 
 **Rejected.** Skipping the check where the same build wrote the value. The actor would stop at the next release instead.
 
@@ -18,10 +18,11 @@ And a member that one release derives and another stores is overwritten by the f
 passed for derived: "frozen" was saved again as "plain". Now each part of the value is nudged (`nudge.go`). A member is not derived if the unmarshaler heeds what
 the marshaler then writes there, or if it alone shows some text of the value (`TestLenientEnumIsNotTakenForDerived`). That costs up to 256 more encodes and decodes for each derived
 member, while it differs. A text that the unmarshaler works out from the clock, and keeps in a field, looks just like such an enum and is refused. Work it out in the marshaler.
+That test once expected such a text to be excused if its field was tagged `json:"-"`. The case is there again, and expects the refusal: with the tag excused, a stored "FROZEN" was read as "plain".
 
 **Attacked again.** A lenient enum still passed for derived in three ways: if its numbers were not consecutive, if it came late in a list that the type will not have cut down, and if it
 followed an element of a kind that does derive that member. Now likely numbers are tried too, and each part is also nudged in all the elements at once (`TestLenientEnumIsSeenWhereverItIs`).
-That costs one more encode of the whole value for each field, and sometimes a decode, while a derived member differs in several elements. [Unusual numbers](bug-lenient-enum-passes-for-derived.md) still pass.
+That costs one more encode of the whole value for each field, and sometimes a decode, while a derived member differs in several elements. Unusual numbers need [the writer's marks](bug-lenient-enum-passes-for-derived.md).
 
 **Attacked with ordinary types.** Lists and maps of up to 300 lines, each with empty members left out and a number, a flag and a text from the clock, are read as they were stored (`TestDerivedMembersInEveryElementStopNoActor`).
-A derived member with `omitempty` [still stops its actor](bug-derived-field-in-form-stops-actor.md) on a day when it is left out.
+A derived member with `omitempty` stopped its actor on a day when it was left out. That is [fixed for most types](bug-derived-field-in-form-stops-actor.md).

@@ -23,4 +23,5 @@ To change a field between a struct and a pointer to it now needs a `Migrate`.
 
 **Attacked.** An independent reviewer found two faults in how a field is changed, and both are fixed. An array was never changed, so a derived one stopped its actor (`TestDerivedArrayStopsNoActor`).
 A float of -0.5 was changed to itself, so a stored one that was misread as that passed for derived (`TestNoStoredFloatPassesForDerived`).
-Encrypted forms, and those that hold the derived field too, are [an open bug](bug-derived-field-in-form-stops-actor.md). By reading, so is a derived interface that has become nil, and a form that both ranges over a map and has grown.
+Encrypted forms, and those that hold the derived field too, are [an open bug](bug-derived-field-in-form-stops-actor.md). By reading, so is a form that both ranges over a map and has grown.
+A derived interface that has become nil [is fixed](bug-derived-interface-stops-actor.md).

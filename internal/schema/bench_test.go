@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 )
@@ -72,6 +73,35 @@ func benchmarkTurn[T any](b *testing.B, name string, state T) {
 					b.Fatal(err)
 				}
 			}
+		})
+	}
+}
+
+// BenchmarkSave writes a state with all its marks or digests, and reports how large it then is.
+func BenchmarkSave(b *testing.B) {
+	one, line := shipment{1234, "out_for_delivery", 12, 10800, 9900, 1}, shownLine{"duty", 900, 3, true}
+	for _, c := range []struct {
+		name  string
+		state any
+	}{
+		{"plain", &one},
+		{"wrapped", &own[shipment]{one}},
+		{"100 wrapped", &own[[]shipment]{slices.Repeat([]shipment{one}, 100)}},
+		{"enum", &gradedFewer{1}},
+		{"3 derived", &line},
+		{"100 with 3 derived", new(slices.Repeat([]shownLine{line}, 100))},
+		{"binary", &books{900, 7}},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			var data []byte
+			for b.Loop() {
+				var err error
+				if data, err = EncodeState(c.state); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(data)), "stored-bytes")
 		})
 	}
 }

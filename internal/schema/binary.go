@@ -93,7 +93,7 @@ func decodeForm(data []byte, b Binary) error {
 		return errors.New("it was stored as JSON, and the type now has a binary form")
 	}
 	f := fitting{from: stored}
-	if err := f.rewrite(data, coding{reflect.TypeOf(b).Elem(), unmarshalBinary, marshalBinary}); err != nil || f.unknown.count == 0 {
+	if err := f.rewrite(data, nil, coding{reflect.TypeOf(b).Elem(), unmarshalBinary, marshalBinary}); err != nil || f.unknown.count == 0 {
 		return err
 	}
 	return f.unknown.first

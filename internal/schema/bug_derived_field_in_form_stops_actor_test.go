@@ -5,7 +5,6 @@ package schema
 import (
 	"bytes"
 	"encoding/gob"
-	"encoding/json"
 	"testing"
 )
 
@@ -28,10 +27,7 @@ func (s *sealedDues) UnmarshalBinary(data []byte) error {
 }
 
 // refreshedDues writes all its fields, and brings one up to date as it reads.
-type (
-	refreshedDues plainDues
-	plainDues     struct{ Owed, Days int }
-)
+type refreshedDues plainDues
 
 func (r *refreshedDues) MarshalBinary() ([]byte, error) {
 	var form bytes.Buffer
@@ -45,20 +41,15 @@ func (r *refreshedDues) UnmarshalBinary(data []byte) error {
 	return err
 }
 
-// flaggedDues writes a member for its readers only on some days.
-type flaggedDues plainDues
-
-func (f flaggedDues) MarshalJSON() ([]byte, error) {
-	return json.Marshal(struct {
-		plainDues
-		Late bool `json:"late,omitempty"`
-	}{plainDues(f), booksDays == f.Days})
-}
-
-func (f *flaggedDues) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*plainDues)(f)) }
-
 func TestBugDerivedFieldInFormStopsActor(t *testing.T) {
 	readADayLater(t, &sealedDues{900, booksDays})
 	readADayLater(t, &refreshedDues{900, booksDays})
-	readADayLater(t, &flaggedDues{900, booksDays})
+
+	warning = func() any { return overdue{} }
+	data, err := EncodeState(&warned[error]{Warning: overdue{}})
+	wantError(t, "saving", err, "")
+	warning = func() any { return nil }
+	if err := DecodeState(data, new(warned[error])); err != nil {
+		t.Errorf("a day later a state whose interface held a zero cannot be read: %v", err)
+	}
 }

@@ -2,33 +2,34 @@
 
 package schema
 
-import (
-	"encoding/json"
-	"testing"
-)
-
-// customs is a lenient enum, under another name in Go, whose number cannot be guessed.
-type customs struct{ code int }
-
-func (c customs) MarshalJSON() ([]byte, error) {
-	if c.code == 4711 {
-		return []byte(`{"regime":"bonded"}`), nil
-	}
-	return []byte(`{"regime":"free"}`), nil
-}
-
-func (c *customs) UnmarshalJSON(data []byte) error {
-	var members map[string]any
-	err := json.Unmarshal(data, &members)
-	if members["regime"] == "bonded" {
-		c.code = 4711
-	}
-	return err
-}
+import "testing"
 
 // Nothing that is tried shows that the member is read, so it passes for one that is derived.
+// No writer has marked this JSON, as none did before there were marks on members.
 func TestBugLenientEnumPassesForDerived(t *testing.T) {
 	if Decode([]byte(`{"regime":"transit"}`), new(customs)) == nil {
 		t.Error("a name that a later release stored is read as another")
+	}
+}
+
+// customsRenamed has another name for the number 0, which is its default.
+type customsRenamed customs
+
+func (c customsRenamed) MarshalJSON() ([]byte, error) {
+	if c.code == 0 {
+		return []byte(`{"regime":"transit"}`), nil
+	}
+	return customs(c).MarshalJSON()
+}
+
+func (c *customsRenamed) UnmarshalJSON(data []byte) error { return (*customs)(c).UnmarshalJSON(data) }
+
+// Not even the writer can see that the member is read, so it gives it no mark. The number is read as it was saved, under another name.
+func TestBugLenientEnumPassesForDerivedAtZero(t *testing.T) {
+	data, err := Encode(customsRenamed{})
+	if err != nil {
+		t.Fatal(err)
+	} else if Decode(data, new(customs)) == nil {
+		t.Error("a later release's name for zero is read as another")
 	}
 }

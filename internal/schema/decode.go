@@ -112,6 +112,8 @@ type fitting struct {
 	unknown unknownFields
 	gaps    Gaps         // nil unless they are wanted
 	kinds   map[int]byte // if not nil, the walk is only to fill it: see [schema.kindsOfStrings]
+	// judgement, if not nil, is all that the walk is for: see [schema.marksOfMembers].
+	judgement *judgement
 	// rewritten says that the value is known to be written as this very JSON.
 	rewritten bool
 	quoted    bool // the field that is being read has the option "string"
@@ -149,6 +151,8 @@ func (s *schema) fit(data []byte, from source, gaps Gaps, rewritten bool) (unkno
 func (f *fitting) value(n *node, label string) error {
 	next, kind := f.dec.PeekKind(), n.typ.Kind()
 	switch {
+	case f.judgement != nil && (n.form == opaque || n.unmarshals):
+		return f.judge(n)
 	case n.form == dropped, f.rewritten && (n.form == opaque || n.unmarshals):
 	case (n.form == opaque || n.unmarshals) && (next != 'n' || f.from != request || n.readsNull()):
 		return f.opaque(n)

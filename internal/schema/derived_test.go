@@ -2,8 +2,10 @@ package schema
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 )
 
@@ -104,4 +106,32 @@ func TestDerivedMembersInEveryElementStopNoActor(t *testing.T) {
 			}
 		}
 	}
+}
+
+// payment writes the place of its means in a list that depends on the release, and 0 for any that is not there.
+type payment[T comparable] struct{ Means T }
+
+var meansOfPayment []any
+
+func (p *payment[T]) MarshalBinary() ([]byte, error) {
+	return []byte{byte(max(0, slices.Index(meansOfPayment, any(p.Means))))}, nil
+}
+
+func (p *payment[T]) UnmarshalBinary(data []byte) error {
+	p.Means = meansOfPayment[data[0]].(T)
+	return nil
+}
+
+// readSwapped saves one means, and reads it in a release where that has changed places with another.
+func readSwapped[T comparable](t *testing.T, one, other T) error {
+	meansOfPayment = []any{one, other}
+	data, err := EncodeState(&payment[T]{one})
+	wantError(t, "saving", errors.Join(err, DecodeState(data, new(payment[T]))), "")
+	meansOfPayment = []any{other, one}
+	return DecodeState(data, new(payment[T]))
+}
+
+func TestNoEnumInABinaryFormPassesForDerived(t *testing.T) {
+	wantError(t, "upwards", readSwapped(t, 1, 2), `"Means"`)
+	wantError(t, "downwards", readSwapped[uint8](t, 1, 0), `"Means"`)
 }

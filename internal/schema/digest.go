@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 	"unsafe"
 
@@ -23,12 +24,15 @@ import (
 //
 //	form | for each field: depth (1), checksum of its name (4), digest (4) | number of fields (2) | digestMagic
 //
-// Each field is followed by those within it.
+// Each field is followed by those within it. The first of them may be [vacancyKey], with the digest 0.
 // How a digest is made is part of the disk format. It depends on names and values, and not on Go
 // types, and zeros add nothing to it. So fields may be added, and integers widened.
 const (
 	digestMagic = "\xffkh\xfedig\x01"
 	digestEntry = 9
+	// vacancyKey is the writer's word that the form is the same if the field is nil. A reader that finds it nil
+	// cannot try that if it takes an interface, for want of a value to put there. Earlier builds take this for an empty field.
+	vacancyKey = math.MaxUint32
 )
 
 // part is one of a state's fields, or all of a state that is no struct.
@@ -70,6 +74,11 @@ type column struct {
 	sum     uint64
 	ignored bool
 	within  map[uint32]*column // by the checksums of their names
+
+	integer bool
+	dynamic bool // it is not nil, and takes an interface: see [takesInterface]
+	bare    bool // an interface in it holds a zero, whose type alone may be what the form keeps
+	vacancy bool // it is stored with [vacancyKey]
 }
 
 func (c *column) child(key uint32, name string) *column {
@@ -114,10 +123,59 @@ func (c *column) entries(to []byte, key uint32, depth int) []byte {
 		return to
 	}
 	to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), c.digest())
+	if c.vacancy && depth < math.MaxUint8 {
+		to = append(to, vacancyEntry(depth)...)
+	}
 	for _, key := range slices.Sorted(maps.Keys(c.within)) {
 		to = c.within[key].entries(to, key, depth+1)
 	}
 	return to
+}
+
+func vacancyEntry(depth int) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{byte(depth + 1)}, vacancyKey), 0, 0, 0, 0)
+}
+
+// noteVacancies finds the columns that are to have [vacancyKey], and reports whether there are any.
+func (c *column) noteVacancies(t reflect.Type, form []byte, index int) bool {
+	c.vacancy = c.dynamic && !c.bare && derivedIn([]*column{c}, t, form, index, true) != nil
+	some := c.vacancy
+	for _, inner := range c.within {
+		some = !c.vacancy && inner.noteVacancies(t, form, index) || some
+	}
+	return some
+}
+
+var interfaceTakers sync.Map // of bool, by reflect.Type
+
+// takesInterface reports whether a type may be nil, and has an interface somewhere within it.
+func takesInterface(t reflect.Type) bool {
+	if !nullable(t) {
+		return false
+	}
+	takes, known := interfaceTakers.Load(t)
+	if !known {
+		takes, _ = interfaceTakers.LoadOrStore(t, hasInterface(t, map[reflect.Type]bool{}))
+	}
+	return takes.(bool)
+}
+
+func hasInterface(t reflect.Type, seen map[reflect.Type]bool) bool {
+	if seen[t] {
+		return false
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return hasInterface(t.Elem(), seen)
+	case reflect.Struct:
+		for f := range t.Fields() {
+			if mayHoldData(f) && hasInterface(f.Type, seen) {
+				return true
+			}
+		}
+	}
+	return t.Kind() == reflect.Interface
 }
 
 // keysOf names the columns of some parts. An embedded struct may have a field of the same name as another.
@@ -144,10 +202,14 @@ type digester struct {
 	// open has the structs that the walk is in. One within another of its type uses that one's columns, so a tree has few.
 	open    map[reflect.Type]*column
 	nonzero int // counts what has been added to digests
+	bare    int // counts the interfaces that hold a zero
 
 	target    *column // if not nil, the walk is to disturb each of its values
 	disturbed int     // how many of those it has
 	missed    bool    // one of those could not be disturbed
+	vacancy   bool    // those that take an interface and are nil are known to be right
+	vacant    int     // how many those are
+	step      int64   // if not 0, an integer is disturbed by adding this
 }
 
 const maxDigestDepth = 1000 // beyond which there is probably a cycle
@@ -218,6 +280,9 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		d.unsure = true
 	case (kind == reflect.Pointer || kind == reflect.Interface) && !v.IsNil():
 		inner, disturbed := withAddress(v.Elem()), d.disturbed
+		if held := reflect.Indirect(inner); kind == reflect.Interface && (!held.IsValid() || !guarded(inner.Type()) && held.IsZero()) {
+			d.bare++
+		}
 		if d.walk(inner, c, place, depth+1); kind == reflect.Interface && d.disturbed > disturbed && !d.shared {
 			v.Set(inner)
 		}
@@ -247,7 +312,18 @@ func (d *digester) field(p part, c *column, place uint64, depth int) {
 	case p.ignored:
 		c.ignored = true
 	case d.target == nil || d.target.id != c.id:
+		bare := d.bare
 		d.walk(p.value, c, place, depth)
+		c.dynamic = c.dynamic || takesInterface(p.value.Type()) && !vacant(p.value)
+		c.bare, c.integer = c.bare || d.bare > bare, p.value.CanInt() || p.value.CanUint()
+	case d.vacancy && takesInterface(p.value.Type()) && vacant(p.value):
+		d.vacant++
+	case !d.shared && d.step != 0 && p.value.CanInt():
+		p.value.SetInt(p.value.Int() + d.step)
+		d.disturbed++
+	case !d.shared && d.step != 0 && p.value.CanUint():
+		p.value.SetUint(p.value.Uint() + uint64(d.step))
+		d.disturbed++
 	case !d.shared && disturb(p.value, maxDisturbDepth):
 		d.disturbed++
 	default:
@@ -284,14 +360,19 @@ func (d *digester) of(p part, key uint32) *column {
 // withDigests appends to a form the digests of the value that it was made from, and that it has been read back as.
 // A field that might be read as something else later, by the very same code, gets none.
 func withDigests(form []byte, was, is reflect.Value) []byte {
-	pkg, count := was.Type().PkgPath(), 0
+	pkg, count, size := was.Type().PkgPath(), 0, len(form)
 	if equalityOf(was.Type()) == nil {
 		parts, back := partsOf(was, pkg), partsOf(is, pkg)
 		for i, key := range keysOf(parts) {
 			d := digester{pkg: pkg, visited: map[unsafe.Pointer]bool{}}
-			entries := d.of(parts[i], key).entries(nil, key, 0)
-			d.second = true
-			if more := len(entries) / digestEntry; bytes.Equal(entries, d.of(back[i], key).entries(nil, key, 0)) && !d.unsure && count+more <= math.MaxUint16 {
+			c := d.of(parts[i], key)
+			entries := c.entries(nil, key, 0)
+			if d.second = true; !bytes.Equal(entries, d.of(back[i], key).entries(nil, key, 0)) || d.unsure {
+				continue
+			} else if c.noteVacancies(was.Type(), form[:size], i) {
+				entries = c.entries(nil, key, 0)
+			}
+			if more := len(entries) / digestEntry; count+more <= math.MaxUint16 {
 				form, count = append(form, entries...), count+more
 			}
 		}
@@ -336,7 +417,8 @@ func checkDigests(state any, form, digests []byte) error {
 		if c == nil && want == 0 || c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
 			continue
 		}
-		if derived := derivedIn(chain, v.Type(), form, index); derived != nil {
+		vacancy := c != nil && (want == 0 || bytes.HasPrefix(digests[digestEntry:], vacancyEntry(depth)))
+		if derived := derivedIn(chain, v.Type(), form, index, vacancy); derived != nil {
 			derived.ignored = true
 		} else if c != nil {
 			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", c.name, v.Type())
@@ -349,24 +431,31 @@ func checkDigests(state any, form, digests []byte) error {
 
 // derivedIn returns the last of a chain of fields that can be disturbed, if it has no part in the form. UnmarshalBinary
 // has then worked it out, perhaps from the clock, and nothing is misread. The chain begins at the state's field of the given index.
-func derivedIn(chain []*column, t reflect.Type, form []byte, index int) *column {
+// If vacancy is set, the last one may be nil where it takes an interface.
+func derivedIn(chain []*column, t reflect.Type, form []byte, index int, vacancy bool) *column {
 	defer func() { _ = recover() }() // MarshalBinary has stumbled on the field, and so uses it
+columns:
 	for depth, c := range slices.Backward(chain) {
-		state, twin := reflect.New(t), reflect.New(t)
-		if unmarshalBinary(bytes.Clone(form), state.Interface()) != nil || unmarshalBinary(bytes.Clone(form), twin.Interface()) != nil {
-			return nil
-		}
-		d := digester{pkg: t.PkgPath(), visited: map[unsafe.Pointer]bool{}} // what the two share is global, and must not be changed
-		parts := partsOf(state.Elem(), d.pkg)
-		key := keysOf(parts)[index]
-		if d.of(partsOf(twin.Elem(), d.pkg)[index], key); d.budget == 0 && depth > 0 {
-			continue // not all that they share has been seen
-		}
-		d.second, d.target, d.missed = true, c, false
-		if d.of(parts[index], key); d.missed || d.disturbed == 0 {
-			continue
-		} else if !writtenAlike(state, twin, form, index, c) {
-			return nil
+		// A form may write every number that an enum lacks as it does one that it has. Its neighbours then show that it is stored.
+		for _, step := range []int64{0, 1, -1} {
+			state, twin := reflect.New(t), reflect.New(t)
+			if unmarshalBinary(bytes.Clone(form), state.Interface()) != nil || unmarshalBinary(bytes.Clone(form), twin.Interface()) != nil {
+				return nil
+			}
+			d := digester{pkg: t.PkgPath(), visited: map[unsafe.Pointer]bool{}} // what the two share is global, and must not be changed
+			parts := partsOf(state.Elem(), d.pkg)
+			key := keysOf(parts)[index]
+			if d.of(partsOf(twin.Elem(), d.pkg)[index], key); d.budget == 0 && depth > 0 {
+				continue columns // not all that they share has been seen
+			}
+			d.second, d.target, d.missed, d.step, d.vacancy = true, c, false, step, vacancy && depth == len(chain)-1
+			if d.of(parts[index], key); d.missed || d.disturbed+d.vacant == 0 {
+				continue columns
+			} else if !writtenAlike(state, twin, form, index, c, d.disturbed > 0) {
+				return nil
+			} else if !c.integer {
+				break
+			}
 		}
 		return c
 	}
@@ -374,7 +463,7 @@ func derivedIn(chain []*column, t reflect.Type, form []byte, index int) *column 
 }
 
 // writtenAlike reports whether a state that has been disturbed in a field is written as its twin is, which is as they were stored, or with more at the end.
-func writtenAlike(state, twin reflect.Value, form []byte, index int, c *column) bool {
+func writtenAlike(state, twin reflect.Value, form []byte, index int, c *column, disturbed bool) bool {
 	again, err := marshalBinary(state.Interface())
 	if err != nil {
 		return false
@@ -387,6 +476,8 @@ func writtenAlike(state, twin reflect.Value, form []byte, index int, c *column) 
 	// kept the disturbance, but then that would be read back.
 	if err != nil || census(again) != census(form) || census(first) != census(form) {
 		return false
+	} else if !disturbed {
+		return true
 	}
 	back := reflect.New(state.Type().Elem())
 	if unmarshalBinary(again, back.Interface()) != nil {

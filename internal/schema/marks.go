@@ -19,6 +19,27 @@ const (
 
 // mark returns JSON, which must be compact, with marks. It is read as the given value.
 func (s *schema) mark(data []byte, value reflect.Value) []byte {
+	var members map[int]string
+	if s.root.lends {
+		members = s.marksOfMembers(data)
+	}
+	marked := s.markWith(members, data, value)
+	if len(members) > 0 && overLimit(data, marked) {
+		marked = s.markWith(nil, data, value)
+	}
+	if overLimit(data, marked) {
+		return data
+	}
+	return marked
+}
+
+// overLimit is for the rule that what is within its limit as JSON must stay so.
+func overLimit(data, marked []byte) bool {
+	return len(data) <= limits.Item && len(marked) > limits.Item || len(data) <= limits.Body && len(marked) > limits.Body
+}
+
+// markWith marks the strings, and also puts in the marks of members, by their offsets.
+func (s *schema) markWith(members map[int]string, data []byte, value reflect.Value) []byte {
 	var (
 		marked []byte
 		copied int
@@ -26,6 +47,12 @@ func (s *schema) mark(data []byte, value reflect.Value) []byte {
 		held   holdings
 	)
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
+		if mark := members[end]; mark != "" {
+			if marked == nil {
+				marked = make([]byte, 0, len(data)+len(data)/32+2*len(members))
+			}
+			marked, copied = append(append(marked, data[copied:end]...), mark...), end
+		}
 		if end < len(data) && data[end] == ':' || !mayBeBase64(data[start+1:end-1]) {
 			continue
 		}
@@ -53,13 +80,7 @@ func (s *schema) mark(data []byte, value reflect.Value) []byte {
 	if marked == nil {
 		return data
 	}
-	marked = append(marked, data[copied:]...)
-	for _, limit := range []int{limits.Item, limits.Body} {
-		if len(data) <= limit && len(marked) > limit { // what is within its limit as JSON must stay so
-			return data
-		}
-	}
-	return marked
+	return append(marked, data[copied:]...)
 }
 
 // nextString returns the bounds of the first string at or after an offset that is in none, or -1.

@@ -17,16 +17,17 @@ import (
 // that, so the test is that once it has read the JSON, it writes all of it again.
 func (f *fitting) opaque(n *node) error {
 	data, err := f.dec.ReadValue()
+	var marked []byte
 	if err != nil || n.typ == rawType {
 		return err
 	} else if f.from == stored {
-		data = app.Unmarked(data)
+		marked, data = data, app.Unmarked(data)
 	}
 	if f.quoted && n.form == structural && data.Kind() == '"' { // encoding/json takes the quotes off for the unmarshaler
 		text, _ := tree(data).(string)
 		data = []byte(text)
 	}
-	return f.rewrite(data, coding{n.typ, json.Unmarshal, json.Marshal})
+	return f.rewrite(data, marked, coding{n.typ, json.Unmarshal, json.Marshal})
 }
 
 // coding is a type's own way to and from JSON. Both functions take a pointer to it.
@@ -42,8 +43,8 @@ func (c coding) read(data []byte) (any, error) {
 	return value, c.unmarshal(bytes.Clone(data), value)
 }
 
-// rewrite compares JSON with what a value that has been read from it writes.
-func (f *fitting) rewrite(data []byte, c coding) error {
+// rewrite compares JSON with what a value that has been read from it writes. If it was stored with marks, those are in marked.
+func (f *fitting) rewrite(data, marked []byte, c coding) error {
 	value, err := c.read(data)
 	if err != nil {
 		return err
@@ -52,7 +53,7 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 	if err != nil && f.from != request || bytes.Equal(data, again) {
 		return err
 	}
-	p := probe{coding: c, given: tree(data), size: len(data), stored: f.from != request}
+	p := probe{coding: c, given: tree(data), size: len(data), stored: f.from != request, evidence: evidenceIn(marked)}
 	var found divergences
 	found.find(p.given, tree(again), nil)
 	for _, d := range found {
@@ -70,7 +71,7 @@ func (f *fitting) rewrite(data []byte, c coding) error {
 		switch {
 		case d.how != lacking:
 			return d.how == gained
-		case d.value == nil || d.at.dropped(c.typ):
+		case d.value == nil || d.at.dropped(c.typ) || p.derived[d.at.spot()]:
 			return true
 		}
 		// Either omitempty has left it out, or the type does not know it, and it may be a pointer's false.

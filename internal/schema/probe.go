@@ -19,6 +19,7 @@ type probe struct {
 	given  any  // the JSON, as a tree
 	size   int  // of its text
 	stored bool // it is not a client's
+	evidence
 
 	baseline any             // what the type makes of it unchanged
 	blind    bool            // it makes something else each time, so only its errors tell
@@ -107,6 +108,7 @@ func (p *probe) text() []byte {
 
 // withoutDerived leaves out what lies in members that the type writes for its readers, and
 // neither has a field for nor reads. They may come from the clock, and hold nothing of the value.
+// One that its writer kept is never among them, whatever this release makes of it.
 func (p *probe) withoutDerived(lost divergences) divergences {
 	for depth := 1; ; depth++ {
 		var members []path
@@ -117,7 +119,7 @@ func (p *probe) withoutDerived(lost divergences) divergences {
 			}
 			deeper = true
 			member := d.at[:depth]
-			if _, named := member[depth-1].(string); named && !keys[member.key()] && member.in(p.typ) == nil {
+			if _, named := member[depth-1].(string); named && !keys[member.key()] && member.in(p.typ) == nil && !p.kept[member.spot()] {
 				members, keys[member.key()] = append(members, member), true
 			}
 		}

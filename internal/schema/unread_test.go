@@ -61,3 +61,26 @@ func TestStoredFieldThatLooksDerivedIsNotExcused(t *testing.T) {
 		wantError(t, "another default", DecodeState(usual, new(terms)), `"Days"`)
 	}
 }
+
+// service is stored whole. It reads any text but one as the default, which depends on the release.
+type service struct{ Level string }
+
+var usualService string
+
+func (s *service) MarshalBinary() ([]byte, error) { return []byte(s.Level), nil }
+
+func (s *service) UnmarshalBinary(data []byte) error {
+	if s.Level = string(data); s.Level != "express" {
+		s.Level = usualService
+	}
+	return nil
+}
+
+// Numbers can be tried until one is read back, but texts cannot. To both writer and reader this looks like a field that is brought up to date.
+func TestStoredTextThatLooksDerivedIsNotExcused(t *testing.T) {
+	usualService = "standard"
+	data, err := EncodeState(&service{"standard"})
+	wantError(t, "store", err, "")
+	usualService = "economy"
+	wantError(t, "another default", DecodeState(data, new(service)), `"Level"`)
+}

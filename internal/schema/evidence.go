@@ -1,0 +1,216 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// A reader that writes a member differently cannot always tell whether that is derived, or a name of an enum that
+// it has taken for its default. The writer can: it takes the member away, and sees whether it still reads its value.
+// It says so with white space between the member's name and the colon, which any other reader passes over.
+// A member without a mark is one of which nothing is known.
+const (
+	keptMark    = "\t"   // it holds a part of the value
+	derivedMark = "\t\t" // the value is whole without it, and has no field that might hold it
+)
+
+const (
+	// These bound the work on one value that decodes itself. [probeBytes] bounds that on all in a save.
+	maxJudged      = 1 << 20
+	judgementBytes = 4 << 20
+	judgementTries = 64
+)
+
+// judgement finds the marks of the members of some JSON that is about to be stored.
+type judgement struct {
+	marks map[int]string // by the offset at which each goes
+	bytes int            // that unmarshalers have been given so far
+}
+
+func (s *schema) marksOfMembers(data []byte) map[int]string {
+	f := &fitting{from: stored, data: data, input: *bytes.NewBuffer(data), judgement: new(judgement), rewritten: true}
+	f.dec.Reset(&f.input, syntaxOnly...)
+	_ = f.value(s.root, "") // it was written from this type
+	return f.judgement.marks
+}
+
+func (f *fitting) judge(n *node) error {
+	data, err := f.dec.ReadValue()
+	if err == nil && n.typ != rawType && data.Kind() != '"' && len(data) <= maxJudged && bytes.IndexByte(data, '{') >= 0 {
+		f.judgement.add(coding{n.typ, json.Unmarshal, json.Marshal}, data, int(f.dec.InputOffset())-len(data))
+	}
+	return err
+}
+
+// add marks the members of one value, which lies at an offset. Each that the Go value has a field for is kept. The others
+// are taken away, in all the elements of a list at once. As those may be of different kinds, each is judged by what is then written for it.
+func (j *judgement) add(c coding, data []byte, offset int) {
+	defer func() { _ = recover() }() // a method Equal has stumbled on a value that lacks a member
+	mark := func(m member, mark string) {
+		if j.marks == nil {
+			j.marks = map[int]string{}
+		}
+		j.marks[offset+m.named] = mark
+	}
+	value := j.read(c, data)
+	if value == nil {
+		return
+	}
+	all := list(data, reflect.ValueOf(value).Elem())
+	var (
+		groups [][]member
+		index  = map[spot]int{}
+	)
+	for _, m := range all.members {
+		if i, seen := index[m.like]; m.held && m.leaf {
+			mark(m, keptMark)
+		} else if !m.held && seen {
+			groups[i] = append(groups[i], m)
+		} else if !m.held && (m.leaf || m.surplus) {
+			index[m.like], groups = len(groups), append(groups, []member{m})
+		}
+	}
+	// Texts go first, in case the tries run out, since most enums are written as those.
+	slices.SortStableFunc(groups, func(a, b []member) int { return cmp.Compare(data[a[0].named+1], data[b[0].named+1]) })
+
+	var missed []member
+	// sift takes those of some members for missed that another value does not write alike, and returns the rest.
+	sift := func(group []member, other any) []member {
+		written, elements := writtenBy(c, other)
+		if written == nil || len(group) > 1 && elements != all.elements { // they may have changed places
+			return nil
+		}
+		return slices.DeleteFunc(group, func(m member) bool {
+			differs := m.leaf && !m.in(written, data)
+			if differs {
+				missed = append(missed, m)
+			}
+			return differs
+		})
+	}
+	for _, group := range groups[:min(len(groups), judgementTries, judgementBytes/len(data))] {
+		if j.bytes > probeBytes {
+			break
+		}
+		switch other := j.read(c, replaced(data, group, nil)); {
+		case other == nil && len(group) == 1:
+			mark(group[0], keptMark)
+			continue
+		case other == nil: // there is no telling which of them it wants
+			continue
+		case !identical(value, other):
+			group = sift(group, other)
+		default:
+			group = slices.DeleteFunc(group, func(m member) bool {
+				if m.surplus {
+					mark(m, derivedMark)
+				}
+				return m.surplus
+			})
+		}
+		// Those that are left may be derived, or may have the unmarshaler's default. If that is not zero, it heeds what zero writes.
+		if len(group) == 0 {
+			continue
+		}
+		zero := group[0].ofZero(data)
+		group = slices.DeleteFunc(group, func(m member) bool { return zero == nil || bytes.Equal(zero, data[m.start:m.end]) })
+		if len(group) > 0 {
+			if other := j.read(c, replaced(data, group, zero)); other != nil && !identical(value, other) {
+				sift(group, other)
+			}
+		}
+	}
+	if len(missed) > 0 { // the clock may have moved meanwhile, and changed one that is derived
+		written, _ := writtenBy(c, j.read(c, data))
+		for _, m := range missed {
+			if m.in(written, data) {
+				mark(m, keptMark)
+			}
+		}
+	}
+}
+
+// read returns nil if the type objects.
+func (j *judgement) read(c coding, data []byte) any {
+	defer func() { _ = recover() }()
+	j.bytes += len(data)
+	if value, err := c.read(data); err == nil {
+		return value
+	}
+	return nil
+}
+
+// writtenBy returns the text of each member that a value writes, by its path, or nil if it objects.
+func writtenBy(c coding, value any) (texts map[spot][]byte, elements int) {
+	defer func() { _ = recover() }()
+	data, err := c.marshal(value)
+	if err != nil {
+		return nil, 0
+	}
+	all := list(data, reflect.Value{})
+	texts = make(map[spot][]byte, len(all.members))
+	for _, m := range all.members {
+		texts[m.at] = data[m.start:m.end]
+	}
+	return texts, all.elements
+}
+
+// in reports whether a member of some JSON is among others that have been written.
+func (m member) in(written map[spot][]byte, data []byte) bool {
+	return bytes.Equal(written[m.at], data[m.start:m.end])
+}
+
+// ofZero returns the text that the zero value of a member's owner writes for it, or nil.
+func (m member) ofZero(data []byte) []byte {
+	if !m.owner.IsValid() {
+		return nil
+	}
+	written, _ := writtenBy(coding{marshal: json.Marshal}, reflect.New(pointee(m.owner.Type())).Interface())
+	return written[spot(0).member(unquote(data[m.start:m.named]))]
+}
+
+// replaced copies compact JSON with a text in the place of some members, or without
+// them if that is nil. They are in order, and none lies in another.
+func replaced(data []byte, members []member, text []byte) []byte {
+	rest, from := make([]byte, 0, len(data)), 0
+	for _, m := range members {
+		if rest, from = append(rest, data[from:m.start]...), m.end; text != nil {
+			rest = append(rest, text...)
+		} else if data[from] == ',' {
+			from++
+		} else {
+			rest = bytes.TrimSuffix(rest, []byte(","))
+		}
+	}
+	return append(rest, data[from:]...)
+}
+
+// evidence is what the writer of some JSON has said of its members.
+type evidence struct {
+	kept    map[spot]bool // it is kept, or has one within it that is
+	derived map[spot]bool
+}
+
+func evidenceIn(marked []byte) (e evidence) {
+	if !bytes.Contains(marked, []byte("\t:")) {
+		return e
+	}
+	e = evidence{map[spot]bool{}, map[spot]bool{}}
+	lastKept := -1
+	for _, m := range list(marked, reflect.Value{}).members {
+		mark, _, _ := strings.Cut(string(marked[m.named:min(m.end, m.named+len(derivedMark)+1)]), ":")
+		if mark == keptMark {
+			lastKept = max(lastKept, m.start)
+		}
+		if lastKept >= m.start {
+			e.kept[m.at] = true
+		} else if mark == derivedMark {
+			e.derived[m.at] = true
+		}
+	}
+	return e
+}
