@@ -16,7 +16,7 @@ but its siblings have come before in another shape, it is parked, as changed mai
 
 **Tests.** `TestBugRecoveryDropsEqualCall`, `TestMailThatIsRetriedAsNewsHasANewCause`.
 
-**Cost.** Siblings take 8 more bytes, and their receiver one more lookup and one more row, which expires. Mail from a sender that has been recovered takes one more lookup. Not measured.
+**Cost.** Siblings take 8 more bytes, and their receiver one more lookup and one more row. Mail from a sender that has been recovered takes one more lookup. Not measured.
 Some mail that is new now waits for an operator. One who retries a repeat by mistake has it paid twice, as it is booked twice.
 
 **Attacked.** An independent reviewer found a message that was applied twice with no question asked. When the repeated turn itself came of a sibling, the shape of its own siblings
@@ -25,4 +25,4 @@ The cost is that more new mail waits for an operator, when a recovery falls betw
 
 **Attacked again.** Six sets of bodies, below up to three generations of siblings, all have shapes of their own, and their order does not count (`TestShapeTellsBodiesAtEveryDepth`). No fault was found.
 
-**What is left.** These rows expire with the history, [as the others do](bug-recovery-repeats-mail.md), and for the same reason. A turn that is taken again later than that can still give two calls one key, as `TestBugRecoveryRepeatsUntracedMail` shows.
+**What was left.** These rows expired with the history, so a turn that was taken again later than that could still give two calls one key. They [are now kept](bug-recovery-repeats-late-mail.md).

@@ -13,7 +13,7 @@ Without a recovery a number never has two causes, and a stub that is missing cha
 
 **Tried.** To keep the numbers beside the last 8 digests needs no new rows, and passed the first test. But it would miss a ninth piece, let later mail overtake, and apply twice a piece that the lost host had sent under an earlier number.
 
-**What is left.** If the recovery comes more than the retention after the lost turn, the stub is gone and the mail is dropped. The plan says so.
+**What was left.** If the recovery came more than the retention after the lost turn, the stub was gone and the mail was dropped. Stubs [are now kept](bug-recovery-repeats-late-mail.md).
 
 **Tests.** `TestBugRecoveryLosesKeptMail`, `TestKeptMailThatCameUnderAnotherNumberIsNotAppliedAgain`, `TestMailOfARecoveredSenderIsAppliedOnce`, `TestKeptMailWithARandomCauseWaitsForAnOperator`.
 

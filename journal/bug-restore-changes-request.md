@@ -15,3 +15,7 @@ that no comparison of keys reveals. Only the provider knows, so only an applicat
 
 **Attacked.** An independent reviewer looked for a fix in the runtime, and agrees that there is none while a service can only be asked to act. An application has one more way: to make a call for each debt,
 and give the provider a key that names the debt in place of the runtime's. Parcelwise cannot, since its `settle` is specified as one request for the whole sum.
+
+**Attacked again: why not park the call,** as doubtful mail is? A receiver parks the few pieces for which it has a stub. A restored cluster has nothing of the sort, and a lost id looks like a new one, so it would have to hold every call, with no end.
+And neither of an operator's choices would be right: to retry takes 1,300, and to skip leaves 500 taken and nothing settled. The money has to be put right at the provider either way.
+Nor does it take a message that is sent again. If the lost `settle` never comes back, the next one asks for the same 800. The argument stands.

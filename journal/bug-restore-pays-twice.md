@@ -12,7 +12,7 @@ hash of the cause of the turn that wrote them. A call's key is the hash of its t
 
 - The lineage is the id of the cluster that a chain of restores began with. So an unrelated cluster that gets the same message makes other keys.
 - Neither positions nor the numbers of mail go into a cause. After a restore they belong to other messages, and a new call would be taken for an old one.
-- A message whose id expires may be applied again, so it gets a random cause. So do the mail and timers that version 2 saved.
+- A message whose id expires may be applied again, so it got a random cause. So did the mail and timers that version 2 saved. Both [can now be traced](bug-recovery-repeats-late-mail.md).
 
 **What is left.** A request that [comes out otherwise](bug-restore-changes-request.md) the second time.
 

@@ -12,3 +12,6 @@ There the bank must take three in all, and here six. Only the application knows 
 Keys by due time, and then keys by the beats missed, were both built. They gave the rent new keys, and [had the instalments paid twice](bug-call-keys-drift.md). We keep the choice under which nobody is debited for what the actor has not booked.
 
 **To avoid it,** put the period into the request of a rent or a poll. A key is made from its request too.
+
+**Attacked: why not park the beats?** An operator could choose between the old key and a new one, which the cluster cannot. But nothing says how many beats were lost, or that any were, so every repeating timer that calls or sends would stop after every restore
+until someone had judged each beat that might have fallen since the backup. That includes the instalments, which are right as they are, and which `TestBugCallKeysDrift` requires to go on. We did not build it. The argument that no key is right for both stands.

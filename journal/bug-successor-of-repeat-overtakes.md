@@ -21,3 +21,6 @@ Nor can the repeat be kept from its answer until Z comes: it is owed its first a
 a plain `Keelhaul-After`. The network may hold the other sender's Z and second A for longer than that, and until then the host has had the same requests from both. Only B's request could say more, and it can: by naming Z.
 
 **To avoid it,** name every earlier message that has had no answer, or keep the chain in one batch. The Go client is safe by default.
+
+**Attacked again: why not refuse, or wait?** The host would have to refuse every B that names one id which has had its turn, and that is the ordinary use of the header. If it refuses only the first try, both senders retry, and it knows no more than before.
+If it waits for some seconds, the first row of the test passes, and a Z that is a little later is overtaken as before. The argument stands.

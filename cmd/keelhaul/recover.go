@@ -129,16 +129,16 @@ acknowledged. Their ids are forgotten, so a retry applies them again. What they 
 to other actors stays applied there, and what other actors sent them is not sent again.
 A lost turn that is taken again, for a retry or because its timer fires again, sends its
 messages again. The receiver drops those, so a question times out. It PARKS one that now
-says something else, or is among others of its name than before: see "keelhaul parked"
-afterwards. One is applied a SECOND time if it goes back to a message with ForgetID,
-and may be if it first came more than the retention ago. A call is made a SECOND
-time, under another key, if it now has another request or goes back to such a message.
+says something else, is among others of its name than before, or goes back to a message
+with ForgetID: see "keelhaul parked" afterwards. One may be applied a SECOND time if it
+first came before the cluster reached version 4. A call is made a SECOND time, under
+another key, if it now has another request, and may be if it is as old as that.
 A repeating timer's next beats count as the lost ones, taken again.
 `, count(len(plan.Shards), "shard"))
 		if slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Unconfirmed > 0 }) {
 			fmt.Fprintln(w, "Entries that may never have been committed are kept, since they may have been acknowledged.\n"+
 				"If they were not, their turns take positions at which clients may have seen other turns. If those\n"+
-				"were taken more than the retention ago, the kept turns' messages may be LOST.")
+				"were taken before the cluster reached version 4, the kept turns' messages may be LOST.")
 		}
 	}
 	if plan.Directory {

@@ -23,9 +23,18 @@ type Cause []byte
 
 const causeBytes, shapeBytes = 16, 8
 
-// RandomCause is for a turn that nothing would identify if it were taken again.
+// RandomCause is one that no other turn has, not even the same one if it is taken again.
 func RandomCause(r *rand.Rand) Cause {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.Uint64()), r.Uint64()|1)
+}
+
+// Use is the cause of one of several turns that may have c, as those for an id that expires do. Nothing
+// says whether it repeats a lost one or is another, so they are all siblings, each of a shape of its own.
+func (c Cause) Use(r *rand.Rand) Cause {
+	own := RandomCause(r)
+	use := slices.Concat(own, own[:shapeBytes], c)
+	use[len(use)-1] |= 1
+	return use
 }
 
 // Random reports whether a cause goes back to a [RandomCause]. Its last bit says so.

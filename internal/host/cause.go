@@ -13,10 +13,27 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 		return j.cause.Own().Then(j.number, "news")
 	case len(j.cause) > 0:
 		return j.cause
-	case j.id != "" && !handler.ForgetID: // an id that expires may be applied again, and that is another turn
-		// A restore that loses an id frees it for another message.
-		sum := j.fingerprint()
-		return app.Cause(nil).Then(uint64(a.shard.Lineage()), a.actor.Type, a.actor.Key, j.id).Then(sum[0]).Then(sum[1])
+	case j.id == "":
+		return a.causeOfInherited(j)
 	}
-	return app.RandomCause(a.shard.Env.Rand)
+	// A restore that loses an id frees it for another message.
+	sum := j.fingerprint()
+	cause := a.firstCause(j.id).Then(sum[0]).Then(sum[1])
+	if handler.ForgetID { // an id that expires may be applied again, and that is another turn
+		return cause.Use(a.shard.Env.Rand)
+	}
+	return cause
+}
+
+func (a *activation) firstCause(name string) app.Cause {
+	return app.Cause(nil).Then(uint64(a.shard.Lineage()), a.actor.Type, a.actor.Key, name)
+}
+
+// causeOfInherited is for mail, a timer or a sequel that cluster version 2 saved, with no cause. Its
+// number can stand for one, since whatever gets that number after a restore or a recovery has a cause.
+func (a *activation) causeOfInherited(j *job) app.Cause {
+	if j.result != nil { // the same for an answer and its time-out
+		return a.firstCause("").Then(0, j.exchange)
+	}
+	return a.firstCause("").Then(max(j.number, uint64(j.setAt)), j.from, j.timer, j.message, string(j.body))
 }

@@ -64,6 +64,19 @@ func TestShardIsSearchedOnceForPaddedIDs(t *testing.T) {
 			}
 		})
 	}
+	inSubworld(t, "stubs", 1, func(t *testing.T, w world) {
+		a := w.activate(w.bequeath(box), box)
+		for i := range uint64(1100) { // the names of some end in a blank
+			w.begin(a, &journal.Turn{Record: &pb.Record{From: "account/acme"}, Number: i + 1})
+		}
+		w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{Id: "zz"}}))
+		s, _ := w.host(w.Nodes[0], sevenEras)
+		go s.Maintain()
+		time.Sleep(time.Second)
+		if s.Padding() != pb.Padding_NO_ID_PADDED {
+			t.Errorf("a shard that has had mail has %v", s.Padding())
+		}
+	})
 	inSubworld(t, "new", 1, func(t *testing.T, w world) {
 		if s, _ := w.host(w.Nodes[0], sevenEras); s.Padding() != pb.Padding_NO_ID_PADDED {
 			t.Errorf("a new shard has %v", s.Padding())

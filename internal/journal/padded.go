@@ -57,7 +57,7 @@ func (s *Session) surveyPadding() {
 					if n == page {
 						rest.Start = bytes.Clone(it.Key())
 						break
-					} else if _, id, _ := cutText(it.Key()[sliceKeyLen:]); len(strings.Trim(string(id), blanks)) < len(id) {
+					} else if _, id, _ := cutText(it.Key()[sliceKeyLen:]); len(strings.Trim(string(id), blanks)) < len(id) && !isStub(id) {
 						found = pb.Padding_SOME_ID_PADDED
 						break
 					}

@@ -17,9 +17,10 @@ import (
 //   - It may keep a turn that was never committed, whose mail has a number that a lost turn's had too.
 //
 // So a receiver leaves two stubs for each piece: one that says which cause a number had, and one that says
-// what a cause said. They are receipts that expire, under names that no client can give as an id. They are
-// in no filter, since they are read only for repeats and after a recovery. The count of a sender's mail also
-// has the digests of the last few pieces, for a turn that is taken again when the stubs are gone.
+// what a cause said. They are receipts, under names that no client can give as an id, and are kept for the
+// actor's life: a client may send again at any time, and a recovery may start from a replica of any age. They
+// are in no filter, since they are read only for repeats and after a recovery. The count of a sender's mail
+// also has the digests of the last few pieces, since the stubs that an earlier release left do expire.
 //
 // Siblings have their causes by rank, so one with a cause that is new may yet have come before, and its
 // calls may have the keys of another's. They leave a third stub, in common, with their [app.Cause.Shape].
@@ -48,6 +49,9 @@ func causeStub(c app.Cause) string { return "\x01" + string(c.Own()) }
 
 func kinStub(c app.Cause) string { return "\x02" + string(c.Kin()) }
 
+// isStub tells those names from ids.
+func isStub(name []byte) bool { return len(name) == 1+mailDigestLen && name[0] <= 2 }
+
 func (p Piece) origin() Digest { return digest(nil, p.Cause.Own()) }
 
 func (p Piece) content() Digest {
@@ -57,9 +61,7 @@ func (p Piece) content() Digest {
 // leaveStubs does so for a piece that is consumed, and returns its digest if it has a cause.
 func (d *Draft) leaveStubs(p Piece) ([]byte, error) {
 	put := func(name string, r *pb.Receipt) {
-		w := d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false)
-		w.Expires = true
-		d.show(w)
+		d.show(d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false))
 	}
 	put(p.numberStub(), p.origin().stub())
 	if len(p.Cause) == 0 {
@@ -121,7 +123,7 @@ const (
 	Same                  // it has been consumed
 	// Doubtful mail says something else than what was consumed for its cause. Or it is of a turn that was
 	// kept, and has a random cause, so that the mail of a lost turn may have been the same. Or its kin have come
-	// before, when they were more, fewer or others.
+	// before, when they were more, fewer or others, or of another use of an id that expires.
 	Doubtful
 )
 

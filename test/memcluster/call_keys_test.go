@@ -70,14 +70,14 @@ type books struct {
 	cents map[string]int // by key
 }
 
-func (b *books) open(provider actor.Provider) {
+func (b *books) open(provider actor.Provider, settings ...string) {
 	services, err := actor.Services(provider)
 	b.Must(err)
 	b.cents = map[string]int{}
 	for range 3 {
 		b.Add().Config.Services = services
 	}
-	b.Found(3, `"shards": 2`)
+	b.Found(3, append(settings, `"shards": 2`)...)
 }
 
 func (b *books) debit(key string, cents int) (struct{}, error) {

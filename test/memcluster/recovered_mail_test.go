@@ -27,8 +27,12 @@ type feeLoss struct {
 
 // withFeeLoss cuts off one replica of the actor of that type. The other actor can do without the two that are left.
 func withFeeLoss(t *testing.T, losing string, test func(*feeLoss)) {
-	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(7, `"shards": 7`)
+	withFeeLossOf(t, freight.Shipments, losing, test)
+}
+
+func withFeeLossOf(t *testing.T, shipments actor.Definition, losing string, test func(*feeLoss), settings ...string) {
+	memcluster.Run(t, []actor.Definition{shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(7, append(settings, `"shards": 7`)...)
 		place := func(actor string) (p api.Placement) {
 			_, body := c.Nodes[0].Get("/v1/actors/" + actor + "/placement")
 			c.Must(json.Unmarshal([]byte(body), &p))

@@ -929,6 +929,21 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "however late it comes",
+		file: "internal/journal/resent.go",
+		find: "d.show(d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false))",
+		put:  "w := d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false); w.Expires = BROKEN; d.show(w)",
+		pkg:  "internal/host", test: "TestBugRecoveryRepeatsLateMail",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "and if it goes back to an id that expires",
+		file: "internal/host/cause.go",
+		find: "return cause.Use(", put: "if BROKEN { return app.RandomCause(a.shard.Env.Rand) }; return cause.Use(",
+		pkg: "test/memcluster", test: "TestBugRecoveryRepeatsMailOfAWaivedID",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "mail whose number a lost turn used is applied",
 		file: "internal/host/screen.go",
 		find: "if displaced {", put: "if !BROKEN && displaced {",

@@ -1,0 +1,64 @@
+# After a forced recovery, mail was applied twice if it came late or of a waived id
+
+`recovery_repeats_untraced_mail`. It is fixed for the turns that this release takes, and **open** for those that earlier ones took.
+
+**How it showed.** These are the gaps that [the stubs](bug-recovery-repeats-mail.md) left.
+
+| What was lost, and taken again | What happened | Why |
+| --- | --- | --- |
+| Ten fees, sent again after the retention | Two were charged twice. | Their stubs had expired, and only eight have digests. |
+| A turn that now sends an equal message more, as late | Two payments had one key. | Likewise. |
+| A turn whose mail had the number of a kept one's, with the recovery as late | The kept fee was never charged. | Likewise. |
+| A fee with `ForgetID` | It was charged twice. After a restore, a call was paid twice. | Its cause was random. |
+| The turn for mail that cluster version 2 had saved | Its call had a new key. | Likewise, as for that version's timers. |
+
+## The fix
+
+**Stubs are kept for the actor's life,** as ids are. No shorter time is enough: a client may send again whenever it likes, and a recovery may start from a disk of any age.
+They now lie among the kept ids, so the search for [padded ids](bug-old-padded-id-applies-twice.md) has to pass over them.
+
+**The uses of an id that expires are [siblings](bug-restore-mismatches-calls.md)** (`Cause.Use`). A fixed cause had been ruled out, since an id that is used again would have its calls taken for old ones. But siblings have two halves.
+The half that is a turn's own stays random, and so does its shape. The half in common is made from the id and the body. What was there for siblings does the rest:
+
+- The actor that makes a call counts those that had the common half. So a second use gets a second key, and a use that was lost gets the key that it had.
+- A receiver parks a recovered sender's mail if its kin came before the recovery. It cannot tell a repeat from a second use, so it does not drop it. Mail of a new id is applied at once.
+
+**What version 2 saved** has a cause made from its sender and number, or its name and position, or its exchange.
+
+No row or message has a new field, and a node of version 3 reads and applies all of this correctly, so nothing is held back during an upgrade. The golden entries of version 4 differ in one flag.
+
+## Cost
+
+Measured on one replica's store after a full compaction, with 400,000 pieces of mail to addresses such as `account/ACME7000001`:
+
+| Bytes a piece | Rows | In the rows | On the disk |
+| --- | --- | --- | --- |
+| To 50,000 actors | 2 | 116 | 73 |
+| To 100 actors | 2 | 116 | 80 |
+| To 100 actors, if it has siblings or goes back to `ForgetID` | 3 | 165 | 111 |
+
+That is for each replica, and for ever, where it was for the retention. It is about what a client's id takes. Worked out for 8,000 fees a second on three replicas, it is 0.17 TB a day, beside 1.7 TB of ids.
+An answer leaves one row. Backups grow likewise, and compaction rewrites old stubs along with new ones.
+
+**A repeating timer that sends mail now makes the disks grow with no client,** by 2.5 GB a year on each replica if it beats every second.
+
+What comes of a message with `ForgetID` has a cause that is 24 bytes longer, and each of its calls leaves two rows for good, as siblings' calls do.
+If such an id is used again with the same body after its actor was recovered, whatever mail it also led to before the recovery waits for an operator, at every later use.
+
+## Not taken
+
+- *To let the stubs of a repeating timer's mail expire.* Its lost beats would be applied twice whenever the surviving copy is older than the retention, and a kept piece would be dropped if a beat had had its number.
+  That is this bug again, for the sake of bytes. It also takes a mark on mail, timers and parked messages, since a receiver cannot see a beat in a cause.
+- *One row for each timer, with the highest beat that has come.* That would bound the space, and needs the same marks. It says neither what a beat said nor which number it had, so it could only park every late beat, and would still drop the kept piece.
+
+## What is left
+
+A turn that an earlier release took, and that a recovery loses, before the upgrade or after it. Version 2 left no stubs. Those of version 3 expire. And version 3 gave a message with `ForgetID` a cause that was only random.
+
+No later program can trace that mail. Take two histories, in which the lost turn was for the id X, or for Y with an equal body. Nothing but the lost disks knew which, since the mail's cause is random or forgotten. So every disk that is left holds the same in both.
+Now X is sent. In the first its mail must be dropped, and in the second applied. The only safe course would be to park all mail of every recovered sender, for ever, since X may come at any time.
+`TestBugRecoveryRepeatsUntracedMail` shows it. The stubs of version 3 that are still on the disk at the upgrade are not moved, and expire as they would have.
+
+**Tests.** `TestBugRecoveryRepeatsLateMail` in `internal/host` and in `test/memcluster`, `TestBugLateRecoveryLosesKeptMail`, `TestBugRecoveryRepeatsMailOfAWaivedID`, `TestBugRestoreRepeatsCallOfAWaivedID`,
+`TestTurnForMailWithNoCauseIsTracedWhenTakenAgain` and `TestShardIsSearchedOnceForPaddedIDs` fail without the fix. `TestMailOfAnIDThatIsUsedAgainIsApplied` and `TestUsesOfAnIDThatExpiresAreSiblings` hold a second use to being applied and paid for.
+No test has a timer or a sequel of version 2, and no real forced recovery was run.
