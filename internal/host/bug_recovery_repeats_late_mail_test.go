@@ -11,8 +11,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 )
 
-// withBank gives the diaries a bank.
+// withBank gives the diaries a bank, and a retention that soon passes.
 func (w *world) withBank() *outside {
+	w.retention = 70 * time.Second
 	bank := new(outside)
 	w.providers = []actor.Provider{bank.provide("bank", actor.Limits{}, succeed)}
 	w.moveTo(w.Nodes[1])
@@ -23,9 +24,10 @@ func (w *world) withBank() *outside {
 func TestBugRecoveryRepeatsLateMail(t *testing.T) {
 	t.Run("it is the same", func(t *testing.T) {
 		inWorld(t, func(t *testing.T, w *world) {
+			w.withBank()
 			many := numberedLines("m", 9)
 			w.relayLines(1, many...)
-			time.Sleep(2 * time.Hour)
+			time.Sleep(2 * w.retention)
 			w.relayLines(afterRecovery, many[0])
 			if turns := w.position("b"); turns != len(many) {
 				t.Errorf("the mail of %d turns was applied %d times", len(many), turns)
@@ -36,7 +38,7 @@ func TestBugRecoveryRepeatsLateMail(t *testing.T) {
 		inWorld(t, func(t *testing.T, w *world) {
 			bank := w.withBank()
 			w.relayPast(w.orders(1, "x"), nil)
-			time.Sleep(2 * time.Hour)
+			time.Sleep(2 * w.retention)
 			w.relayPast(w.orders(afterRecovery, "x", "x"), func(uint64) bool { return false })
 			if _, keys, _ := bank.seen(); keys != 2 {
 				t.Errorf("two payments have %d keys", keys)
@@ -47,7 +49,7 @@ func TestBugRecoveryRepeatsLateMail(t *testing.T) {
 		inWorld(t, func(t *testing.T, w *world) {
 			w.withBank()
 			w.relayPast(w.orders(1, "y", "x")[:1], nil)
-			time.Sleep(2 * time.Hour)
+			time.Sleep(2 * w.retention)
 			w.relayPast(w.orders(afterRecovery, "y"), func(uint64) bool { return true })
 			w.wantLines("b", "y", "did it")
 		})

@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -89,8 +90,9 @@ type world struct {
 	// nextView, if set, runs once before a state is shown.
 	nextView  atomic.Pointer[func()]
 	budget    int64
-	memory    int64 // for messages; zero for the default
-	workspace int64 // likewise
+	memory    int64         // for messages; zero for the default
+	workspace int64         // likewise
+	retention time.Duration // the next host's; zero for an hour
 	closeHost func()
 	providers []actor.Provider
 	moreTypes []actor.Definition
@@ -134,10 +136,11 @@ func (w *world) moveTo(n *rig.Node) {
 	if w.memory > 0 {
 		memory = admission.NewBudget(w.memory)
 	}
+	retention := cmp.Or(w.retention, time.Hour)
 	h := host.New(host.Config{
 		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory, Workspace: w.workspace,
 		ClusterVersion: func() uint32 { return journal.Version },
-		Retention:      func() time.Duration { return time.Hour },
+		Retention:      func() time.Duration { return retention },
 		Deliver: func(d *host.Delivery, done func(host.Receipt)) {
 			if intercept := w.intercept.Load(); intercept != nil {
 				(*intercept)(d, done)
