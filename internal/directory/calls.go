@@ -61,7 +61,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	switch r := request.Kind.(type) {
 	case *pb.Request_Pull:
 		if t := d.Table(); versionOf(t) > r.Pull {
-			a.Update = diff(r.Pull, t)
+			a.Update, a.NextPage = page(r.Pull, t, request.Page)
 		}
 	case *pb.Request_Nudge:
 		d.Heard(from, r.Nudge)
@@ -74,7 +74,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	case *pb.Request_Keeps:
 		a.Kept, err = d.keeps(mapped(r.Keeps.GetReports(), decodeReport))
 	case *pb.Request_Survey:
-		err = d.describeHoldings(ctx, &a)
+		err = d.describeHoldings(ctx, &a, request.Page)
 	default:
 		if g := d.governor.Load(); g != nil && d.members.InMajority() {
 			err = g.serve(ctx, from, &request)
@@ -96,7 +96,14 @@ func asProblem(err error) *api.Error {
 // transient reports whether err may go away by itself, or on another node.
 func transient(err error) bool { return err != nil && asProblem(err).Code == api.CodeUnavailable }
 
+// call returns a node's answer, with all the pages of its update.
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
+	return inPages(request.Page, func(from *pb.Cursor) (*pb.Answer, error) {
+		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from})
+	})
+}
+
+func (d *Directory) callOnce(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*d.Transport.Slack())
 	defer cancel()
 	payload, err := d.Transport.Call(ctx, to, transport.KindDirectory, codec.Encode(request))

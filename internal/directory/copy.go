@@ -91,7 +91,7 @@ func (d *Directory) pull(ctx context.Context, peer ident.Node) error {
 
 // fetch returns the newer of have, which may be nil, and the peer's table.
 func (d *Directory) fetch(ctx context.Context, peer ident.Node, have *placement.Table) (*placement.Table, error) {
-	a, err := d.call(ctx, peer, &pb.Request{Kind: &pb.Request_Pull{Pull: versionOf(have)}})
+	a, err := d.call(ctx, peer, &pb.Request{Kind: &pb.Request_Pull{Pull: versionOf(have)}, Page: new(pb.Cursor)})
 	switch {
 	case err != nil:
 		return nil, err

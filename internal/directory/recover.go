@@ -77,7 +77,7 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 	}
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
 	found := &findings{survivors: make(map[ident.Node][]placement.Holding)}
-	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}}
+	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor)}
 	for i, o := range d.callAll(ctx, nodes, request) {
 		if _, answered := errors.AsType[*api.Error](o.err); o.err != nil && !answered && !errors.Is(o.err, context.DeadlineExceeded) {
 			// The connection may have been to the node before its reboot, and idle since.
@@ -123,7 +123,7 @@ func (d *Directory) mayCoordinate(living []membership.Member) error {
 }
 
 // describeHoldings answers a survey.
-func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer) error {
+func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb.Cursor) error {
 	if !d.Disk.Trusted() {
 		return api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; if it is the newest that is left, run `keelhaul vouch` against it first")
 	}
@@ -146,7 +146,7 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer) error {
 	}
 	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)
 	if versionOf(setAside.table) > versionOf(d.Table()) {
-		a.Update = diff(0, setAside.table)
+		a.Update, a.NextPage = page(0, setAside.table, from)
 	}
 	return nil
 }

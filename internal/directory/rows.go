@@ -30,12 +30,7 @@ func versionOf(t *placement.Table) uint64 {
 
 // diff is the update that leads from version base to t.
 func diff(base uint64, t *placement.Table) *pb.Update {
-	since := base
-	if lineage(base) != lineage(t.Version) {
-		since = 0
-	}
-	u := encodeRows(t.Since(since))
-	u.Base, u.Version, u.Whole = base, t.Version, since == 0
+	u, _ := page(base, t, nil)
 	return u
 }
 

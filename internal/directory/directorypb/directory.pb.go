@@ -642,6 +642,7 @@ type Request struct {
 	//	*Request_Amend
 	//	*Request_FinishRestore
 	Kind          isRequest_Kind `protobuf_oneof:"kind"`
+	Page          *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +792,13 @@ func (x *Request) GetFinishRestore() bool {
 	return false
 }
 
+func (x *Request) GetPage() *Cursor {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
 type isRequest_Kind interface {
 	isRequest_Kind()
 }
@@ -869,6 +877,59 @@ func (*Request_Amend) isRequest_Kind() {}
 
 func (*Request_FinishRestore) isRequest_Kind() {}
 
+// Cursor is a place among the members' rows, in order of stamp and then of id.
+type Cursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cursor) Reset() {
+	*x = Cursor{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cursor) ProtoMessage() {}
+
+func (x *Cursor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
+func (*Cursor) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Cursor) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Cursor) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type StateChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // not the id, which the caller would have from a table that may be old
@@ -879,7 +940,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +952,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +965,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateChange) GetName() string {
@@ -925,18 +986,19 @@ type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // of package api; empty for success
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`   // of the answering node's table; 0 if it has none
-	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`      // for pull; for survey, the newest table on a store that was set aside
-	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"`  // for survey
-	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`  // for count
-	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"` // for keeps: the shards
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                   // of the answering node's table; 0 if it has none
+	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`                      // for pull; for survey, the newest table on a store that was set aside
+	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"`                  // for survey
+	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                  // for count
+	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                 // for keeps: the shards
+	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"` // if set, update has only some members' rows, and the rest begin here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1010,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1023,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Answer) GetCode() string {
@@ -1013,6 +1075,13 @@ func (x *Answer) GetKept() []uint32 {
 	return nil
 }
 
+func (x *Answer) GetNextPage() *Cursor {
+	if x != nil {
+		return x.NextPage
+	}
+	return nil
+}
+
 // Counters are a node's totals so far. Two readings give its health, and its shards' rates.
 type Counters struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1029,7 +1098,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1110,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1123,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -1118,7 +1187,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1199,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1212,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -1185,7 +1254,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1266,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1279,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1286,7 +1355,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1367,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1380,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1394,7 +1463,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x01(\bR\blearners\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xe5\x03\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x95\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1408,11 +1477,15 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
 	"\x05amend\x18\t \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\x05amend\x12'\n" +
 	"\x0efinish_restore\x18\n" +
-	" \x01(\bH\x00R\rfinishRestoreB\x06\n" +
-	"\x04kind\"7\n" +
+	" \x01(\bH\x00R\rfinishRestore\x12.\n" +
+	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04pageB\x06\n" +
+	"\x04kind\".\n" +
+	"\x06Cursor\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\x89\x02\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xc2\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
@@ -1420,7 +1493,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06update\x18\x04 \x01(\v2\x1a.keelhaul.directory.UpdateR\x06update\x127\n" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
-	"\x04kept\x18\x14 \x03(\rR\x04kept\"\xe9\x01\n" +
+	"\x04kept\x18\x14 \x03(\rR\x04kept\x127\n" +
+	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\"\xe9\x01\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
@@ -1465,7 +1539,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
@@ -1474,12 +1548,13 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Report)(nil),      // 4: keelhaul.directory.Report
 	(*Reports)(nil),     // 5: keelhaul.directory.Reports
 	(*Request)(nil),     // 6: keelhaul.directory.Request
-	(*StateChange)(nil), // 7: keelhaul.directory.StateChange
-	(*Answer)(nil),      // 8: keelhaul.directory.Answer
-	(*Counters)(nil),    // 9: keelhaul.directory.Counters
-	(*Tally)(nil),       // 10: keelhaul.directory.Tally
-	(*Holding)(nil),     // 11: keelhaul.directory.Holding
-	(*Range)(nil),       // 12: keelhaul.directory.Range
+	(*Cursor)(nil),      // 7: keelhaul.directory.Cursor
+	(*StateChange)(nil), // 8: keelhaul.directory.StateChange
+	(*Answer)(nil),      // 9: keelhaul.directory.Answer
+	(*Counters)(nil),    // 10: keelhaul.directory.Counters
+	(*Tally)(nil),       // 11: keelhaul.directory.Tally
+	(*Holding)(nil),     // 12: keelhaul.directory.Holding
+	(*Range)(nil),       // 13: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -1489,19 +1564,21 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	5,  // 4: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
 	2,  // 5: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
 	4,  // 6: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	7,  // 7: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	8,  // 7: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
 	0,  // 8: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	0,  // 9: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	11, // 10: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	9,  // 11: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	10, // 12: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	4,  // 13: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	12, // 14: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	7,  // 9: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	0,  // 10: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	12, // 11: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	10, // 12: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	7,  // 13: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	11, // 14: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	4,  // 15: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	13, // 16: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1529,7 +1606,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
