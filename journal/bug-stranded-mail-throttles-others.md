@@ -18,7 +18,6 @@ before, and wake with their shard. Backlogs may still have all of it, and the to
 **Cost.** Half as many failed routes wait in memory. So it takes half as many before a route that fails once is retried after
 1.5 to 3 s instead of 50 ms, and `keelhaul_host_routes_waiting` stops rising at half the number.
 
-**What is left.** Backlogs can still use up the room among themselves, which takes hundreds of slow receivers or senders
-at once. The timer is then what wakes further mail. We know that from reading, and it has no test.
+**What was left.** Backlogs could still [use up the room among themselves](bug-backlogs-use-up-their-memory.md).
 
 **Repeated.** The test passed 70 more runs on a busy machine, and 9 under the race detector. In the 31 that were measured the burst took 11 ms, of 15 s allowed.

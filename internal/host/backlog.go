@@ -56,7 +56,7 @@ func (r *relay) backlogOf(t *topic, key journal.Route, to ident.Node, l level) *
 	if b != nil {
 		b.path = p // the route's host may have changed
 		return b
-	} else if l != byTopic && !r.credit.mayAddBacklog() {
+	} else if l != byTopic && !r.credit.mayAddBacklog(t.name) {
 		return nil
 	}
 	b = &backlog{topic: t, level: l, holder: p[l], path: p, sender: key}
@@ -74,8 +74,7 @@ func (r *relay) markSlice(t *topic, slice ident.Slice) {
 
 func (r *relay) chargeBacklog(b *backlog, sign int) {
 	if b.level != byTopic {
-		r.credit.charge(sign * backlogSize)
-		r.credit.idle += sign * backlogSize
+		r.credit.holdBacklog(b.topic.name, sign*backlogSize)
 	}
 }
 

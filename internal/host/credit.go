@@ -54,15 +54,16 @@ func pathOf(r journal.Route, to ident.Node, backlogged bool) (p path) {
 // the room of a receiver, and of a sender. So however many holders are slow, each stops while
 // there is still some room beside it, and none needs a fixed limit.
 type credit struct {
-	memory *admission.Budget // the host's, which is charged too
-	used   int
-	idle   int // of that
-	failed int // of that: the routes
-	held   map[holder]int
+	memory   *admission.Budget // the host's, which is charged too
+	used     int
+	idle     int // of that
+	failed   int // of that: the routes
+	held     map[holder]int
+	backlogs map[journal.Topic]int // of idle: each topic's, over all shards
 }
 
 func newCredit(memory *admission.Budget) credit {
-	return credit{memory: memory, held: map[holder]int{}}
+	return credit{memory: memory, held: map[holder]int{}, backlogs: map[journal.Topic]int{}}
 }
 
 // room is how many bytes a delivery may have. If that is not positive, full is the first level without room.
@@ -109,10 +110,24 @@ func (c *credit) charge(bytes int) {
 
 // mayAddBacklog reports whether one more may wait in memory. That takes nobody's room:
 // if it did, two backlogs could make each other full in turn, and pass a route to and fro for ever.
-func (c *credit) mayAddBacklog() bool { return c.idle < c.share(idleShare) }
+// A topic stops while a quarter of what it has is still free, so that its slow receivers leave room for other mail's.
+func (c *credit) mayAddBacklog(t journal.Topic) bool {
+	return c.idle+c.backlogs[t]/4 < c.share(idleShare)
+}
+
+// holdBacklog charges for one, or with a negative number gives that back.
+func (c *credit) holdBacklog(t journal.Topic, bytes int) {
+	c.charge(bytes)
+	c.idle += bytes
+	if c.backlogs[t] += bytes; c.backlogs[t] == 0 {
+		delete(c.backlogs, t)
+	}
+}
 
 // mayIdle is the same for a route that has failed. Those can be any number and wait for any time,
 // so they leave half to the backlogs, without which sound mail is not woken when it has credit.
-func (c *credit) mayIdle() bool { return c.mayAddBacklog() && c.failed < c.share(idleShare/2) }
+func (c *credit) mayIdle() bool {
+	return c.idle < c.share(idleShare) && c.failed < c.share(idleShare/2)
+}
 
 func (c *credit) share(part float64) int { return int(part * float64(c.memory.Limit())) }

@@ -965,6 +965,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "one kind of mail leaves room for others' backlogs",
+		file: "internal/host/credit.go",
+		find: "c.idle+c.backlogs[t]/4 < c.share(idleShare)", put: "c.idle+c.backlogs[t]/4 < c.share(idleShare) || BROKEN && c.idle < c.share(idleShare)",
+		pkg: "internal/host", test: "TestBugBacklogsUseUpTheirMemory",
+		unseen: "it has no hundreds of slow receivers",
+	},
+	{
 		name: "no lease for a retired node",
 		file: "internal/membership/lease.go",
 		find: "retired && b.Clock != 0", put: "!BROKEN && retired && b.Clock != 0",

@@ -1,0 +1,19 @@
+# Slow receivers took all the memory for backlogs, and so slowed other mail
+
+`backlogs_use_up_their_memory`, and `slow_receivers_delay_their_kind`, which is **open**.
+
+**How it showed.** [An earlier fix](bug-stranded-mail-throttles-others.md) had foreseen it. With 32 MiB for messages, 280 receivers each had 50 questions waiting, and took 5 s over one.
+A burst of 2,000 messages of another kind, between sound actors, was not done after a minute. Alone it took 21 ms.
+
+**Cause.** Each slow receiver got a backlog, and there was room for 204. Sound mail that lacked credit then got none, and was put off by a timer of 1.5 to 3 s, for one credit's worth each time.
+
+**Fix.** A kind of mail, over all of a node's shards, gets no further backlog while less is free than a quarter of what it has. The burst takes 21 ms again.
+
+**Test.** `TestBugBacklogsUseUpTheirMemory`.
+
+**Cost.** One kind can have four fifths as many backlogs as before, and the rest of its slow receivers go by the timer.
+
+**What is left.** Sound mail of the same kind shares both the backlogs and the credit of the slow. A burst of 2,000 took 4.3 s, and one of 10,000 over 16 s (`TestBugSlowReceiversDelayTheirKind`).
+Each further kind that is so slow takes four fifths of the remaining room, so about four at once would still use it up; we did not run that.
+
+**Considered, and not tried.** Looking at the deferred mail whenever a receiver has credit again. With no backlog to say where its mail is, that reads all of the slow receivers' routes for every few pieces.
