@@ -21,4 +21,4 @@ The same follower now takes 212 MiB, and the hosts are no slower (one run each).
 **Attacked.** We slowed compaction on all three replicas, and made 30 writes that were each twice replication's memory, and so waited for a debt of zero.
 All committed and the replicas agreed, in 20 runs. That test was too slow to keep.
 By reading: any debt is above the level at which compaction begins, and the wait ends when the store closes or the disk fails. Small writes do not wait, so if they alone keep the debt up,
-a large one waits for as long, and so does whatever needs the room that it holds. We did not test that.
+a large one waits for as long, and so does whatever needs the room that it holds. That is [an open bug](bug-large-write-waits-behind-small-ones.md).

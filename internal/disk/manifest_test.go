@@ -3,8 +3,10 @@ package disk
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -80,4 +82,47 @@ func TestTornManifestCannotBeMadeToPassItsChecksum(t *testing.T) {
 			}
 		})
 	}
+}
+
+// With both files damaged the store may be lost, and its replicas rebuild it. But it must never pass for whole without a row.
+func TestDamageToBothManifestFilesIsNeverSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		image := filled(t)
+		paths := manifests(t, image)
+		slices.Sort(paths)
+		damages := map[string]func(vfs.FS, string){
+			"removed": func(files vfs.FS, path string) { must(t, files.Remove(path)) },
+		}
+		for at := 0.0; at < 1; at += 1.0 / 5 {
+			damages[fmt.Sprint("flipped at ", at)] = func(files vfs.FS, path string) { flip(t, files, path, at) }
+			damages[fmt.Sprint("blank from ", at)] = func(files vfs.FS, path string) {
+				size := len(readFile(t, files, path))
+				from := int(at * float64(size))
+				overwrite(t, files, path, from, make([]byte, size-from))
+			}
+		}
+		opened, refused := 0, 0
+		for first, toManifest := range damages {
+			for second, toCopy := range damages {
+				files := powerCut(image)
+				toManifest(files, paths[len(paths)-2])
+				toCopy(files, paths[len(paths)-1])
+				d, err := tryOpen(files, "n1")
+				if err != nil {
+					if refused++; !errors.Is(err, ErrCorrupt) {
+						t.Errorf("manifest %s, copy %s: %v", first, second, err)
+					}
+					continue
+				}
+				opened++
+				for i := range storedRows {
+					if !has(d, fmt.Sprintf("row %02d", i)) {
+						t.Errorf("manifest %s, copy %s: row %d is lost, and nothing says so", first, second, i)
+					}
+				}
+				d.Close()
+			}
+		}
+		t.Logf("%d opened whole, and %d were refused", opened, refused)
+	})
 }
