@@ -45,4 +45,4 @@ process, with no evidence, lets a copy in whenever its original restarts.
 
 Nodes that trade addresses among themselves, through kills and power cuts, were never taken for twins: `TestNodesThatTradeAddressesAreNoTwins`.
 
-**What is left.** Copies at the very addresses of their originals, on a network that is later swapped in, are old disks and no twins.
+**What is left.** Copies at the very addresses of their originals, on a network that is later swapped in, are no twins by this rule. That was [a bug of its own](bug-copy-at-the-same-address.md).

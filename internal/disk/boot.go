@@ -21,6 +21,9 @@ func BootStart(syncs uint64) uint64 { return syncs >> bootShift << bootShift }
 type boots struct {
 	current atomic.Uint64 // saved with the next numbered sync
 	settled atomic.Uint64 // the last for which [Disk.Settle] was called
+
+	runs    Runs                   // as the disk was opened
+	unsaved atomic.Pointer[uint64] // where a new boot's numbers begin
 }
 
 func (bs *boots) load(d *Disk) error {
@@ -28,12 +31,13 @@ func (bs *boots) load(d *Disk) error {
 	err := d.getNumber(settledKey, &settled)
 	bs.current.Store(d.Syncs() >> bootShift)
 	bs.settled.Store(settled)
-	return err
+	return errors.Join(err, bs.loadRuns(d))
 }
 
 // TrustUnproven is [Disk.Trust] for a disk that nothing shows to be old, and nothing to be current.
 func (d *Disk) TrustUnproven() {
 	d.boots.current.Store(d.Syncs()>>bootShift + 1)
+	d.boots.unsaved.Store(new(d.Boot()<<bootShift + d.env.Rand.Uint64N(runSpread)))
 	d.Trust()
 }
 

@@ -37,6 +37,7 @@ var (
 	syncsKey    = []byte{KindDisk, 's'}
 	lineageKey  = []byte{KindDisk, 'l'}
 	settledKey  = []byte{KindDisk, 'b'} // see [Disk.Settle]
+	runsKey     = []byte{KindDisk, 'B'} // see [Runs]
 	rulingsKey  = []byte{KindDisk, 'n'} // see [page]
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity

@@ -15,6 +15,7 @@ import (
 type evidence struct {
 	self   ident.Node
 	syncs  uint64 // the disk's number, which stands still during the check
+	runs   disk.Runs
 	origin disk.Origin
 	peers  map[ident.Node]*peer
 
@@ -39,6 +40,29 @@ func (e *evidence) against() (proof error) {
 		}
 	}
 	return proof
+}
+
+// forked returns proof that the cluster has gone on with another disk of this identity, while this one went its own way.
+// It takes a majority: one peer may have heard a last sync that was lost, and have been away ever since.
+func (e *evidence) forked(t *placement.Table) (proof error) {
+	if names := e.knowAnother(t); 2*len(names) > len(t.Members) {
+		return fmt.Errorf("%w: it is a copy that has run elsewhere, since %s saw syncs that it never made", disk.ErrStale, List(names))
+	}
+	return nil
+}
+
+// knowAnother names the members whose marks are not of this disk.
+func (e *evidence) knowAnother(t *placement.Table) (names []string) {
+	for id, p := range e.peers {
+		if t.Seated(id) && e.ofAnother(p) {
+			names = append(names, p.name)
+		}
+	}
+	return names
+}
+
+func (e *evidence) ofAnother(p *peer) bool {
+	return p.said.GetMark() > 0 && e.runs.Skipped(p.said.Mark)
 }
 
 // rolledBack judges a disk that is behind its page. It is an old copy, but so is every
@@ -94,6 +118,9 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		if p.said.Table > t.Version {
 			return "it is fetching the current roster from " + p.name
 		}
+		if e.ofAnother(p) {
+			continue
+		}
 		// Silence is a record too, from a peer that was there all along.
 		if m := t.Member(id); p.said.Mark > 0 || m != nil && m.Admitted <= me.Admitted {
 			recorded[p.name] = true
@@ -120,6 +147,10 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 		need = min(need, others-(len(t.Members)-1)/2)
 	}
 	if have < need && !clearedByOne {
+		if names := e.knowAnother(t); len(names) > 0 {
+			return fmt.Sprintf("%s saw syncs that it never made, so it may be a copy that has run elsewhere; "+
+				"start the other nodes, or if this is the disk that the cluster should go on with, run `keelhaul vouch` against this node", List(names))
+		}
 		return fmt.Sprintf("it needs the word of %d peers that remember it and has %d, none yet from %s; %s"+
 			"start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node",
 			need, have, List(without), e.oneMayDo(t))

@@ -7,6 +7,7 @@
 // starting node asks, and does nothing else until one of two things happens:
 //
 //   - Some peer's mark is above its number. The disk is stale, and is set aside.
+//     So it is if most peers have marks that it has skipped: see [disk.Runs].
 //   - Half of the roster, and every replica peer that can be reached, has a
 //     record of it and none is higher. The disk is trusted. If its page agrees
 //     with it, a majority that includes the node itself is enough.
@@ -28,6 +29,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -82,7 +84,7 @@ func New(cfg Config) *Witness {
 		cfg:      cfg,
 		nonce:    cfg.Env.Rand.Uint64(),
 		news:     make(chan struct{}, 1),
-		evidence: evidence{self: cfg.Disk.Node(), syncs: cfg.Disk.Syncs(), origin: cfg.Disk.Origin(), peers: map[ident.Node]*peer{}, listen: listen},
+		evidence: evidence{self: cfg.Disk.Node(), syncs: cfg.Disk.Syncs(), runs: cfg.Disk.Runs(), origin: cfg.Disk.Origin(), peers: map[ident.Node]*peer{}, listen: listen},
 		waiting:  checking + "it has not asked yet",
 	}
 }
@@ -142,7 +144,7 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 		return nil
 	}
 	isAlive := func(id ident.Node) bool { return alive[id] != "" }
-	if proof := w.evidence.against(); proof != nil {
+	if proof := cmp.Or(w.evidence.against(), w.evidence.forked(t)); proof != nil {
 		// Setting the disk aside takes its marks along. If the whole cluster is
 		// starting, a slower peer could then never collect enough records.
 		if !w.evidence.needed(t, isAlive) {
@@ -193,6 +195,11 @@ func (w *Witness) Vouch() error {
 	}
 	if proof := w.evidence.against(); proof != nil {
 		return proof
+	}
+	if t := w.cfg.Table(); t != nil {
+		if proof := w.evidence.forked(t); proof != nil {
+			return proof
+		}
 	}
 	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_waiting", w.waiting)
 	w.trust(false)

@@ -972,6 +972,13 @@ var safeguards = []safeguard{
 		unseen: "it has no hundreds of slow receivers",
 	},
 	{
+		name: "a copy that has run elsewhere is not trusted",
+		file: "internal/witness/evidence.go",
+		find: "e.runs.Skipped(p.said.Mark)", put: "e.runs.Skipped(p.said.Mark) && !BROKEN",
+		pkg: "test/memcluster", test: "TestBugCopyAtTheSameAddress",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "no lease for a retired node",
 		file: "internal/membership/lease.go",
 		find: "retired && b.Clock != 0", put: "!BROKEN && retired && b.Clock != 0",
