@@ -22,6 +22,7 @@ func TestBugCopyAtTheSameAddress(t *testing.T) {
 				twinsPay(t, c, c.Nodes[0], 1, "before")
 				originals := copyDisks(c)
 				copies := bootAndPay(t, c, copyDisks(c), 2, copied)
+				copies = bootAndPay(t, c, copies, 2, 0) // so that their numbers are surely the higher
 				bootAndPay(t, c, originals, 1, 10)
 
 				swapped := c.Nodes[2]
@@ -55,6 +56,7 @@ func bootAndPay(t *testing.T, c *memcluster.Cluster, disks []vfs.FS, shipment, p
 		n.PowerOff()
 		n.FS = disks[i]
 	}
+	time.Sleep(time.Second) // it is another network, so no packet of the last is still on its way
 	for _, n := range c.Nodes {
 		n.Start()
 	}
