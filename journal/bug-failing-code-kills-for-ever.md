@@ -13,4 +13,4 @@ The node then died together with its sandbox, before it could take that crash as
 
 **Cost.** Sound code that works only in a node, and was busy at two such crashes, fails for that long: 10 s at first, and longer while the culprit goes on crashing a sandbox that they share, or the node.
 
-**Attacked.** Its row in `make sabotage` was run, and its test catches it. The cost comes back [at each restart](bug-kills-fail-a-sound-call.md), however old the two crashes are.
+**Attacked.** Its row in `make sabotage` was run, and its test catches it. The cost came back at each restart, however old the two crashes were; [now only for an hour](bug-kills-fail-a-sound-call.md).

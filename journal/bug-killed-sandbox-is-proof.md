@@ -11,4 +11,4 @@ Code whose sandbox keeps being killed, as by the kernel for memory, so stays out
 
 **Cost.** Peers are not told of such a kill. Code that fails, and also leaves a goroutine that only the kernel stops, is tried in the node.
 
-**What is left.** [Two kills during one call](bug-kills-fail-a-sound-call.md).
+**Attacked** with real processes, which showed that [two kills during one call](bug-kills-fail-a-sound-call.md) still failed it. That is fixed.

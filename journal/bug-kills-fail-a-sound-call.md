@@ -1,12 +1,26 @@
-# Kills of sandboxes, or a restart after old crashes, fail a sound call
+# Kills of sandboxes, or a restart after old crashes, failed a sound call
 
-`kills_fail_a_sound_call`. **Open.** A client gets a 500. Mail that is parked is kept, and tried again within 5 minutes.
+`kills_fail_a_sound_call`
 
-**Two kills.** A call whose shared child dies is repeated in one of its own. If that is killed too, the call counts as having crashed it, and its code as deadly for an hour (`TestBugTwoKillsOfSandboxesFailASoundCall`).
-The kernel's kill of a call that eats memory looks the same, and such a call must not be repeated for ever. More repeats would only raise the number of kills that it takes. We have not tried a fix.
+**How it showed.** A client got a 500, or mail was parked. On three real nodes whose children got SIGKILL every 1.2 s, a sound timer that takes 1.5 s was parked after three kills.
 
-**A restart.** Two crashes of any age put code on probation when a node reads its history, and [its failures in the sandbox are then final](bug-failing-code-kills-for-ever.md).
-So a bystander that works only in a node fails for 10 s after each restart, while those crashes are in the history (`TestBugRestartFailsABystanderOfOldCrashes`).
-The same rule keeps a daily timer from killing a node a day. A fix would have to save that code has passed a probation. We have not tried it.
+**Two kills.** A call whose shared child dies is repeated in one of its own. If that was killed too, the call counted as having crashed it. The kernel's kill of a call that eats
+memory looks the same, and such a call must not be repeated for ever.
 
-**The way out.** Set up in the sandbox all that handlers need, and retry what is parked.
+Now it is repeated with an idle child beside it. It has crashed only if its own child is killed four more times in a row while the idle one is spared. Whoever kills all
+children costs it only time. Whoever picks out its child six times in a row, each time while it runs, does just what the kernel would, and nothing can tell them apart.
+
+**A restart.** Two crashes of any age put code on probation when a node reads its history, and [its failures in the sandbox were then final](bug-failing-code-kills-for-ever.md).
+So a bystander that works only in a node failed for 10 s after each restart.
+
+Now, if the crashes are over an hour old and the code was never proven deadly, the node waits a second to see whether the sandbox crashes, and otherwise tries the call itself.
+We first left that wait out. A daily timer that fails and leaves a deadly goroutine then killed 7 nodes, where `TestBugFailingCodeKillsForEver` allows 2.
+
+**Tests.** `TestBugTwoKillsOfSandboxesFailASoundCall`, `TestKillsOfAllSandboxesCostASoundCallOnlyTime`, `TestBugRestartFailsABystanderOfOldCrashes` and `TestACallWhoseSandboxIsAlwaysKilledHasCrashed`.
+
+**On real nodes,** one run each. The sound timer came through 45 kills in 30 s, and was applied once. A handler that sends itself SIGKILL cost two deaths and was parked;
+five clients' messages to a second such handler cost two more, and got 500. It was the same for one that kills a node, and in a sandbox passes the limit of 256 MiB.
+The kernel's own kill for memory was not provoked.
+
+**Cost.** A call that the kernel kills runs six times where it ran twice, and takes a second longer besides. While all children keep being killed, the call's actor waits.
+Seldom-run code that fails, and whose goroutine takes over a second to crash, is held off only by [its growing terms](bug-repeating-timer-kills.md): seven deaths for a daily one.

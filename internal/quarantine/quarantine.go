@@ -272,7 +272,7 @@ func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration)
 			case failure.Kind == sandbox.Crashed:
 				q.convict(c, failure)
 				q.tryReader(ctx, c, timeout)
-			case v == suspected && !deadlyState && ctx.Err() == nil && q.blamesSandbox(id, failure):
+			case v == suspected && !deadlyState && ctx.Err() == nil && q.blamesSandbox(ctx, c, failure):
 				return sandbox.Return{}, false, nil
 			}
 			return r, true, err
@@ -294,10 +294,12 @@ func (q *Quarantine) poolOf(c *Call) *sandbox.Pool {
 	return q.pool
 }
 
-func (q *Quarantine) blamesSandbox(id callID, failure *sandbox.Failure) bool {
+func (q *Quarantine) blamesSandbox(ctx context.Context, c *Call, failure *sandbox.Failure) bool {
+	id, now := c.id(), q.env.Now()
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.suspects.blamesSandbox(id, failure, q.env.Now())
+	blames, wary := q.suspects.blamesSandbox(id, failure, now), q.suspects.longPast(id.code, now)
+	q.mu.Unlock()
+	return blames && (!wary || q.poolOf(c).Settles(ctx))
 }
 
 // sandboxCrashed keeps the code that was in a crashed sandbox from returning to the node,

@@ -149,7 +149,7 @@ func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.T
 	// What has crashed nodes twice may have left a goroutine that is about to do so again. If the node
 	// tried it too, it would die together with the sandbox, and never learn of that.
 	crashes := s.crashes[id.code]
-	if s.proven(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) || serving(crashes, 2, now)) {
+	if s.proven(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) && !s.longPast(id.code, now) || serving(crashes, 2, now)) {
 		return false
 	} else if failure.Kind != sandbox.Overran {
 		return failure.Kind != sandbox.Crashed // it has run to its end, and harmed nothing
@@ -157,6 +157,14 @@ func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.T
 	// One that did not end may have been eating memory. Or it waits for work that only a node starts.
 	deaths, _ := recent(s.calls[id.call], now)
 	return s.abandoned[id.code] == 0 && (failure.Starved || deaths == 0 && s.calls[id.call] != nil)
+}
+
+// longPast reports whether code is on probation for crashes that are not recent, and was never shown
+// to cause one. Each restart begins such a probation, so it must cost a bystander only time.
+func (s *suspects) longPast(code uint64, now time.Time) bool {
+	lately, _ := recent(s.crashes[code], now)
+	return len(s.crashes[code]) >= 2 && lately == 0 && s.onProbation(code) &&
+		!slices.ContainsFunc(s.codes[code], func(d *pb.Death) bool { return d.Proven })
 }
 
 // proven reports whether some code has lately been shown to be deadly.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -16,6 +18,9 @@ const (
 	maxRepeating = 2
 	// settleTime is how long a child must last with no call, for its end to be a call's doing.
 	settleTime = time.Second
+	// maxKills is how often in a row a call's child must be singled out by SIGKILL, for that to be its doing.
+	// killPause follows each, and lets whoever kills all children get to the idle one.
+	maxKills, killPause = 4, 250 * time.Millisecond
 	// keepIdle spares a trickle of calls the start of a process each.
 	keepIdle = 10 * time.Second
 )
@@ -78,10 +83,66 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Retu
 		switch alone := p.discharge(g); {
 		case !Is(err, Crashed):
 			return r, err
+		case alone && wasKilled(err):
+			return p.runWatched(ctx, call, timeout)
 		case alone:
 			return r, cmp.Or(p.checkSound(), err)
 		}
 		from = &g.split
+	}
+}
+
+func wasKilled(err error) bool {
+	f, ok := err.(*Failure)
+	return ok && f.Killed
+}
+
+// runWatched repeats a call whose own child was killed. That may be the kernel's answer to the call's
+// hunger, or anybody's doing. So each repeat has an idle child beside it, and the call has crashed only
+// if its child is killed again and again while that one is spared.
+func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
+	for strikes := 0; ; {
+		idle, err := start(p.launch)
+		if err != nil {
+			return Return{}, err
+		}
+		g := p.enlist(new(split))
+		r, err := g.run(ctx, call, timeout)
+		p.discharge(g)
+		if wasKilled(err) && !wake.After(ctx, killPause) {
+			err = ctx.Err()
+		}
+		spared := !closed(idle.ended) || !idle.exit.Killed
+		idle.process.Kill()
+		switch {
+		case !Is(err, Crashed):
+			return r, err
+		case !spared && wasKilled(err):
+			strikes = 0
+		case !wasKilled(err), strikes == maxKills-1:
+			return r, cmp.Or(p.checkSound(), err)
+		default:
+			strikes++
+		}
+	}
+}
+
+// Settles waits a moment, and reports whether the shared child has not crashed by then, as it
+// would of a goroutine that a call has just left behind.
+func (p *Pool) Settles(ctx context.Context) bool {
+	p.mu.Lock()
+	s := p.shared
+	p.mu.Unlock()
+	if s == nil {
+		return false // it was retired, and shows nothing
+	}
+	select {
+	case <-s.ended:
+		return s.exit.Killed
+	case <-time.After(settleTime):
+		return true
+	case <-ctx.Done():
+		return false
 	}
 }
 
