@@ -8,4 +8,10 @@ and eight times as long after each further one. Nothing is lost: a client gets a
 **Why it is not fixed.** Such a node finds the same record after four kills as after four runs of a handler that calls `os.Exit` or takes all memory. A term that stayed under 15 s
 would let that handler kill a node four times a minute, for ever. Only a run in another process tells them apart, and that is the sandbox.
 
+**What was tried.** We kept the term at 10 s. The test passed, and a handler that crashes only in a node then killed 43,200 times in a month (`TestACrashThatNoSandboxShowsComesEverMoreSeldom`).
+To grow the term only for crashes that Go reports would leave `log.Fatal` and hunger for memory without a bound, since neither leaves a report.
+
+No rule can do both. A handler that sends its process SIGKILL leaves the very same record as a kill from outside. If the message runs again within 15 s of every such death,
+that handler kills without end; if it does not, enough kills hold a sound one up.
+
 **To avoid it,** use `keelhaul.Main` or set `Node.Isolate`, and have `Setup` open no port when `keelhaul.Sandboxed()`.
