@@ -1,13 +1,20 @@
-# Mail that multiplies fills the disks
+# Mail that multiplied filled the disks, and the nodes exited
 
-`runaway_mail_fills_disks`. **Open.**
+`runaway_mail_fills_disks`
 
-**How it shows.** A handler sends more of the message that it handles. The backlog [waits on the disk](108-mail-that-is-pulled.md) and delays no other kind, but it grows until the disks are full.
-The nodes then exit, and all actors stop. Nothing is lost: make room, and start them with a handler that stops. `TestBugRunawayMailFillsDisks` shows the growth.
+**How it showed.** A handler sent more of the message that it handled. The backlog [waited on the disk](108-mail-that-is-pulled.md), and grew until the disks were full. The nodes then exited, and all actors stopped.
 
-**The cause.** Each such turn is sound by itself, and its mail is promised once it is committed. Nothing limits how much mail may wait.
+**Cause.** Each such turn is sound by itself, and nothing limited how much mail may wait.
 
-**Why it is not fixed.** The runtime cannot tell a runaway from a large fan-out that will end. It may not drop the mail. If it held back a kind's turns at a fixed size of backlog, a sound fan-out
-of that size would never finish, since only those turns can use the backlog up. A fix needs a quota for each kind of mail that an operator can see and raise, which is a new feature. We have not tried it.
+**Fix.** The runtime cannot tell a runaway from a large fan-out, so a fixed limit would stop sound work. It needs to tell them apart only when [the disks are nearly full](bug-one-token-fills-the-disk.md).
+Then mail and timers whose turn would cause two or more others wait, and are not parked. Small sends of clients go on until half of the reserve is gone.
 
-**To avoid it,** alert on `keelhaul_host_mail_backlog_seconds` and on free space. `doctor` names the message after 15 s.
+Mail that causes no more goes on for longest, and has a quarter of the reserve to itself. It first takes more space, since its body moves to the history, and gives it back when
+that expires. A disk that is short flushes once a minute, or with so few writes its deletions would never free anything.
+
+**Test.** `TestBugRunawayMailFillsDisks` has the runaway on a disk that is 48 MiB short of its reserve, allows it 160 MiB, serves another actor meanwhile, and then drains the backlog with a mended handler.
+It used to allow 256 MiB of mail on a disk without a size, which only a quota could meet.
+
+**Cost.** While room is low a sound fan-out waits too, and so does a timer that sends mail and sets itself again. With a long retention, a backlog that fills the disk may need more room to drain soon.
+
+**What is left.** The runaway still [takes all the room that there is](bug-one-sender-uses-up-the-room.md).

@@ -62,6 +62,7 @@ type Disk struct {
 	folder  *folder
 	guard   *guard
 	cache   *pebble.Cache
+	buffer  uint64 // the size of a write buffer
 	tables  sstable.WriterOptions
 	scratch atomic.Uint64 // names scratch tables
 	metrics *metrics

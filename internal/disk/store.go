@@ -41,6 +41,7 @@ func (d *Disk) openStore(s settings) {
 	d.cache = pebble.NewCache(s.memory)
 	defer d.cache.Unref() // an open store holds it too
 	options := d.storeOptions(s.memory)
+	d.buffer = options.MemTableSize
 	d.tables = options.MakeWriterOptions(0, storeFormat.MaxTableFormat())
 
 	segment := cmp.Or(s.segment, int64(options.MemTableSize)/segmentsPerBuffer)

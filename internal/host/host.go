@@ -69,7 +69,9 @@ type Config struct {
 	Deliver        DeliverFunc
 	// HostOf says which node mail for a slice would go to now, or 0 if that is not known.
 	HostOf func(ident.Slice) ident.Node
-	Tracer *tracing.Tracer // nil if there is none
+	// RoomFor says how short of space a shard's disks are. By default they never are.
+	RoomFor func(ident.Shard) ident.Room
+	Tracer  *tracing.Tracer // nil if there is none
 	// Fail is told when the disk cannot be read.
 	Fail func(error)
 
@@ -147,6 +149,9 @@ func New(c Config) *Host {
 	}
 	if c.HostOf == nil {
 		c.HostOf = func(ident.Slice) ident.Node { return 0 }
+	}
+	if c.RoomFor == nil {
+		c.RoomFor = func(ident.Shard) ident.Room { return ident.RoomAmple }
 	}
 	if c.Quarantine == nil {
 		c.Quarantine = quarantine.Open(quarantine.Config{Env: c.Env, Program: sandbox.Program{Types: c.Types, Services: c.Services}})

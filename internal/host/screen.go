@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -85,6 +86,9 @@ var errBarred error = api.Errorf(api.CodeUnavailable, "this copy is older than i
 func (a *activation) tellFailure(j *job, failure *api.Error) {
 	if !j.sentIn.Settle || failure.Code != api.CodeHandlerFailed {
 		a.answerWhenConfirmed(j, failure)
+		return
+	} else if a.shard.room() >= ident.RoomSpent { // to settle it takes a row
+		a.shard.answer(j, api.Ack{}, errNoRoom)
 		return
 	}
 	settled := *failure

@@ -61,6 +61,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if _, short := err.(shortage); short || err == errOverran {
 		return err
 	}
+	own := out // without the timers that its end cancels
 	if out.Ends {
 		err = a.cancelTimers(&out)
 	}
@@ -71,6 +72,9 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason
 	} else if err := a.objection(j, &t.Output, err); err != nil {
+		return err
+	}
+	if err := a.checkRoom(j, &own, t.Record.Outcome == pb.Outcome_REFUSED); err != nil {
 		return err
 	}
 	return a.append(j, t)

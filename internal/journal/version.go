@@ -10,6 +10,9 @@ const (
 	FirstVersion = 1
 	itemsVersion = 2 // rows of kindItem, and Turn.drops_items
 
+	// RoomVersion has nodes gossip how short of space their disks are.
+	RoomVersion = 4
+
 	// Baseline is the version whose formats this program writes whatever the table says. No member
 	// can be older, since earlier programs speak another wire version. So only what outlives a node
 	// needs the number: a backup, and a data folder that was to be kept fit for an earlier program.

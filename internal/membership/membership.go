@@ -245,6 +245,9 @@ func (m *Membership) SetStalled(shards int) { m.edit(func(p *profile) { p.Stalle
 // SetVoteless tells every node in which shards this one's replicas wait.
 func (m *Membership) SetVoteless(shards Shards) { m.edit(func(p *profile) { p.Voteless = shards }) }
 
+// SetRoom tells every node how short of space this one's disk is.
+func (m *Membership) SetRoom(room ident.Room) { m.edit(func(p *profile) { p.Room = room }) }
+
 // edit changes this node's profile: in its own view at once, and then in the others'.
 func (m *Membership) edit(change func(*profile)) {
 	m.mu.Lock()

@@ -51,7 +51,7 @@ func (p profile) encode() []byte {
 	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
 		Cluster: uint64(p.Cluster), Willing: p.Willing, Behind: p.Behind, Stalled: p.Stalled, Version: p.Version, Starting: p.starting, Left: p.left,
-		SetAside: p.SetAside, Voteless: uint64(p.Voteless), Moves: p.moves.encode(),
+		SetAside: p.SetAside, Room: uint32(p.Room), Voteless: uint64(p.Voteless), Moves: p.moves.encode(),
 	})
 }
 
@@ -60,6 +60,7 @@ func (p profile) encode() []byte {
 func (p profile) checkSize() error {
 	p.Cluster, p.Willing, p.Behind, p.starting, p.left = 1, true, true, true, true
 	p.Stalled, p.Voteless = ident.Slices+1, 1
+	p.Room = ident.RoomGone
 	if excess := len(p.encode()) - memberlist.MetaMaxSize; excess > 0 {
 		return fmt.Errorf("the node's name, addresses, machine and zone are together %d bytes too long to gossip: shorten them", excess)
 	}
@@ -82,7 +83,7 @@ func decodeProfile(n *memberlist.Node) (gossipName, profile, error) {
 	return name, profile{starting: pb.Starting, left: pb.Left, moves: decodeMoves(pb.Moves), Member: Member{
 		ID: name.id, Name: pb.Name, Addr: pb.Addr, URL: pb.Url, Machine: pb.Machine, Zone: pb.Zone,
 		Cluster: ident.Cluster(pb.Cluster), Willing: pb.Willing, Behind: pb.Behind, Stalled: pb.Stalled, Version: pb.Version,
-		SetAside: pb.SetAside, Voteless: Shards(pb.Voteless),
+		SetAside: pb.SetAside, Room: min(ident.Room(pb.Room), ident.RoomGone), Voteless: Shards(pb.Voteless),
 	}}, nil
 }
 

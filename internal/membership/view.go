@@ -19,6 +19,7 @@ type Member struct {
 	Willing bool          // it wants to host shards
 	Behind  bool          // it has been away or has lagged, and its replicas have not all caught up
 	Stalled uint32        // how many shards have work on it and commit nothing
+	Room    ident.Room    // on its disk
 	Version uint32        // the newest cluster version that it speaks
 
 	// Resolved is where it runs, if Addr has a host name. An IP address says that by itself.
@@ -45,6 +46,7 @@ func (m Member) Enrolled() bool { return m.Cluster != 0 && !m.SetAside }
 type View struct {
 	members []Member
 	index   map[ident.Node]int
+	short   bool
 }
 
 // newView takes ownership of members.
@@ -55,6 +57,7 @@ func newView(members []Member) *View {
 	v := &View{members: members, index: make(map[ident.Node]int, len(members))}
 	for i := range members {
 		v.index[members[i].ID] = i
+		v.short = v.short || members[i].Room != ident.RoomAmple
 	}
 	return v
 }
@@ -81,6 +84,27 @@ func (v *View) Votes(id ident.Node, shard ident.Shard) bool {
 func (v *View) Behind(id ident.Node) bool {
 	i, ok := v.index[id]
 	return ok && v.members[i].Behind
+}
+
+// AnyShort reports whether any member's disk is short of space.
+func (v *View) AnyShort() bool { return v.short }
+
+// RoomAmong is the room that a majority of some replicas have, among those that are alive. So a disk
+// that they can do without holds nothing back, as it would not if it failed.
+func (v *View) RoomAmong(replicas []ident.Node) ident.Room {
+	var at [ident.RoomGone + 1]int
+	for _, id := range replicas {
+		if i, ok := v.index[id]; ok {
+			at[v.members[i].Room]++
+		}
+	}
+	room, missing := ident.RoomAmple, len(replicas)/2+1
+	for level, n := range at {
+		if n > 0 && missing > 0 {
+			room, missing = ident.Room(level), missing-n
+		}
+	}
+	return room
 }
 
 // Member returns the node's description if it is alive.

@@ -135,6 +135,7 @@ func begin(cfg Config) (*life, error) {
 		ClusterVersion: func() uint32 { return l.directory.Table().ClusterVersion },
 		Deliver:        func(d *host.Delivery, done func(host.Receipt)) { l.router.Deliver(d, done) },
 		HostOf:         func(s ident.Slice) ident.Node { return l.router.HostOf(s) },
+		RoomFor:        l.roomFor,
 		Queue:          l.queue,
 		Memory:         waiting,
 		Workspace:      memory.share(workspaceShare),
@@ -172,6 +173,7 @@ func (l *life) live(ctx context.Context) error {
 	}()
 	l.chores.Go(func() { l.rest(living) })
 	l.chores.Go(func() { l.watchShards(living) })
+	l.chores.Go(func() { l.watchRoom(living) })
 	l.chores.Go(func() { l.spreadProofs(living) })
 	spinning := make(chan error, 1)
 	go func() {

@@ -152,7 +152,7 @@ func (d *diagnosis) nodes() {
 		d.about("not_ready", api.Warning, waiting, "Taking no sends: %s.", "The first says: "+d.Reports[waiting[0]].Waiting+".")
 	}
 	d.about("disk_low", api.Warning, d.reporting(func(r *api.Report) bool { return float64(r.DiskFree) < minDiskFree*float64(r.DiskSize) }),
-		"Less than a tenth of the disk is free on %s.", "A node stops when its disk is full. Make room, or add nodes.")
+		"Less than a tenth of the disk is free on %s.", "Turns are held back when most of a shard's disks are nearly full, and a node stops when its own is full. Make room, or add nodes.")
 	d.about("disk_slow", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.SyncDuration.P50Ms > maxSyncMs }),
 		"Most syncs take over 100 ms on %s.", "Every turn waits for a sync. Look for other users of the disk, or a cap on its operations; or `keelhaul node drain NAME`.")
 	d.about("clock", api.Warning, d.reporting(func(r *api.Report) bool { return max(r.ClockMs, -r.ClockMs) > maxClockSkew.Milliseconds() }),

@@ -1,11 +1,10 @@
-//go:build openbugs
-
 package security_test
 
 import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -52,6 +51,9 @@ func bytesBelow(files vfs.FS, path string) (bytes int64) {
 
 // A token that may only send to shipments stores large manifests. It must be refused before the node has to stop.
 func TestBugOneTokenFillsTheDisk(t *testing.T) {
+	// It takes two collections to empty the pools of its large buffers, and later tests measure the heap.
+	defer runtime.GC()
+	defer runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		w := &world{T: t, net: memnet.New(1), ctx: ctx}

@@ -1,0 +1,72 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+const (
+	// The reserve must take what is written until every host has heard that it is touched,
+	// and what the log, the flushes and the compactions have yet to add.
+	leastReserve, buffersInReserve = 512 << 20, 16
+
+	measureEvery = 250 * time.Millisecond
+	// reclaimEvery is how often a disk that is short flushes. What has expired or was deleted
+	// gives no space back before that, and few writes come to cause it.
+	reclaimEvery = time.Minute
+)
+
+// roomOf judges a file system by the bytes that are free, and not by their share. It takes
+// a little more to leave a level than to enter it, since each change is gossiped.
+func roomOf(usage vfs.DiskUsage, buffer uint64, was ident.Room) ident.Room {
+	reserve := min(max(leastReserve, buffersInReserve*buffer), usage.TotalBytes/4)
+	below := func(level ident.Room, bytes uint64) bool {
+		if was >= level {
+			bytes += reserve / 16
+		}
+		return usage.AvailBytes < bytes
+	}
+	switch {
+	case below(ident.RoomGone, reserve/4):
+		return ident.RoomGone
+	case below(ident.RoomSpent, reserve/2):
+		return ident.RoomSpent
+	case below(ident.RoomLow, reserve):
+		return ident.RoomLow
+	}
+	return ident.RoomAmple
+}
+
+// WatchRoom tells how much room there is, again and again until ctx ends. It returns
+// at once if the file system cannot say.
+func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
+	room, reclaimed := ident.RoomAmple, time.Now()
+	for d.Err() == nil {
+		usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+		if errors.Is(err, vfs.ErrUnsupported) {
+			return
+		} else if err == nil {
+			was := room
+			if room = roomOf(usage, d.buffer, was); room > was {
+				d.env.Log.Error("the disk is nearly full, and shards that need it hold back turns; make room", "free_mib", usage.AvailBytes>>20)
+			} else if room < was && room == ident.RoomAmple {
+				d.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
+			}
+			tell(room)
+			if room != ident.RoomAmple && usage.AvailBytes > d.buffer && time.Since(reclaimed) >= reclaimEvery {
+				reclaimed = time.Now()
+				_, err := d.db.AsyncFlush()
+				d.failStore(err)
+			}
+		}
+		if !wake.After(ctx, d.env.Pulse.Until(measureEvery)) {
+			return
+		}
+	}
+}

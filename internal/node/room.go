@@ -1,0 +1,30 @@
+package node
+
+import (
+	"context"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// watchRoom gossips how short of space the disk is, until ctx ends.
+func (l *life) watchRoom(ctx context.Context) {
+	l.disk.WatchRoom(ctx, func(room ident.Room) {
+		if t := l.directory.Table(); t != nil && t.ClusterVersion >= journal.RoomVersion {
+			l.members.SetRoom(room)
+		}
+	})
+}
+
+// roomFor is how short of space a shard is.
+func (l *life) roomFor(id ident.Shard) ident.Room {
+	view := l.members.View()
+	if !view.AnyShort() {
+		return ident.RoomAmple
+	}
+	s := l.directory.Table().Shard(id)
+	if s == nil { // it has just been split off, and has its parent's replicas
+		return view.RoomAmong([]ident.Node{l.self.ID})
+	}
+	return view.RoomAmong(s.Replicas)
+}
