@@ -33,6 +33,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/quarantine"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
 	"github.com/keelhaul/keelhaul/internal/tracing"
@@ -286,9 +287,13 @@ func (h *Host) Hosts(slice ident.Slice) bool {
 	return sh != nil && sh.session.Context().Err() == nil
 }
 
-// CommitDelay is [journal.Session.CommitDelay] for a slice's shard.
-func (h *Host) CommitDelay(slice ident.Slice) time.Duration {
-	if sh := h.shardOf(slice); sh != nil {
+// lightUnsaved is what a caller's unsaved turns may come to, on one host, before it answers for the disks' delay.
+const lightUnsaved = limits.EntryFull / 8
+
+// CommitDelay is [journal.Session.CommitDelay] for a slice's shard, if the caller has a part in it.
+// To hold back one that has next to nothing unsaved would shorten nobody's wait.
+func (h *Host) CommitDelay(slice ident.Slice, who api.Caller) time.Duration {
+	if sh := h.shardOf(slice); sh != nil && h.clients.Of(who).unsaved.Load() > lightUnsaved {
 		return sh.session.CommitDelay()
 	}
 	return 0

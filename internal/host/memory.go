@@ -37,7 +37,15 @@ const (
 type client struct {
 	working   admission.Holder
 	postponed atomic.Int64     // the cost of those of its jobs that wait for predecessors
+	unsaved   atomic.Int64     // the bytes of its turns that wait for their commits
 	watching  admission.Holder // apart, or it would keep out its own sends just by being idle
+}
+
+// noteUnsaved does nothing for a nil client, which is that of mail and timers.
+func (c *client) noteUnsaved(bytes int) {
+	if c != nil {
+		c.unsaved.Add(int64(bytes))
+	}
 }
 
 // AdmitRead claims memory for the goroutine of a client's read, or refuses it.

@@ -77,7 +77,7 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 	}
 	task.Start = func(waited time.Duration, refusal *api.Error) {
 		if request.GetSend() != nil {
-			unsaved := r.Host.CommitDelay(slice)
+			unsaved := r.Host.CommitDelay(slice, task.Caller)
 			if waited += unsaved; unsaved > admission.MaxWait && refusal == nil {
 				refusal = admission.ErrDisks
 				r.Queue.Refused(refusal)
