@@ -114,6 +114,7 @@ type Host struct {
 	relay    *relay
 	workers  workers
 	hung     hung
+	plodders plodders
 	untold   untold
 	heat     heat
 	progress sync.Map // of *progress, by ident.Shard

@@ -115,6 +115,9 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		j.dropSpan()
 		return out, j.shortOf(given, int(forecast.bytes.Load()))
 	}
+	if j.work.Bytes() >= largeWork {
+		sh.plodders.note(a.actor, j.message, time.Since(forecast.born)-j.run.began)
+	}
 	// Counted before the run gives up its place, or the next would find the workspace empty.
 	short := a.countOutput(j, out.Size(), given)
 	if j.run.end(out.Size() - given); short != nil {
