@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/window"
 )
 
@@ -92,6 +93,17 @@ func (b *batch) add(l *line, limit int) {
 		l.launch(k)
 		b.calls, b.bytes = append(b.calls, k), b.bytes+len(k.Body)
 	}
+}
+
+// gather puts each shard's calls together. A busy host begins only a few at a time, and those can share
+// an entry in a log only if they are of one shard. The first stays first, since it chooses the node.
+func (b *batch) gather() {
+	if len(b.calls) < 3 {
+		return
+	}
+	first := int(b.calls[0].line.slice)
+	place := func(k *call) int { return (int(k.line.slice) - first + ident.Slices) % ident.Slices }
+	slices.SortStableFunc(b.calls, func(x, y *call) int { return place(x) - place(y) })
 }
 
 // push queues a line of a shard whose breaker is closed.
@@ -223,6 +235,7 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 			s.shards = append(s.shards, sh)
 		}
 	}
+	b.gather()
 }
 
 // takeReserved takes what [reservedActors] allows. The lines keep their places.

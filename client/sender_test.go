@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/window"
 )
 
 func argument[T any](t *testing.T, d *datadriven.TestData, name string, value T) T {
@@ -67,6 +70,31 @@ func TestSender(t *testing.T) {
 			return out.String() + fmt.Sprintf("window %d, room %d", p.window.Size(), p.window.Room(now))
 		})
 	})
+}
+
+// Shards take turns to fill a batch, but it lists each shard's messages together, and each line's in order.
+func TestBatchKeepsAShardsMessagesTogether(t *testing.T) {
+	p, names := newPlayer(), []string{"a", "b", "c"}
+	for i, name := range names {
+		p.queue(name, 400, 5, false)
+		for _, l := range p.byName[name].lines {
+			l.slice = ident.Slice(i)
+		}
+	}
+	for _, share := range []int{1, 3} {
+		p.window = window.New(share*p.queued/roundWindows + 1)
+		var b batch
+		p.takeInTurn(&b, 100)
+		var runs []string
+		for i, k := range b.calls {
+			if runs = append(runs, k.Key); k.prev != nil && slices.Contains(b.calls[i:], k.prev) {
+				t.Errorf("message %s is ahead of its predecessor", k.ID)
+			}
+		}
+		if runs = slices.Compact(runs); len(runs) != len(names) {
+			t.Errorf("with a share of %d, the shards come as %v", share, runs)
+		}
+	}
 }
 
 // player does a Client's part. Whatever the answer, it settles a batch's messages.

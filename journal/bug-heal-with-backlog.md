@@ -32,8 +32,8 @@ The recorder wants the whole backlog done within a minute, and that limit stays.
 
 ## Cost
 
-**A large backlog on starved nodes takes longer to drain: about 1.7 times as long above, and 2.6 times [on quiet cores](155-the-promises-checked-after-the-fixes.md).** We suppose that a host does less in a given time when
-each actor's messages come singly, but did not profile it. If so, a client that is offered more than the hosts can take in that way falls behind
+**A large backlog on starved nodes takes longer to drain: about 1.7 times as long above, and 2.6 times [on quiet cores](155-the-promises-checked-after-the-fixes.md).** A host does less in a given time when
+each actor's messages come singly; [the profile](#the-profile-and-a-second-attempt) says why, and what has been won back. So a client that is offered more than the hosts can take in that way falls behind
 where it once caught up. A backlog of few actors still goes in large shares.
 
 A far client's slow start is slower, as fewer messages pass the window as reserved ones. In [the model](../client/testdata/heal), the first step's goodput
@@ -42,7 +42,33 @@ A far client's slow start is slower, as fewer messages pass the window as reserv
 ## Tried, and dropped
 
 A longer round for lines that have had an answer, so that their messages go several at once. With a round meant to take 6 s, the backlog took 57.1 s and an actor
-waited for 16.4 s. With 12 s, those were 55.5 s and 43.8 s. That gives up the promise for little. A profile of the nodes during the drain is the next step.
+waited for 16.4 s. With 12 s, those were 55.5 s and 43.8 s. That gives up the promise for little.
+
+## The profile, and a second attempt
+
+One node was profiled for 10 s of the drain, under each client. It had its full third of a core both times, and no one function stood out: applying, compaction and turns each took about a fifth.
+But a turn cost 337 µs against 218, and the node sent 4.0 frames for each turn against 1.4. The sender dealt a batch out one message to each shard in turn, and a starved host
+begins about 16 at a time. So we infer that few turns shared an entry in a log.
+
+**Kept.** A batch now lists each shard's messages together (`batch.gather`). Who is in the batch is unchanged, and so is the fairness. `TestBatchKeepsAShardsMessagesTogether` checks it.
+It wins back a part of the cost. The runs below were of a first form of it, which did not keep the batch's first message first.
+
+The clients of each set ran at the same time, on a core each. The machine was busy, so compare only within a set. Figures are the longest that an actor had no turn, and the longest wait of a message, in seconds. The recorder stops at about 72.
+
+| Client | Set 1 | Set 2 | Set 3 |
+| --- | --- | --- | --- |
+| Whole lines, as at first | 40.9, 41.1 | 60.2, 60.4 | 50.8, 51.7 |
+| Shares | 8.4, 71.6 | | 11.4, not done |
+| **Shares, with each shard's together** | 10.4, 59.2: held | | 14.0, not done |
+| That, and four messages a turn at least | 17.5, 48.0 | | |
+| That, and turns of 4, 8 or 64 for a line that has waited under 5 s | | 19.8, not done; 17.3, 67.0; 19.8, 60.8 | |
+| That, and turns of 16 while no line has waited for 4 s, and a refused line retries out of turn | | | 23.6, 62.5 |
+
+In two more sets the machine was so starved that not even whole lines were done in time. There shares kept an actor waiting for 19.0 s, and 26.8 s with each shard's together in the worse set.
+Turns of 8 or 64, while no line had waited for 5 s, kept one for 36 to 51 s.
+
+**Dropped: every kind of longer turn.** They win back most of the rest, and each broke the limit of 15 s. We did not find out why an actor waits for several rounds under them.
+A refusal costs its line a round, but to spare it that was not enough. So the drain is still slower than at first, by 1.4 times in set 1, and the bug stays open.
 
 ## Two neighbours
 
