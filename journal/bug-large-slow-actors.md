@@ -29,8 +29,22 @@ a job may run twice, and joins the line anew after its trial. The output of the 
 
 **Still open.** An actor waits in line behind slow ones that are no larger than it is, and behind any if its state is too large for the quarter: 3 MiB in a workspace of 64.
 `TestBugLargeActorWaitsForItsLike` shows it. When only one of 17 equal actors fits, and nothing tells the quick one from the others before they have run, any order may put it last,
-and Go cannot take memory back from a run. Only more memory helps there. Putting last those that have been slow before would help on later turns, and has not been tried.
+and Go cannot take memory back from a run. Only more memory helps there.
 Small slow actors whose handler has just written megabytes also go only a few at a time, until the forecast has faded. That has no test.
+
+## A second attempt at what is open
+
+**Kept: a line for those that have been slow.** A host remembers up to 1,024 actors whose large runs took over 250 ms, until the same message is quick (`internal/host/plodders.go`).
+Their mail and timers wait in a line of their own, and the lines take turns. In `TestLargeActorPassesThoseThatHaveBeenSlow` the quick actor's timer was 22 s late, and in 20 runs is 1 to 5.5 s late.
+The lines take turns by claim and not by time, so *many* quick large actors still wait for a slow run or two each. The cost is a lock for each large run, and that the slow ones yield.
+
+**It does nothing for `TestBugLargeActorWaitsForItsLike`,** which is still 22 s late: there the sixteen have never been slow before.
+
+**Dropped: a smaller claim.** With two copies counted in place of four, the timer was 22 s late too, as the state and the forecast still take over half of the room.
+Any such factor only changes how many slow actors it takes, and gives up the bound on memory.
+
+**Why no order can do it.** If *n* actors look alike and *k* fit, then whichever is started last waits for *n*/*k* - 1 runs, and that may be the quick one. Last come, first served would pass
+this test, and fail it with the timers the other way round. To stop a run and take its memory back takes a process for each, and the wait would still grow with *n*.
 
 ## Attacks on the fix
 

@@ -1,6 +1,6 @@
 # Under a crowd of handshakes, answers come after their time-out
 
-`late_answers`. **It is open, and no fix has been tried yet.** The cause below comes from reading the code, and not from a measurement.
+`late_answers`. **It is open. Two fixes were tried, and failed.**
 
 **How it shows.** In `test/bugs/real/late_answers.sh`, three nodes with TLS share one core. First 1,500 and then 3,000 clients connect to one of them at once, and each sends
 one message with a `Keelhaul-Timeout-Ms` of 1,000. The recorder reports a violation of `deadline` if an answer comes more than a second after that. It depends on real time, so
@@ -11,7 +11,18 @@ it is marked `sometimes`. The answers are late, but none is known to be wrong.
 The time-out is in a header, which the node can read only after the handshake, and it can send nothing before then either. The first request is told how long its connection
 was held, but by then the time may be long past. [111](111-late-answers-in-a-flood.md) saw the like when nodes restarted together on two cores.
 
-**What might be tried.** A node could close, without a handshake, connections that have waited too long, so that their clients turn to another node. But it does not know
-their time-outs, a closed connection is no answer either, and clients that connect again would add to the crowd. Cheaper handshakes would only raise the size of crowd that it takes.
+**Tried, and dropped.** Each row is one run of the first case, with three crowds of 6,000 clients in all. They ran at the same time on a busy machine, and each recorder had only one core, so some of the delay is the clients' own.
+
+| The node | Violations of `deadline` | The latest, after its time-out | Took their turns | No answer at all |
+| --- | --- | --- | --- | --- |
+| As it is | 4,628 | 3.2 s | 1,474 | 3,298 |
+| Closes, without a handshake, what has waited 700 ms in the kernel | 2,256 | 2.4 s | 1,445 | 3,098 |
+| Does not pace handshakes | 4,242 | 3.6 s | 735 | 3,278 |
+
+So the pacing is not the cause: without it the answers are as late, and half as many are served. Hanging up halves the count, but the recorder lets off a connection that is closed early,
+and that is no answer. It would also cut off callers who allow the default of 5 s or more, whom the node cannot tell from the others.
+
+**Why it stays.** Every answer, even a 503, takes a handshake first, and so does learning the time-out. A node can do only so many in a second, so for any time-out there is a crowd that it cannot answer.
+Cheaper handshakes would only raise the size of that crowd.
 
 **Meanwhile.** Keep connections open, and give the client a time-out of its own that includes connecting.

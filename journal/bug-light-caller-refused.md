@@ -1,23 +1,44 @@
-# Beside a flood of large turns, a light caller gets 429
+# Beside a flood of large turns, a light caller got 429
 
-**Open.** It gives no wrong answer: a refused send is not applied, and says when to retry. It breaks P84.
+**The refusals are fixed, and the bug is still open:** on starved nodes, some of the light sends time out instead. Neither gives a wrong answer. It breaks P84.
 
 ## How it showed
 
 In the audit's plan `flood-large`, one token floods nodes of 256 MiB with states and replies of 1 MiB, and another sends 50 fees a second.
 At most one in a hundred of those may go unserved. [light_caller_refused.sh](../test/bugs/real/light_caller_refused.sh) plays that plan.
-These are all the runs of [the check](155-the-promises-checked-after-the-fixes.md), with seed 1 and three cores each.
-
-| Commit | Not served | The same, with another plan on the same cores |
-| --- | --- | --- |
-| `bcbf6e4` | 22 of 751, and 16 of 766 | 28 of 750 |
-| The parent of `5cd4925`, which changed admission | 25 of 764 | 35 of 746, and one late answer |
-| 4401034 | 10 of 780 | |
-
-So `5cd4925` is not the cause. The fault is old, though the plan held at 4401034 in an earlier run. It may have grown since: one run cannot tell.
+In [the check](155-the-promises-checked-after-the-fixes.md), 16 to 35 of about 750 did, and 10 at 4401034.
+About four in five of the refusals were `admission.ErrWindow`, and the others `admission.ErrDisks`.
 
 ## Cause
 
-Only partly known. In the first run, about four in five of the refusals were `admission.ErrWindow`, and the others `admission.ErrDisks`.
-The router keeps a window for each host and caller (`internal/router/windows.go`), sizes it by the waits at the host, and refuses at once when it is full.
-We suppose that the waits which the flood causes shrink the light caller's window too. That was not shown. No fix was tried.
+The host shares its processors and its memory by caller, but held a shard's commit delay against everyone. It refused any send once that was over 500 ms, which is `ErrDisks`.
+It also added the delay to the wait that each answer reports. A gateway sizes its window by that wait and by what was under way, so the light caller's window,
+with one or two under way, fell to one. While that send waited for its commit, the next got `ErrWindow`. None of this shortened the delay, which was all the other token's.
+
+## Fix
+
+The host counts the bytes of each caller's unsaved turns. The delay is held only against a caller that has over 64 KiB of them (`Host.CommitDelay`). The windows are unchanged.
+
+`TestBugLightCallerRefused` has three nodes 100 ms apart, and wants the heavy caller refused and the light one served. Without the fix, 91 of the 120 light sends were refused.
+
+## The first case, again
+
+These are all the runs of `flood-large` with the fix, with seed 1 and three cores each. Other work shared the machine, and far more of it in the later runs.
+The answers are to the light sends of the flood's first 17 s, which are 620 to 710.
+
+| Run | 429 | 503 after the time-out of 1 s | Verdict | Without the fix, at the same time |
+| --- | --- | --- | --- | --- |
+| 1 | 0 | 3 | held | 30 and 4: failed |
+| 2 | 0 | 37 | failed | |
+| 3 | 0 | 27 | failed | |
+| 4 | 0 | 82 | failed, and one heavy batch was answered 1.1 s late | 71 and 66: failed, and one late answer |
+
+So the mark stays. The time-outs come mostly with the flood's batches, every 3 s. We suppose that a light turn waits behind the large ones in its shard's log, which is in order,
+but did not trace it. To mend that, a shard would have to take fewer large turns at a time. That was not tried.
+
+## Cost
+
+Each caller may add 64 KiB on each host to a shard that is behind, and whatever it has been admitted to run, before it is held back. The memory budgets bound that as before.
+A light caller's sends now wait for the commit where they were refused, so they may meet their time-outs instead. Its `Keelhaul-Queue-Ms` leaves that wait out.
+
+A long wait for the *processors* still shrinks any caller's window. The queue serves a light caller first, so that takes rounds of over 100 ms.
