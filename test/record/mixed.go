@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
 
 // afflict begins one fault, such as "kill" or "lag=250". What heal does not end, mend does.
@@ -115,6 +116,7 @@ func (n *node) failCalls(calls string, nth int) func() (mend func()) {
 		must(tracer.Start())
 		return func() {
 			_ = tracer.Process.Signal(syscall.SIGTERM)
+			defer time.AfterFunc(2*time.Second, func() { _ = tracer.Process.Kill() }).Stop() // it can hang on a process that is just ending
 			_ = tracer.Wait()
 		}
 	}
