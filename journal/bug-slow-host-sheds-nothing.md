@@ -5,7 +5,7 @@
 **Open.** It costs only speed. It breaks P49.
 
 **How it showed.** The audit's plan `slow-host` confines a node to one processor beside two busy loops, and gives it a minute to shed hosting.
-[slow_host_sheds_nothing.sh](../test/bugs/real/slow_host_sheds_nothing.sh) plays it. These are all the runs of [the check](156-the-promises-checked-with-several-faults-at-once.md), with seed 1, on a busy machine.
+[slow_host_sheds_nothing.sh](../test/bugs/real/slow_host_sheds_nothing.sh) plays it. These are all the runs of [the check](157-the-promises-checked-with-several-faults-at-once.md), with seed 1, on a busy machine.
 
 | Commit | Cores | The first shard was shed after |
 | --- | --- | --- |

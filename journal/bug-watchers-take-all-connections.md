@@ -4,7 +4,7 @@
 
 **Open.** It gives no wrong answer. It breaks P61: a watcher too many is to get 429, while sends go on.
 
-**How it showed.** In [the check of 8ebcda1](156-the-promises-checked-with-several-faults-at-once.md), `bin/audit -seed 1 watchers` ran with `ulimit -n` at 20,000, where the runbook asks for 65,536.
+**How it showed.** In [the check of 8ebcda1](157-the-promises-checked-with-several-faults-at-once.md), `bin/audit -seed 1 watchers` ran with `ulimit -n` at 20,000, where the runbook asks for 65,536.
 The plan seats 8,192 watchers. With 7,902 connections open the node logged "turned away a client" and hung up, and the plan could not finish.
 
 **Cause.** Watchers may have half of the connections, so that they keep no send out. But that half is worked out from `--memory` alone (`Memory.watchers`),

@@ -1,4 +1,4 @@
-# 156. The promises, checked with several faults at once
+# 157. The promises, checked with several faults at once
 
 This repeats [the check](155-the-promises-checked-after-the-fixes.md) of [the promises](../docs/promises.md) on commit `8ebcda1`, by someone who wrote none of the code.
 Every node was its own process. It plays what that check left out, and then faults that no real run had played. Each run had two or three cores, on a machine
