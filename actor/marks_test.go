@@ -29,3 +29,27 @@ func TestMarksTakeNoTurnOverItsLimit(t *testing.T) {
 		t.Errorf("a state of %d bytes is written again as %d: %v", len(state), out.Size(), err)
 	}
 }
+
+// seal has a member that holds its value, and so is marked.
+type seal struct{ Number int }
+
+func (s *seal) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, (*struct{ Number int })(s))
+}
+
+type reseal struct{}
+
+func (reseal) Apply(*actor.Turn[seal]) error { return nil }
+
+func TestMarksOfMembersWaitForTheirVersion(t *testing.T) {
+	types, err := actor.Registry(actor.Define("seal", actor.On[reseal]("reseal")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for hold, want := range map[bool]string{true: `{"Number":0}`, false: "{\"Number\"\t:0}"} {
+		out, err := types["seal"].Handlers["reseal"].Run(app.Input{Body: []byte("{}"), HoldMarks: hold})
+		if err != nil || string(out.State.Data) != want {
+			t.Errorf("got %q, %v; want %q", out.State.Data, err, want)
+		}
+	}
+}

@@ -197,8 +197,12 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
 		}
 	}
+	if in.HoldMarks {
+		out.Unmark(app.WithoutMemberMarks)
+		out.State.Data = schema.AsOfVersion3(out.State.Data)
+	}
 	if out.Size() > limits.Output { // what is within the limit as JSON must stay so, or an actor that was saved without marks would stop
-		out.Unmark()
+		out.Unmark(app.Unmarked)
 		if _, binary := any(&t.State).(schema.Binary); !binary {
 			out.State.Data = app.Unmarked(out.State.Data)
 		}

@@ -14,7 +14,7 @@ A member that is in doubt gets no mark, and the reader probes it as before. So a
 **Tests.** `TestAMemberThatItsWriterKeptIsNeverTakenForDerived` and `TestADefaultThatHasChangedIsSeen` fail without it. `TestNoDerivedMemberIsMarkedAsKept` moves the clock during a save.
 `TestMarksOfMembersNeverChange`, `TestMarksOfMembersGiveWayAtALimit`, `TestLookingForMarksFailsNoSave`.
 
-**Format.** No version is raised. Replicas store these bytes without reading them, and version 3 already passes over tabs and takes them out of keys.
+**Format.** The marks belong to cluster version 4, and a host leaves them out until the cluster has reached that (`TestMarksOfMembersWaitForTheirVersion`). Replicas store these bytes without reading them, and version 3 already passes over tabs and takes them out of keys.
 8ebcda1 and this build each read six states that the other had saved. A host of the earlier build does not heed the marks.
 
 **Cost.** By `BenchmarkSave`, the median of five alternating runs on a very busy machine, where runs of one build differed by up to 1.8 times:
@@ -34,7 +34,7 @@ A release that derives a member which an earlier one stored is now refused once 
 **What is left.** Wherever there is no mark, an enum with unusual numbers still passes. Two tests show it, and are expected to fail.
 
 - `TestBugLenientEnumPassesForDerived`: a value that was last saved before there were marks, or by a type with no unmarshaler, which pays for none.
-  So too for a value that its marks would take over a limit, for over 1 MiB behind one unmarshaler, and for members that come after the tries have run out: 64 names or 4 MiB in a value, and 16 MiB in a save.
+  So too for a value that its marks would take over a limit, for over 1 MiB behind one unmarshaler, and for members that come after the tries have run out: 64 names or 4 MiB in a value, and in a save 256 KiB more than four times its size.
 - `TestBugLenientEnumPassesForDerivedAtZero`: the releases have different names for the default, and no other name is written for zero. The writer's type then answers just as one that derives the member.
 
 For the first, the stored bytes are those that a derived member would have left. For the second, the writer is as blind as the reader. No test of the type's methods can decide either.
@@ -49,3 +49,17 @@ among them `TestWhatAMarshalerMayWriteDifferently`. That stops ordinary actors f
 
 **Rejected.** Refusing whenever some number of the value shows nowhere in the JSON. A number that only another kind of element uses looks the same, and its actor would stop for good.
 A digest of the Go value: a release that renumbered an enum, which is safe since names are stored, would stop every actor that has a member from the clock.
+
+**Attacked,** with types that 8ebcda1 saved and read. The marks had broken them in three ways.
+
+- [Derived members were marked as kept](bug-derived-member-marked-kept.md), and their actors stopped.
+- [A save could hang](bug-save-probe-hangs.md).
+- A state of 490 KB, in 3,000 rows of 20 members that no field is named for, took 7 s to save on a very busy machine, against 0.5 s. The tries now end sooner, as above
+  (`TestSaveReadsALargeStateOnlyAFewTimes`), so the later members of such a state have no marks. A small value still gets all its tries: a list nested 60 deep took 157 ms against 4.
+
+Read for, and not found: ids, call keys and digests of mail take the marks off first, and a client's view is written afresh. The tries work on copies, never on the handler's value.
+
+**The step to version 4** was tried with three real nodes under the load and the checks of `test/record`, before the marks were held back. No run had a violation.
+From 8ebcda1 the nodes were upgraded one at a time with `--cluster-version 3`, taken back, and upgraded without it (80,757 messages). The version rose after the last.
+8ebcda1 then refuses to run and says why, but only after it has opened the store, so files change. The new program went on from that folder.
+Folders of 4401034 were read after a clean stop and after a kill (42,161 messages), and 4401034 then refused one and left it untouched.

@@ -22,3 +22,6 @@ an answer is ignored. On one machine it is nothing. A node that starts while all
 
 **What is left.** A node that hears no other machine in those 4.5 s has one clock, and goes by it. And a turn's time can still be off by as much as answers are slow, which moves a delay that is counted from it.
 The timer does not fire before the time that it was set for.
+
+**Attacked.** Clusters of one to five nodes with sound clocks, some sharing a machine, met random kills, restarts and links of up to 4.2 s. No timer was early, and none was more than 4 s late,
+apart from the wait after a start, in the 53 runs that there was time for. That test was not kept. Wrong clocks, lost packets and paused peers were not attacked.

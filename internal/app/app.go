@@ -64,6 +64,8 @@ type Input struct {
 	Rows   Rows       // of the actor's collections
 	Result Result     // for a sequel
 	Rand   *rand.Rand // for the ids of exchanges
+	// HoldMarks says that the cluster's version is too low for the marks of members and interfaces.
+	HoldMarks bool
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool

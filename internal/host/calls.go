@@ -145,7 +145,9 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 			Call:   sandbox.Call{Code: sandbox.Code{Role: sandbox.Provider, Name: call.Service}, Input: app.Input{Actor: actor, Body: call.Request}, Key: key},
 			Source: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
-		found.result = r.Result
+		if found.result = r.Result; r.Result.Ending == app.Replied && sh.holdsMarks() {
+			found.result.Data = app.WithoutMemberMarks(r.Result.Data)
+		}
 	}
 	endSpan(found)
 	sh.metrics.attempts.WithLabelValues(call.Service, endings[found.result.Ending]).Inc()

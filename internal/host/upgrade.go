@@ -19,6 +19,8 @@ func (h *Host) errOutdated(a ident.Actor, why error) error {
 	return api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it: %v", a, h.Name, why)
 }
 
+func (h *Host) holdsMarks() bool { return h.ClusterVersion() < journal.MarksVersion }
+
 // checkVersion holds back a turn whose entry some replica might not understand.
 func (h *Host) checkVersion(out *app.Output) error {
 	need := journal.VersionFor(out)

@@ -21,6 +21,9 @@ const (
 	// VotelessVersion has nodes gossip in which shards their replicas wait.
 	VotelessVersion = 4
 
+	// MarksVersion has stored values say which of their members and interfaces are derived.
+	MarksVersion = 4
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 4
 )

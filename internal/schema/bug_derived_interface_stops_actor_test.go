@@ -106,3 +106,16 @@ func TestAKindThatIsWrittenAsNilIsNotTakenForDerived(t *testing.T) {
 	wantError(t, "saving", err, "")
 	wantError(t, "read as nil", DecodeState(data, new(holdUpNever)), `"Why"`)
 }
+
+func TestVersion3GetsNoVacanciesAndNoMarksOfMembers(t *testing.T) {
+	warning = func() any { return "overdue" }
+	data, err := EncodeState(&warned[any]{books{900, 7}, "overdue"})
+	earlier := AsOfVersion3(data)
+	wantError(t, "reading", errors.Join(err, DecodeState(earlier, new(warned[any]))), "")
+	if _, digests := cutDigests(earlier); len(earlier) != len(data)-digestEntry || len(digests) == 0 {
+		t.Errorf("%q became %q", data, earlier)
+	}
+	if got := AsOfVersion3([]byte("{\"a\"\t:\t\"HELD\",\"b\"\t\t:\"\\t:\"}")); string(got) != "{\"a\":\t\"HELD\",\"b\":\"\\t:\"}" {
+		t.Errorf("got %q", got)
+	}
+}

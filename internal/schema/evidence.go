@@ -19,7 +19,7 @@ const (
 )
 
 const (
-	// These bound the work on one value that decodes itself. [probeBytes] bounds that on all in a save.
+	// These bound the work on one value that decodes itself. [judgement.limit] bounds that on all in a save.
 	maxJudged      = 1 << 20
 	judgementBytes = 4 << 20
 	judgementTries = 64
@@ -29,10 +29,12 @@ const (
 type judgement struct {
 	marks map[int]string // by the offset at which each goes
 	bytes int            // that unmarshalers have been given so far
+	limit int            // beyond which no member is tried, so that a large state is still saved within its turn
 }
 
 func (s *schema) marksOfMembers(data []byte) map[int]string {
-	f := &fitting{from: stored, data: data, input: *bytes.NewBuffer(data), judgement: new(judgement), rewritten: true}
+	j := &judgement{limit: min(256<<10+4*len(data), probeBytes)}
+	f := &fitting{from: stored, data: data, input: *bytes.NewBuffer(data), judgement: j, rewritten: true}
 	f.dec.Reset(&f.input, syntaxOnly...)
 	_ = f.value(s.root, "") // it was written from this type
 	return f.judgement.marks
@@ -47,7 +49,7 @@ func (f *fitting) judge(n *node) error {
 }
 
 // add marks the members of one value, which lies at an offset. Each that the Go value has a field for is kept. The others
-// are taken away, in all the elements of a list at once. As those may be of different kinds, each is judged by what is then written for it.
+// are taken away or [altered], in all the elements of a list at once. As those may be of different kinds, each is judged by what is then written for it.
 func (j *judgement) add(c coding, data []byte, offset int) {
 	defer func() { _ = recover() }() // a method Equal has stumbled on a value that lacks a member
 	mark := func(m member, mark string) {
@@ -66,11 +68,12 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		index  = map[spot]int{}
 	)
 	for _, m := range all.members {
-		if i, seen := index[m.like]; m.held && m.leaf {
+		held := m.held && !m.guessed
+		if i, seen := index[m.like]; held && m.leaf {
 			mark(m, keptMark)
-		} else if !m.held && seen {
+		} else if !held && seen {
 			groups[i] = append(groups[i], m)
-		} else if !m.held && (m.leaf || m.surplus) {
+		} else if !held && (m.leaf || m.surplus) {
 			index[m.like], groups = len(groups), append(groups, []member{m})
 		}
 	}
@@ -84,19 +87,25 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		if written == nil || len(group) > 1 && elements != all.elements { // they may have changed places
 			return nil
 		}
+		owners := map[spot]reflect.Value{}
+		if len(group) > 1 {
+			for _, m := range list(data, reflect.ValueOf(other).Elem()).members {
+				owners[m.at] = m.owner
+			}
+		}
 		return slices.DeleteFunc(group, func(m member) bool {
 			differs := m.leaf && !m.in(written, data)
-			if differs {
+			if differs && !sameOwner(m.owner, owners[m.at]) { // or it is derived from another of the group
 				missed = append(missed, m)
 			}
 			return differs
 		})
 	}
 	for _, group := range groups[:min(len(groups), judgementTries, judgementBytes/len(data))] {
-		if j.bytes > probeBytes {
+		if j.bytes > j.limit {
 			break
 		}
-		switch other := j.read(c, replaced(data, group, nil)); {
+		switch other := j.read(c, replaced(data, group, func(m member) []byte { return m.altered(data) })); {
 		case other == nil && len(group) == 1:
 			mark(group[0], keptMark)
 			continue
@@ -113,13 +122,15 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 			})
 		}
 		// Those that are left may be derived, or may have the unmarshaler's default. If that is not zero, it heeds what zero writes.
+		// Zero is no safer here than in [member.altered], so it is tried only for names.
+		group = slices.DeleteFunc(group, func(m member) bool { return data[m.named+1] != '"' || m.lastDigit(data) >= 0 })
 		if len(group) == 0 {
 			continue
 		}
 		zero := group[0].ofZero(data)
 		group = slices.DeleteFunc(group, func(m member) bool { return zero == nil || bytes.Equal(zero, data[m.start:m.end]) })
 		if len(group) > 0 {
-			if other := j.read(c, replaced(data, group, zero)); other != nil && !identical(value, other) {
+			if other := j.read(c, replaced(data, group, func(member) []byte { return zero })); other != nil && !identical(value, other) {
 				sift(group, other)
 			}
 		}
@@ -173,11 +184,37 @@ func (m member) ofZero(data []byte) []byte {
 	return written[spot(0).member(unquote(data[m.start:m.named]))]
 }
 
-// replaced copies compact JSON with a text in the place of some members, or without
-// them if that is nil. They are in order, and none lies in another.
-func replaced(data []byte, members []member, text []byte) []byte {
+// altered returns a member with its last digit changed, or nil if it is to be taken away instead. A number
+// that is taken away is read as zero, and a loop that steps by that, such as a schedule's, would never end.
+func (m member) altered(data []byte) []byte {
+	i := m.lastDigit(data)
+	if i < 0 || m.surplus {
+		return nil
+	}
+	text := bytes.Clone(data[m.start:m.end])
+	text[i-m.start] = "1234567898"[data[i]-'0']
+	return text
+}
+
+// lastDigit returns the offset of that in the member's value, or -1.
+func (m member) lastDigit(data []byte) int {
+	if i := bytes.LastIndexAny(data[m.named:m.end], "0123456789"); i >= 0 {
+		return m.named + i
+	}
+	return -1
+}
+
+// sameOwner reports whether two parts of values are known to be equal.
+func sameOwner(a, b reflect.Value) bool {
+	return a.CanAddr() && b.CanAddr() && a.Type() == b.Type() && (&comparison{binary: true}).compare(exposed(a), exposed(b)) == nil
+}
+
+// replaced copies compact JSON with a text in the place of each of some members, or without
+// those for which that is nil. They are in order, and none lies in another.
+func replaced(data []byte, members []member, textFor func(member) []byte) []byte {
 	rest, from := make([]byte, 0, len(data)), 0
 	for _, m := range members {
+		text := textFor(m)
 		if rest, from = append(rest, data[from:m.start]...), m.end; text != nil {
 			rest = append(rest, text...)
 		} else if data[from] == ',' {

@@ -23,6 +23,8 @@ type member struct {
 
 	leaf bool // it has no members within it
 	held bool // the Go value has a field or a key of its name
+	// guessed says that only the inside of a wrapper has that, and that its object seems to be more than that inside.
+	guessed bool
 	// surplus says that it has none, and that each field of its struct has a member of its own.
 	surplus bool
 }
@@ -65,13 +67,14 @@ func (l *listing) object(h holder, at, like spot) {
 	var (
 		names    []string
 		nameless []int
+		unwraps  [][2]int // the ranges of the members that were found inside a wrapper here
 	)
 	_, err := l.dec.ReadToken()
 	for err == nil && l.dec.PeekKind() == '"' {
 		quoted, _ := l.dec.ReadValue()
 		unquoted, _ := jsontext.AppendUnquote(nil, quoted)
 		name, named, before := string(unquoted), int(l.dec.InputOffset()), len(l.members)
-		inner, key := h.member(name)
+		inner, key, unwrapped := h.member(name)
 		m := member{at: at.member(name), like: like.member(name), start: named - len(quoted), named: named, owner: h.v, held: inner.v.IsValid()}
 		if key {
 			m.like = like.element(0)
@@ -81,9 +84,18 @@ func (l *listing) object(h holder, at, like spot) {
 		if names = append(names, name); !m.held {
 			nameless = append(nameless, len(l.members))
 		}
-		l.members = append(l.members, m)
+		if l.members = append(l.members, m); m.held && unwrapped {
+			unwraps = append(unwraps, [2]int{before, len(l.members)})
+		}
 	}
 	_, _ = l.dec.ReadToken()
+	if len(unwraps) < len(names) {
+		for _, r := range unwraps {
+			for i := r[0]; i < r[1]; i++ {
+				l.members[i].guessed = true
+			}
+		}
+	}
 	if len(nameless) > 0 && h.shownBy(names) {
 		for _, i := range nameless {
 			l.members[i].surplus = true
@@ -142,9 +154,11 @@ func (h holder) element(i int) holder {
 	return holder{}
 }
 
-// member finds the field of a name, or the element that has it for a key.
-func (h holder) member(name string) (inner holder, key bool) {
+// member finds the field of a name, or the element that has it for a key, and says whether that lies in what the value only wraps.
+func (h holder) member(name string) (inner holder, key, unwrapped bool) {
+	depth := 0
 	for h := range h.layers {
+		depth++
 		switch t := h.v.Type(); t.Kind() {
 		case reflect.Map:
 			k := reflect.New(t.Key()).Elem()
@@ -153,21 +167,21 @@ func (h holder) member(name string) (inner holder, key bool) {
 			} else if err == nil && (k.CanInt() || k.CanUint()) {
 				k = reflect.ValueOf(number).Convert(t.Key())
 			} else {
-				return holder{}, false
+				return holder{}, false, false
 			}
 			element := h.v.MapIndex(k)
-			return holder{element, h.wrapped}, element.IsValid()
+			return holder{element, h.wrapped}, element.IsValid(), depth > 1
 		case reflect.Struct:
 			for _, f := range placesOf(t) {
 				// Behind a wrapper a reader does not go by names, so there they must be what encoding/json would write.
 				if f.name == name && f.exported || !h.wrapped && strings.EqualFold(f.name, name) {
 					field, _ := h.v.FieldByIndexErr(f.index)
-					return holder{field, h.wrapped}, false
+					return holder{field, h.wrapped}, false, depth > 1
 				}
 			}
 		}
 	}
-	return holder{}, false
+	return holder{}, false, false
 }
 
 // shownBy reports whether the value is a struct with no field but those that have one of the names, or that omitempty has left out.

@@ -1,0 +1,67 @@
+package schema
+
+import (
+	"encoding/json"
+	"testing"
+)
+
+// feesByKind only wraps a map, whose keys its clients choose. Beside that it writes a member from the clock.
+type feesByKind struct{ cents map[string]int }
+
+func (f feesByKind) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"kinds": f.cents, "late": booksDays})
+}
+
+func (f *feesByKind) UnmarshalJSON(data []byte) error {
+	var read struct{ Kinds map[string]int }
+	err := json.Unmarshal(data, &read)
+	f.cents = read.Kinds
+	return err
+}
+
+// summedDues only wraps a struct, and its member from the clock has the name of a field of that.
+type summedDues struct{ Dues plainDues }
+
+func (a summedDues) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"Dues": a.Dues, "Days": a.Dues.Days + booksDays})
+}
+
+func (a *summedDues) UnmarshalJSON(data []byte) error {
+	return json.Unmarshal(data, (*struct{ Dues plainDues })(a))
+}
+
+func TestNameWithinAnOnlyFieldKeepsNoDerivedMember(t *testing.T) {
+	t.Run("a key", func(t *testing.T) { readADayLater(t, &feesByKind{map[string]int{"late": 900, "dock": 5}}) })
+	t.Run("a field", func(t *testing.T) { readADayLater(t, &summedDues{plainDues{900, 3}}) })
+}
+
+// runningBook stores the balance of its first line. Those of the others follow from that, and bear interest.
+type (
+	runningBook []runningLine
+	runningLine struct{ fee, opening int }
+)
+
+func (b runningBook) MarshalJSON() ([]byte, error) {
+	var lines []map[string]int
+	for i, l := range b {
+		lines = append(lines, map[string]int{"fee": l.fee, "balance": b[0].opening + i*booksDays})
+	}
+	return json.Marshal(lines)
+}
+
+func (b *runningBook) UnmarshalJSON(data []byte) error {
+	var lines []map[string]any
+	err := json.Unmarshal(data, &lines)
+	for i, l := range lines {
+		fee, _ := l["fee"].(float64)
+		*b = append(*b, runningLine{fee: int(fee)})
+		if balance, _ := l["balance"].(float64); i == 0 {
+			(*b)[0].opening = int(balance)
+		}
+	}
+	return err
+}
+
+func TestMemberDerivedFromItsNamesakeIsNotKept(t *testing.T) {
+	readADayLater(t, &runningBook{{5, 900}, {6, 0}, {7, 0}})
+}
