@@ -72,6 +72,10 @@ const (
 	// TokensPerRecovery is how far a forced recovery moves a shard's tokens on, so
 	// that they exceed those of any fences that it has lost.
 	TokensPerRecovery = 1 << 32
+	// RecoveriesPerRestore is what a restore counts as. It sets the new cluster's tokens above the
+	// old one's, provided that every shard there has had fewer forced recoveries since the backup.
+	// A restore adds only multiples of it, so the remainder of a count changes only by real ones.
+	RecoveriesPerRestore = 64
 	// MaxRecoveries bounds the count that a restore starts from. Tokens stay below
 	// 2^53, where any JSON parser reads them exactly, for as many recoveries again.
 	MaxRecoveries = 1 << 20

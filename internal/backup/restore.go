@@ -13,10 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
-// recoveriesSince sets the new cluster's tokens above the old one's, provided that no
-// shard there has had more forced recoveries than this since the backup.
-const recoveriesSince = 63
-
 // Verify reads a whole backup, and returns its manifest if nothing is amiss.
 func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
 	m, err := readManifest(ctx, store)
@@ -97,9 +93,19 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	})
 }
 
+// recoveriesAfter is the count that a restored cluster starts from, given the highest token in its backup, and one from elsewhere.
+func recoveriesAfter(backup, above ident.Token) uint32 {
+	count := func(t ident.Token) uint32 { return uint32(min(t/api.TokensPerRecovery, api.MaxRecoveries)) }
+	n := count(backup)
+	for n < count(above) {
+		n += api.RecoveriesPerRestore
+	}
+	return n + api.RecoveriesPerRestore
+}
+
 // found founds the cluster unless an earlier run has, and fails unless it still waits for rows.
 func (t Target) found(ctx context.Context, m *Manifest) error {
-	highest := t.TokensAbove
+	var highest ident.Token
 	for _, s := range m.Shards {
 		highest = max(highest, s.Token)
 	}
@@ -111,7 +117,7 @@ func (t Target) found(ctx context.Context, m *Manifest) error {
 	request.RetentionMs = m.RetentionMs
 	request.Restore = &api.Restore{
 		Backup: m.ID, ClusterVersion: m.ClusterVersion, Lineage: lineage,
-		Recoveries: uint32(min(highest/api.TokensPerRecovery, api.MaxRecoveries)) + recoveriesSince + 1,
+		Recoveries: recoveriesAfter(highest, t.TokensAbove),
 	}
 	if err := t.Found(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return err

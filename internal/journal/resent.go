@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -152,10 +153,16 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 		return Doubtful, nil
 	}
 	kin, err := a.kinOf(p)
-	if earlier(kin) && kin.Fingerprint != p.Cause.Shape() {
+	if earlier(kin) && kin.Fingerprint != p.Cause.Shape() && !p.usedAgainAfterRestore(kin) {
 		return Doubtful, nil
 	}
 	return Fresh, err
+}
+
+// usedAgainAfterRestore reports whether a piece goes back to an id that expires, and only restores have moved its
+// sender's numbers on since its kin first came. A backup has no mail without the turn that sent it, so this is another use.
+func (p Piece) usedAgainAfterRestore(kin *pb.Receipt) bool {
+	return p.Cause.Random() && (p.Number/epochNumbers-kin.Token)%api.RecoveriesPerRestore == 0
 }
 
 // Displaced reports whether mail that is a [Repeat] has a number that was consumed for another cause.

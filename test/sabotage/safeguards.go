@@ -944,6 +944,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "but a restore casts no doubt on such an id",
+		file: "internal/journal/resent.go",
+		find: "return p.Cause.Random() && (", put: "return !BROKEN && p.Cause.Random() && (",
+		pkg: "internal/host", test: "TestBugRestoreParksMailOfAnIDUsedAgain",
+		unseen: "it never uses an id again after a restore",
+	},
+	{
 		name: "mail whose number a lost turn used is applied",
 		file: "internal/host/screen.go",
 		find: "if displaced {", put: "if !BROKEN && displaced {",
