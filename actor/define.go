@@ -99,7 +99,8 @@ const (
 
 	// ForgetID waives that. A client's id for the message is remembered only for the cluster's
 	// retention, and a redelivery after that is applied again. It saves a row for each message
-	// on the disk, and suits only those that do no harm when they are repeated a week late.
+	// on the disk, though not those that its mail and calls leave, and suits only messages that
+	// do no harm when they are repeated a week late.
 	ForgetID
 )
 

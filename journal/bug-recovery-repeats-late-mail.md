@@ -38,11 +38,12 @@ Measured on one replica's store after a full compaction, with 400,000 pieces of 
 | To 100 actors, if it has siblings or goes back to `ForgetID` | 3 | 165 | 111 |
 
 That is for each replica, and for ever, where it was for the retention. It is about what a client's id takes. Worked out for 8,000 fees a second on three replicas, it is 0.17 TB a day, beside 1.7 TB of ids.
-An answer leaves one row. Backups grow likewise, and compaction rewrites old stubs along with new ones.
+An answer leaves as many as other mail, since it is saved with the cause of its sequel. Backups grow likewise, and compaction rewrites old stubs along with new ones.
 
 **A repeating timer that sends mail now makes the disks grow with no client,** by 2.5 GB a year on each replica if it beats every second.
 
 What comes of a message with `ForgetID` has a cause that is 24 bytes longer, and each of its calls leaves two rows for good, as siblings' calls do.
+That goes for every beat of a repeating timer that it sets. Each piece of its mail also costs the receiver up to two searches of the store that no filter spares; that was not timed.
 If such an id is used again with the same body after its actor was recovered, whatever mail it also led to before the recovery waits for an operator, at every later use.
 
 ## Not taken
@@ -61,4 +62,27 @@ Now X is sent. In the first its mail must be dropped, and in the second applied.
 
 **Tests.** `TestBugRecoveryRepeatsLateMail` in `internal/host` and in `test/memcluster`, `TestBugLateRecoveryLosesKeptMail`, `TestBugRecoveryRepeatsMailOfAWaivedID`, `TestBugRestoreRepeatsCallOfAWaivedID`,
 `TestTurnForMailWithNoCauseIsTracedWhenTakenAgain` and `TestShardIsSearchedOnceForPaddedIDs` fail without the fix. `TestMailOfAnIDThatIsUsedAgainIsApplied` and `TestUsesOfAnIDThatExpiresAreSiblings` hold a second use to being applied and paid for.
-No test has a timer or a sequel of version 2, and no real forced recovery was run.
+No test that is kept has a timer or a sequel of version 2.
+
+## Attacked
+
+By someone who did not write it. **It broke once:** [every restore parked the mail of an id that was used again](bug-restore-parks-reused-id.md). That is fixed.
+
+| Attack | Result |
+| --- | --- |
+| An id with `ForgetID` is used three times, with a restart of all nodes between, and goes by mail, a timer and a question to two equal calls | Six keys, and nothing stuck. |
+| Timers, a repeating timer and questions that time out, all saved with no cause as version 2 did, then a backup, and a restore once they had fired | Each call had a key of its own, and the same after the restore. With random causes all were paid twice. The rows came from a patched host, not from version 2 itself. |
+| `TestUsesOfAnIDThatExpiresAreSiblings` on the host and journal of 8ebcda1, which is version 3 | It passes, so that release reads such causes rightly. No cluster of both was run. |
+| Ten fees are lost to a recovery; then a backup, a restore into other shards, and the fees again after the retention | Each was charged once. With stubs that expire, two were charged twice. No live split was run; a stub's key has no shard in it. |
+| The audit's `recover` and `backup` plans, seed 1, on real nodes: 23,331 sends answered | No violation of any check but `deadline`, **which failed 358 times**, so both plans count as failed. The machine had a load of over 100 on 32 cores, and the audit noted run queues of 4 to 10 s beside the cases that it printed. It was not run again. |
+| Work that grows with the stubs (read, not run) | None in a turn or an activation. Learning ids stops at 1,024 rows. An erasure, and the search for padded ids after a restore, page through them all in the background. A host of version 3 that makes that search may take a stub for a padded id, which costs seeks and no answer. |
+| Rows of an answer, counted | Two, where this file said one. |
+
+**`End` and erasure free no stub, and must not.** An ended actor takes mail again from the zero state, so a recovered sender's repeat would be applied to it. That is why its ids stay too. `docs/actors.md` promised "a few bytes for each actor" and now says so.
+
+**The retention no longer bounds the disk** of a cluster that has only `ForgetID` and timers, if they send mail. To let the beats' stubs expire gives wrong answers beyond [`restore_repeats_beats`](bug-restore-repeats-beats.md):
+a timer that mails three instalments would have those that were lost applied twice, where that bug only ever takes too few. The late-mail tests show as much for any mail whose stubs expire.
+A bound with no wrong answer looks possible: one row for each unbroken run of a timer's beats, with their numbers, and any late piece in a run parked. It needs a new mark on timers and mail, and was not built.
+
+**The changed tests are as strict.** The two cases that left the open test have the same mail and the same checks. With 70 s they still wait two retentions, and expiry goes by sevenths of the retention.
+With stubs made to expire, all three cases of `TestBugRecoveryRepeatsLateMail` in `internal/host` fail at 70 s, as do the two late ones in `test/memcluster`. The case that stays open is unchanged.
