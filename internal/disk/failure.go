@@ -15,10 +15,17 @@ var (
 	ErrStale   = errors.New("the disk is out of date")
 )
 
+// ErrReverted says that the machine has gone back in time, page and all. The disk may have
+// lost nothing, so it is kept. But its page is no proof at the next [Open], as after a reboot.
+var ErrReverted = errors.New("this machine has been reverted with its memory")
+
 // Fail takes the disk out of service, unless err is nil. The first error counts.
 func (d *Disk) Fail(err error) {
 	if err == nil {
 		return
+	}
+	if errors.Is(err, ErrReverted) {
+		d.lineage.disown()
 	}
 	first := false
 	d.failOnce.Do(func() {

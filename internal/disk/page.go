@@ -114,6 +114,13 @@ func (l *lineage) take() {
 	p.node.Store(l.node)
 }
 
+// disown makes the page stand for another boot than the one that the disk has saved. Ids are odd.
+func (l *lineage) disown() {
+	if l.owns() {
+		l.page.id.Add(2)
+	}
+}
+
 // record stores the number of a sync that has returned.
 func (l *lineage) record(number uint64) {
 	if l.owns() {

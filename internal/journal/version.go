@@ -24,6 +24,9 @@ const (
 	// MarksVersion has stored values say which of their members and interfaces are derived.
 	MarksVersion = 4
 
+	// MomentsVersion has Raft's messages say how far their sender's process has come.
+	MomentsVersion = 4
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 4
 )

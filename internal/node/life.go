@@ -115,10 +115,11 @@ func begin(cfg Config) (*life, error) {
 	l.backups = newBackups(l)
 	l.store = replication.New(replication.Config{
 		Env: e, Disk: d, Transport: l.transport,
-		Gone:      l.gone,
-		Listed:    l.listed,
-		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
-		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, Leased: l.members.InMajority, OnLead: l.lead, Queue: l.queue,
+		Gone:         l.gone,
+		Listed:       l.listed,
+		TellsMoments: l.tellsMoments,
+		MayPost:      func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
+		Directory:    directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, Leased: l.members.InMajority, OnLead: l.lead, Queue: l.queue,
 		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
 	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
@@ -191,6 +192,11 @@ func (l *life) live(ctx context.Context) error {
 		l.leave()
 	}
 	return l.disk.Err()
+}
+
+func (l *life) tellsMoments() bool {
+	t := l.directory.Table()
+	return t != nil && t.ClusterVersion >= journal.MomentsVersion
 }
 
 // warnPeers tells the nodes that may host this one's actors which code is suspect.

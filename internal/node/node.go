@@ -57,15 +57,22 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 		handler.Set(l.api)
 		failure := l.live(ctx)
-		stale := errors.Is(failure, disk.ErrStale)
-		if stale {
+		again := true
+		switch {
+		case errors.Is(failure, disk.ErrStale):
 			cfg.Env.Log.Warn("starting afresh with an empty disk", "because", failure)
+		case errors.Is(failure, disk.ErrReverted):
+			cfg.Env.Log.Warn("starting again as after a reboot", "because", failure)
+		default:
+			again = false
+		}
+		if again {
 			handler.Set(nil)
 		}
 		if failure == nil {
 			front.drain(drainTimeout)
 		}
-		if err := l.end(); err != nil || !stale {
+		if err := l.end(); err != nil || !again {
 			return errors.Join(failure, err)
 		}
 		cfg.Env.Metrics = prometheus.NewRegistry() // each life registers its own

@@ -27,6 +27,7 @@ type bars struct {
 }
 
 func (s *Store) connected(peer ident.Node) {
+	s.moments.connected(peer)
 	s.bars.mu.Lock()
 	defer s.bars.mu.Unlock()
 	s.bars.marks[peer] = s.Disk.Mark(peer)
@@ -38,15 +39,18 @@ func (s *Store) bar(peer ident.Node) uint64 {
 	return max(s.bars.marks[peer], disk.BootStart(s.Disk.Mark(peer)))
 }
 
-// bothCurrent reports whether a message shows neither this disk nor its sender's to have gone back.
+// bothCurrent reports whether a message shows neither this node nor its sender to have gone back.
 func (s *Store) bothCurrent(from ident.Node, w *pb.Message) bool {
-	switch syncs := s.Disk.Syncs(); {
+	switch syncs, with := s.Disk.Syncs(), s.moments.get(from); {
 	case w.Seen > syncs:
 		s.Disk.Fail(fmt.Errorf("%w: it is at sync %d, but node %v saw it reach %d", disk.ErrStale, syncs, from, w.Seen))
+	case moment(w.SeenMoment).after(with.ours):
+		s.Disk.Fail(fmt.Errorf("%w: node %v has heard from it at a moment that it has yet to reach", disk.ErrReverted, from))
 	case w.Refused:
-	case w.Syncs < s.bar(from):
+	case w.Syncs < s.bar(from), with.bar.after(moment(w.Moment)):
 		s.post(from, &pb.Message{Refused: true})
 	default:
+		s.moments.hear(from, moment(w.Moment), moment(w.SeenMoment), s.now())
 		return true
 	}
 	return false

@@ -31,6 +31,8 @@ type Config struct {
 	// MayPost, unless nil, is asked before each Raft message to a peer, and must not block.
 	// A message that it refuses is lost, as if that peer were down.
 	MayPost func(ident.Node) bool
+	// TellsMoments, unless nil, reports whether every member knows of moments.go. It must not block.
+	TellsMoments func() bool
 	// Gone, unless nil, reports whether a disk is known to be lost for good. It must not block.
 	Gone func(ident.Node) bool
 	// Listed, unless nil, gives the shards of which the table says that this node is a voter.
@@ -69,6 +71,7 @@ type Store struct {
 	pacer   pacer
 	lazy    lazyAppliers
 	bars    bars
+	moments *moments
 	reach   reach
 	metrics metrics
 
@@ -120,6 +123,7 @@ func New(c Config) *Store {
 		groups:     map[ident.Shard]*group{},
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		bars:       bars{marks: map[ident.Node]uint64{}},
+		moments:    newMoments(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ticks.Store(1)

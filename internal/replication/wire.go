@@ -92,6 +92,10 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 		return false
 	}
 	w.Syncs, w.Seen = s.Disk.Syncs(), s.Disk.Mark(to)
+	with := s.moments.get(to)
+	if w.SeenMoment = uint64(with.theirs); s.TellsMoments == nil || s.TellsMoments() {
+		w.Moment = uint64(with.ours)
+	}
 	return by.Post(to, transport.KindRaft, codec.Encode(w))
 }
 

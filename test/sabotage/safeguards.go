@@ -817,6 +817,20 @@ var safeguards = []safeguard{
 		unseen: "no simulated process goes back with its disk",
 	},
 	{
+		name: "old disk: a running node is told of a later moment",
+		file: "internal/replication/revert.go",
+		find: "case moment(w.SeenMoment)", put: "case !BROKEN && moment(w.SeenMoment)",
+		test:   "TestBugRevertedAfterItWasHeard",
+		unseen: "no simulated process goes back with its disk",
+	},
+	{
+		name: "old disk: a peer drops what is from an earlier moment",
+		file: "internal/replication/revert.go",
+		find: ", with.bar.after(", put: ", !BROKEN && with.bar.after(",
+		test:   "TestRevertedLeaderIsNotFollowed",
+		unseen: "no simulated process goes back with its disk",
+	},
+	{
 		name: "old disk: the page counts rulings",
 		file: "internal/disk/page.go",
 		find: "p.rulings.Load() > l.rulings", put: "!BROKEN && p.rulings.Load() > l.rulings",

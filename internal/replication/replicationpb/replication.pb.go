@@ -841,7 +841,10 @@ type Message struct {
 	Recall       uint64        `protobuf:"fixed64,42,opt,name=recall,proto3" json:"recall,omitempty"`
 	Recollection *Recollection `protobuf:"bytes,43,opt,name=recollection,proto3" json:"recollection,omitempty"`
 	// On a vote: the latest boots that the sender knows of the other replicas' disks.
-	Boots         []*Boot `protobuf:"bytes,44,rep,name=boots,proto3" json:"boots,omitempty"`
+	Boots []*Boot `protobuf:"bytes,44,rep,name=boots,proto3" json:"boots,omitempty"`
+	// From cluster version 4 on: the sender's moment, and the latest that it has heard of the receiver's. See moments.go.
+	Moment        uint64 `protobuf:"fixed64,45,opt,name=moment,proto3" json:"moment,omitempty"`
+	SeenMoment    uint64 `protobuf:"fixed64,46,opt,name=seen_moment,json=seenMoment,proto3" json:"seen_moment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1101,20 @@ func (x *Message) GetBoots() []*Boot {
 		return x.Boots
 	}
 	return nil
+}
+
+func (x *Message) GetMoment() uint64 {
+	if x != nil {
+		return x.Moment
+	}
+	return 0
+}
+
+func (x *Message) GetSeenMoment() uint64 {
+	if x != nil {
+		return x.SeenMoment
+	}
+	return 0
 }
 
 type Boot struct {
@@ -1732,7 +1749,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xd0\a\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\x89\b\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1768,7 +1785,10 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\arefused\x18) \x01(\bR\arefused\x12\x16\n" +
 	"\x06recall\x18* \x01(\x06R\x06recall\x12F\n" +
 	"\frecollection\x18+ \x01(\v2\".keelhaul.replication.RecollectionR\frecollection\x120\n" +
-	"\x05boots\x18, \x03(\v2\x1a.keelhaul.replication.BootR\x05boots\"6\n" +
+	"\x05boots\x18, \x03(\v2\x1a.keelhaul.replication.BootR\x05boots\x12\x16\n" +
+	"\x06moment\x18- \x01(\x06R\x06moment\x12\x1f\n" +
+	"\vseen_moment\x18. \x01(\x06R\n" +
+	"seenMoment\"6\n" +
 	"\x04Boot\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xbe\x01\n" +
