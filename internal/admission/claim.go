@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"math"
+	"slices"
 	"sync/atomic"
 )
 
@@ -76,6 +77,7 @@ func (c *Claim) GrowTo(n int) bool {
 
 // Wait is [Claim.Grow] for work that would rather wait. Each class is served in order, so that large
 // work is not passed for ever, and the classes take turns. It reports false if ctx ends first.
+// Background claims get no turns of their own: they join the line of promised work, one at a time.
 //
 // The caller must hold nothing that others have to have before they release their claims.
 func (c *Claim) Wait(ctx context.Context, class Class, n int) bool {
@@ -113,7 +115,11 @@ func (c *Claim) wait(ctx context.Context, class Class, n, sure int) bool {
 		passed = p.passed
 		b.Wake() // the first in line, who lets it by
 	}
-	for _, line := range []chan struct{}{b.firstOf[class], b.first} {
+	lines := []chan struct{}{b.firstOf[class], b.first}
+	if class == Background {
+		lines = slices.Insert(lines, 1, b.firstOf[Promised])
+	}
+	for _, line := range lines {
 		select {
 		case line <- struct{}{}:
 			defer func() { <-line }()

@@ -12,7 +12,7 @@ import (
 const maxPlodders = 1024
 
 // plodders are the actors that have kept room in the workspace through a slow run. Their mail and
-// timers wait for room in a line of their own, so that another actor does not wait for all of them.
+// timers join the line for room one at a time, so that another actor does not wait for all of them.
 // It is apart from the activations, since those with large states are the first to be evicted.
 type plodders struct {
 	mu sync.Mutex

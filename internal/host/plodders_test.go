@@ -38,3 +38,40 @@ func TestLargeActorPassesThoseThatHaveBeenSlow(t *testing.T) {
 		}
 	})
 }
+
+// Three slow actors always want the room again. Were the two lines to take turns, each quick actor would wait for a slow run of its own.
+func TestManyLargeActorsPassAFewThatStaySlow(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const slowRun, quick, slow, runs = 1500 * time.Millisecond, 24, 3, 12
+		w.workspace = 8 << 20
+		w.moveTo(w.Nodes[1])
+		due := time.Now().Add(time.Minute)
+		for i := range quick {
+			w.Must(w.send(fmt.Sprint("quick", i), note{Line: "x", Repeat: 900 << 10, In: time.Until(due), Then: &note{Refuse: true}}).err)
+		}
+		again := &note{Hang: slowRun}
+		for range runs - 1 {
+			again = &note{Hang: slowRun, In: time.Millisecond, Then: again}
+		}
+		for i := range slow {
+			w.Must(w.send(fmt.Sprint("slow", i), note{Line: "x", Repeat: 900 << 10, Hang: slowRun, In: time.Until(due) - 2*time.Second, Then: again}).err)
+		}
+		time.Sleep(time.Until(due) + slow*runs*slowRun + 5*time.Second)
+		var latest time.Duration
+		for i := range quick {
+			turns := w.history(fmt.Sprint("quick", i))
+			if len(turns) != 2 {
+				t.Fatalf("a quick actor has had %d turns", len(turns))
+			}
+			latest = max(latest, time.UnixMilli(turns[1].TimeMs).Sub(due))
+		}
+		if t.Log("the last quick timer was late by", latest); latest > 15*time.Second {
+			t.Error("that is over 15 s")
+		}
+		for i := range slow {
+			if n := len(w.history(fmt.Sprint("slow", i))); n != 1+runs {
+				t.Errorf("a slow actor has had %d turns of %d", n, 1+runs)
+			}
+		}
+	})
+}
