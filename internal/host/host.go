@@ -115,6 +115,7 @@ type Host struct {
 	workers  workers
 	hung     hung
 	plodders plodders
+	spared   atomic.Int64 // the unsaved bytes that no caller answers for: see [Host.CommitDelay]
 	untold   untold
 	heat     heat
 	progress sync.Map // of *progress, by ident.Shard
@@ -293,8 +294,11 @@ const lightUnsaved = limits.EntryFull / 8
 
 // CommitDelay is [journal.Session.CommitDelay] for a slice's shard, if the caller has a part in it.
 // To hold back one that has next to nothing unsaved would shorten nobody's wait.
+//
+// But many such callers add up, and any may be the cause of mail and timers. Once
+// all that is enough to put a shard behind by itself, every caller has a part.
 func (h *Host) CommitDelay(slice ident.Slice, who api.Caller) time.Duration {
-	if sh := h.shardOf(slice); sh != nil && h.clients.Of(who).unsaved.Load() > lightUnsaved {
+	if sh := h.shardOf(slice); sh != nil && (h.clients.Of(who).unsaved.Load() > lightUnsaved || h.spared.Load() > limits.EntryFull) {
 		return sh.session.CommitDelay()
 	}
 	return 0

@@ -41,11 +41,13 @@ type client struct {
 	watching  admission.Holder // apart, or it would keep out its own sends just by being idle
 }
 
-// noteUnsaved does nothing for a nil client, which is that of mail and timers.
-func (c *client) noteUnsaved(bytes int) {
+// noteUnsaved takes a nil client for that of mail and timers.
+func (h *Host) noteUnsaved(c *client, bytes int64) {
 	if c != nil {
-		c.unsaved.Add(int64(bytes))
+		all := c.unsaved.Add(bytes)
+		bytes = min(all, lightUnsaved) - min(all-bytes, lightUnsaved)
 	}
+	h.spared.Add(bytes)
 }
 
 // AdmitRead claims memory for the goroutine of a client's read, or refuses it.

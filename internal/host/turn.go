@@ -163,11 +163,11 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	size := max(draft.Size(), len(t.Output.State.Data))
 	sh.workspace.settle(&j.work, &a.working, size)
 	sh.charge(sh.session.Context(), j.class(), size-len(j.body))
-	bytes := draft.Size()
-	j.client.noteUnsaved(bytes)
+	bytes := int64(draft.Size())
+	sh.noteUnsaved(j.client, bytes)
 	f := a.takeOff(j.id)
 	draft.Append(func(err error) {
-		j.client.noteUnsaved(-bytes)
+		sh.noteUnsaved(j.client, -bytes)
 		if err != nil {
 			sh.metrics.unsaved(err).Inc()
 			sh.answer(j, api.Ack{}, ErrLost)
