@@ -53,6 +53,9 @@ begins about 16 at a time. So we infer that few turns shared an entry in a log.
 **Kept.** A batch now lists each shard's messages together (`batch.gather`). Who is in the batch is unchanged, and so is the fairness. `TestBatchKeepsAShardsMessagesTogether` checks it.
 It wins back a part of the cost. The runs below were of a first form of it, which did not keep the batch's first message first.
 
+**Attacked, and not broken.** The sort is stable, one actor's messages have one slice, and it is done before the request is written, whose answers are matched by place in the same list.
+`TestSortedBatchesKeepOrderAndAnswers` sends backlogs of 2,000 to 100 actors, with rejections and 429s among them. Every message got its own answer and kept its order.
+
 The clients of each set ran at the same time, on a core each. The machine was busy, so compare only within a set. Figures are the longest that an actor had no turn, and the longest wait of a message, in seconds. The recorder stops at about 72.
 
 | Client | Set 1 | Set 2 | Set 3 |

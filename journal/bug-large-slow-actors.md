@@ -35,8 +35,12 @@ Small slow actors whose handler has just written megabytes also go only a few at
 ## A second attempt at what is open
 
 **Kept: a line for those that have been slow.** A host remembers up to 1,024 actors whose large runs took over 250 ms, until the same message is quick (`internal/host/plodders.go`).
-Their mail and timers wait in a line of their own, and the lines take turns. In `TestLargeActorPassesThoseThatHaveBeenSlow` the quick actor's timer was 22 s late, and in 20 runs is 1 to 5.5 s late.
-The lines take turns by claim and not by time, so *many* quick large actors still wait for a slow run or two each. The cost is a lock for each large run, and that the slow ones yield.
+Their mail and timers wait in a line of their own, whose first joins the common line. In `TestLargeActorPassesThoseThatHaveBeenSlow` the quick actor's timer was 22 s late, and in 20 runs of the first form 1 to 5.5 s late.
+The cost is a lock for each large run, and that the slow ones yield.
+
+**Attacked, and broken.** At first the two lines took turns. Beside three actors that stayed slow, each of 24 quick ones then waited for a slow run of its own, and the last timer was 37 s late.
+With no second line it had been 4 s. Joining the common line one at a time brings that back to 2.5 to 4 s (`TestManyLargeActorsPassAFewThatStaySlow`), and the slow ones have all their turns.
+No deadlock showed: every claim takes the lines in the same order, and holds no room meanwhile.
 
 **It does nothing for `TestBugLargeActorWaitsForItsLike`,** which is still 22 s late: there the sixteen have never been slow before.
 

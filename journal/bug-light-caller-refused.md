@@ -36,9 +36,20 @@ The answers are to the light sends of the flood's first 17 s, which are 620 to 7
 So the mark stays. The time-outs come mostly with the flood's batches, every 3 s. We suppose that a light turn waits behind the large ones in its shard's log, which is in order,
 but did not trace it. To mend that, a shard would have to take fewer large turns at a time. That was not tried.
 
+## Attacked, and broken twice
+
+- **Mail.** A caller sent 25 small messages a second for 12 s, each of whose mail wrote 600 KiB. It had next to nothing unsaved, so all 300 were taken, and the mail came over two minutes late.
+  With the delay held against everyone, about 33 were taken and the mail was 5 s late.
+- **Many tokens.** 32 of them with 50 KB each put a shard behind, and none answered for it.
+
+So the host also adds up what no caller answers for: the unsaved turns of mail and timers, and each caller's first 64 KiB. While that is over 512 KiB, the delay is held against everyone again.
+The tests are `TestCallerWhoseMailOverloadsTheDisksIsHeldBack`, where the mail was 23 s late and is 1.6 s late, and `TestManyLightCallersAnswerForTheDisksTogether`.
+A light caller is thus refused once more beside a flood that comes as mail or timers, or from more than eight callers. The runs above were not repeated.
+The bound on memory was only read, not measured: a turn keeps its claim on the workspace until it is saved, whoever sent it.
+
 ## Cost
 
-Each caller may add 64 KiB on each host to a shard that is behind, and whatever it has been admitted to run, before it is held back. The memory budgets bound that as before.
+Each of eight callers may add 64 KiB on each host to a shard that is behind, and whatever it has been admitted to run, before it is held back. The memory budgets bound that as before.
 A light caller's sends now wait for the commit where they were refused, so they may meet their time-outs instead. Its `Keelhaul-Queue-Ms` leaves that wait out.
 
 A long wait for the *processors* still shrinks any caller's window. The queue serves a light caller first, so that takes rounds of over 100 ms.

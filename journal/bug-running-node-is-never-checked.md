@@ -27,3 +27,6 @@ The window is a little wider than was said: a reverted node that makes as many s
 - A clock can help. If the revert sets B's monotonic clock back, C can see that less time has passed on B than on itself. No cut, restart or pause of a process does that.
   A pause of the whole machine does, and would have to count as a reboot. This would catch reverts under hypervisors that restore the clock, and none under the others.
   It needs a clock that outlasts the process in every handshake, a bound on delay and drift, and a running node that can become unsure. It has not been built.
+
+**Narrowed.** A count that goes up only when the peer repeats it does without a clock: see [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md).
+It finds a revert that a replica in reach has heard past, also if no write was heard of or the syncs have been made up. The open test's story, a snapshot while the process is down, is untouched.
