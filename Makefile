@@ -19,7 +19,7 @@ test: ## Run the tests
 # On more than one thread, large synctest bubbles crash the race detector itself. It still
 # finds races on one, since it looks for accesses without an order, not for simultaneous ones.
 # A few tests are about sheer volume, and would take it many minutes each.
-BULKY = TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks
+BULKY = TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass
 race: ## Run the tests of the core under the race detector, which needs a C compiler
 	CGO_ENABLED=1 $(GOTEST) -race -cpu 1 -skip '$(BULKY)' ./client $(addprefix ./internal/,express gateway host journal membership node replication router transport)
 
