@@ -57,6 +57,8 @@ func TestRollingUpgrade(t *testing.T) {
 	// that state, and its new kinds of mail and timer, to the old program.
 	first, old := r.Nodes[0], r.Nodes[1]
 	r.replace(first, after)
+	// A whole cluster need not have handed it a shard yet: none goes to a node that is starved or late.
+	r.await("the new program to write a tally", func() bool { return r.hasRung(first) })
 	r.letWork()
 	first.Kill()
 	r.await("an old host to refuse newer state", func() bool {
@@ -171,6 +173,19 @@ func (r *run) parked(n *cluster.Node) int {
 	var list api.StuckList
 	r.must(n.Get(r.t.Context(), "/v1/parked", &list))
 	return len(list.Messages)
+}
+
+// hasRung reports whether some tally has counted a ring, which only the new program can.
+func (r *run) hasRung(n *cluster.Node) bool {
+	for i := range tallies {
+		var read struct {
+			State struct{ Counts map[string]int64 }
+		}
+		if n.Get(r.t.Context(), "/v1/actors/tally/"+tally(i), &read) == nil && read.State.Counts["ring"] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *run) version() uint32 {
