@@ -152,6 +152,8 @@ func (l *lineage) drain(b *Batch, member bool) {
 	}
 	l.unsaved = nil
 	if l.origin.Verdict == PageAhead { // trusted in spite of it, so the count goes on from here
+		// The disk that was given up may be further on than this one will long be. It must no longer name the page.
+		row = encodePair(l.page.id.Add(2), 0)
 		l.page.syncs.Store(min(l.page.syncs.Load(), l.origin.Claim.Syncs))
 	}
 	if l.origin.Verdict != PageAgrees {
