@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -36,6 +37,8 @@ const (
 	// callBackTimeout leaves time to tell a newcomer why it is refused. A dial that
 	// takes longer goes on, and serves its next request.
 	callBackTimeout = callTimeout - time.Second
+	// gossipLag is longer than gossip takes to give up on a disk that has gone.
+	gossipLag = 15 * time.Second
 
 	// With fewer members than this, each is told of every version directly.
 	nudgeAllBelow = 32
@@ -51,10 +54,14 @@ type governor struct {
 	wake         chan struct{}
 	lastAdmitted time.Time
 
-	inbox   sync.Mutex
-	reports map[ident.Shard]placement.Report // the newest of each
-	edits   []edit                           // at most maxCalls
+	inbox    sync.Mutex
+	reports  map[ident.Shard]placement.Report // the newest of each
+	edits    []edit                           // at most maxCalls
+	silences map[ident.Node]silence           // see callFellows
 }
+
+// A silence is a run of calls that a node has not answered.
+type silence struct{ began, latest time.Time }
 
 // An edit is a change that someone waits for.
 type edit struct {
@@ -64,7 +71,7 @@ type edit struct {
 }
 
 func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
-	g := &governor{Directory: d, lead: l, wake: make(chan struct{}, 1), reports: make(map[ident.Shard]placement.Report)}
+	g := &governor{Directory: d, lead: l, wake: make(chan struct{}, 1), reports: make(map[ident.Shard]placement.Report), silences: make(map[ident.Node]silence)}
 	defer d.governor.CompareAndSwap(g, nil)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -267,10 +274,13 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 	case *pb.Request_Admit:
 		m := decodeMember(r.Admit)
 		m.ID = from
-		if err := g.callBack(ctx, m); err != nil {
+		calling, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
+		defer cancel()
+		if err := g.callBack(calling, m); err != nil {
 			return err
 		}
-		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m) })
+		present := g.callFellows(calling, m)
+		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m, present) })
 	case *pb.Request_SetState:
 		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState) })
 	case *pb.Request_Amend:
@@ -328,22 +338,56 @@ func (g *governor) callBack(ctx context.Context, m placement.Member) error {
 	if !g.members.View().Alive(m.ID) { // as is usual for a moment, so the code is one that passes
 		return api.Errorf(api.CodeOverloaded, "gossip does not show %s alive at %s yet; if this lasts, %s", m.Name, m.Addr, advice)
 	}
-	ctx, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
-	defer cancel()
 	if _, err := g.call(ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}}); err != nil {
 		return api.Errorf(api.CodeConflict, "%s cannot call %s back at %s: %s", g.Self.Name, m.Name, m.Addr, advice)
 	}
 	return nil
 }
 
-func (g *governor) admit(t *placement.Table, m placement.Member) (placement.Rows, error) {
+// callFellows returns those that are present, of the nodes that share a group with a newcomer's former disk.
+// Gossip is slow to give up on a disk, and whatever took this one away may have just taken theirs.
+func (g *governor) callFellows(ctx context.Context, m placement.Member) map[ident.Node]bool {
+	t, view, present := g.Table(), g.members.View(), map[ident.Node]bool{g.Self.ID: true}
+	old := t.Named(m.Name)
+	if old == nil || old.ID == m.ID || checkSpare(t, view, old, view.Willing) != nil {
+		return present
+	}
+	var fellows []ident.Node
+	for s := range t.Groups {
+		if slices.Contains(s.Replicas, old.ID) {
+			fellows = append(fellows, s.Replicas...)
+		}
+	}
+	slices.Sort(fellows)
+	fellows = slices.DeleteFunc(slices.Compact(fellows), func(n ident.Node) bool { return n == old.ID || present[n] || !view.Willing(n) })
+	outcomes := g.callAll(ctx, fellows, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
+
+	g.inbox.Lock()
+	defer g.inbox.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(g.silences, func(_ ident.Node, s silence) bool { return now.Sub(s.latest) > gossipLag })
+	for i, n := range fellows {
+		if outcomes[i].err == nil {
+			delete(g.silences, n)
+			present[n] = true
+			continue
+		}
+		began := cmp.Or(g.silences[n].began, now)
+		g.silences[n] = silence{began, now}
+		present[n] = now.Sub(began) >= gossipLag // it runs, then, and only the way from here is cut
+	}
+	return present
+}
+
+func (g *governor) admit(t *placement.Table, m placement.Member, present map[ident.Node]bool) (placement.Rows, error) {
 	view := g.members.View()
 	rows, err := conflictIf(t.Admit(m, view.Alive))
 	if err != nil || rows.Empty() {
 		return rows, err
 	}
 	if old := t.Named(m.Name); old != nil {
-		if err := checkSpare(t, view, old); err != nil {
+		// Gossip's reason first, since nobody has been called if it has one.
+		if err := cmp.Or(checkSpare(t, view, old, view.Willing), checkSpare(t, view, old, func(n ident.Node) bool { return present[n] })); err != nil {
 			return placement.Rows{}, err
 		}
 		return rows, nil
@@ -356,16 +400,10 @@ func (g *governor) admit(t *placement.Table, m placement.Member) (placement.Rows
 }
 
 // checkSpare refuses to retire a disk for its successor while one of its groups has a majority only by counting
-// a node that runs but does not vote. That one may be on an old copy too, and this disk the last with some turns.
-func checkSpare(t *placement.Table, view *membership.View, old *placement.Member) error {
-	succeeded := map[string]bool{} // gossip is slow to give up on a node's former disk
-	for _, m := range view.Members() {
-		succeeded[m.Name] = succeeded[m.Name] || m.SetAside
-	}
+// a node that is absent or does not vote. That one may be on an old copy too, and this disk the last with some turns.
+func checkSpare(t *placement.Table, view *membership.View, old *placement.Member, present func(ident.Node) bool) error {
 	for s := range t.Groups {
-		votes := func(n ident.Node) bool {
-			return n != old.ID && t.Seated(n) && view.Votes(n, s.ID) && !succeeded[t.Member(n).Name]
-		}
+		votes := func(n ident.Node) bool { return n != old.ID && t.Seated(n) && view.Votes(n, s.ID) && present(n) }
 		if slices.Contains(s.Replicas, old.ID) && !s.Quorate(votes) {
 			return api.Errorf(api.CodeConflict, "%v has no majority without the disk that %s had before, until its other nodes are ready: "+
 				"if this lasts, put that disk back, or see what they wait for", s, old.Name)
