@@ -32,12 +32,13 @@ Also `TestPageOutlastsADiskThatNeverEnrols`. `TestPageOfAnEarlierIdentityIsGone`
 
 ## Cost
 
-- A field in gossip, held back until the cluster is at version 4. Until then the status errs as before. It takes 9 of the 512 bytes that a node's name and addresses share,
-  and after a reboot one or two more changes of the node's profile. That was not measured on a large cluster.
+- A field in gossip, held back until the cluster is at version 4. Until then the status errs as before, and so does admission after a reboot. It takes 9 of the 512 bytes that a node's name and addresses share,
+  and after a reboot one or two more changes of the node's profile. When 100 simulated nodes all rebooted, gossip sent 4% more in the first 30 s.
 - The set has 64 bits. With more shards, one that already lacks a replica can count as unavailable because another with the same bit waits.
+  With 200 shards on 7 nodes, two of them down and one waiting, it counted 63 for 56.
 - A node with an empty disk is admitted only once its shards' other nodes vote. Where those need `vouch`, it waits for that too.
 
 ## What is left
 
-Admission goes by gossip, so a node that failed in the last seconds still counts. That is no worse than if it had failed just after.
-If its machine also rebooted, it then waits for the retired disk and needs `vouch`, and the status says that its shards are unavailable.
+Admission went by gossip alone, so a node that had failed in the last seconds still counted. [Now it must answer a call](bug-namesake-blocks-admission.md).
+One that fails just after the admission, and whose machine reboots, waits for the retired disk and needs `vouch`. The status says that its shards are unavailable.

@@ -1,0 +1,38 @@
+# The fix for true disks attacked, and four changes of fault tests checked
+
+By someone who wrote none of them.
+
+## The fix
+
+[The fix](bug-true-disk-waits-for-retired-disk.md) and the report of a promoted replica's wait were attacked with whole nodes under virtual time.
+
+| Aim | Result |
+| --- | --- |
+| An old copy passes, because its page was not taken over | Not found, in random orders of disks on one machine. That did find [an older bug](bug-abandoned-disk-agrees-with-page.md), now fixed. |
+| A new disk is never admitted | [Broken, and fixed](bug-namesake-blocks-admission.md). It is also refused while a cut parts a shard's two other replicas, which is right: that shard needs the former disk. |
+| A false alarm in a sound cluster | None. With 150 shards on 5 nodes, the status was read every 100 ms while each of four came back from a stop, a kill, a power loss or a wipe, and while three more joined. |
+| Too high a count in an outage | Yes, as documented: 63 for 56, of 200 shards. `recover` does not read that count. The deletion of set-aside stores only waits longer for it. |
+| Gossip | 100 nodes lost power and came back within 10 s. In 30 s they sent 40.5 MB at version 4 and 39.0 MB at version 3, one run each. Both were whole within 3 s of the last start. More nodes were not tried. |
+| A missing replica | It counts as no vote, and as one again when it comes: `TestMissingReplicaIsLeaderless`. |
+| Versions 3 and 4 together | An upgrade by reboots raised no alarm. While a cluster is held at 3, two old copies after reboots still leave shards waiting for `vouch`, as before the fix. Version 3 was played by this program, held back. |
+
+## The changes of fault tests
+
+| Change | Was the old one wrong? | As strict? |
+| --- | --- | --- |
+| 7a5cd01, an earlier identity's page | Yes. It demanded that a disk which never joined destroy the page, and that was the bug. | Yes. It wants the same verdict, and the case that it left has a test of its own. |
+| 393a600, the wait for an operator | Yes, too loose: it excused every actor. | Stricter. It only takes excuses away, and the fault's list of nodes, which it drops, served only to excuse watchers. In seed 201170, 15 shards of 24 are no longer excused. |
+| 3a90866, rare callers | It had a gap. | Stricter. In each of 12 seeds the history and the verdicts are the same with the new round as without. Its last try comes after 25 s, so it shows that callers are served, and not that they are within 15 s. |
+| 950cca9, the simulator's Pebble | Not wrong, but close to its memory cap. | Yes. Built with and without the edits, the same seeds give the same trace and history, byte for byte. No limit changed. |
+
+None needed mending.
+
+## `TestRollingUpgrade`
+
+On a very busy machine it twice waited in vain "for an old host to refuse newer state". In the log that we have, the upgraded node was killed 7 s after its start, and had hosted nothing.
+The test took a whole cluster for one in which that node has its shards back. But a shard is not handed to a node that is starved or late, on purpose:
+see `TestStarvedLeaderThatDiesIsReplacedAndNotHandedTheShardWhileStarved`. So the test was wrong.
+
+It now waits, with its usual patience, until the new program has written a tally, and then goes on as before. A node that never gets a shard back still fails it.
+With the node stopped for 170 ms of every 230 during its first 30 s, the old test failed in the same words and the new one passed.
+A machine that starves the node for two whole minutes would still fail it.
