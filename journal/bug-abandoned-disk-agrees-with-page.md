@@ -13,7 +13,7 @@ The bug is older than [the change](bug-true-disk-waits-for-retired-disk.md) that
 
 ## Cause and fix
 
-At the vouch the page's count goes back to the copy's. Both disks are then in the same boot and name the same page, and the abandoned one has the higher number.
+At the vouch the page's count goes back to the copy's. Both disks are then in the same boot and name the same page, and the abandoned one may have the higher number.
 Now the page gets a new id at that moment. The abandoned disk names the former one, so it is checked as after a reboot.
 
 ## Test and cost

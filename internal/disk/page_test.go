@@ -36,7 +36,7 @@ func TestPageKnowsTheLastMemberThatSynced(t *testing.T) {
 			}
 			files := powerCut(from.files)
 			e := env.System(slog.New(slog.DiscardHandler))
-			e.FS, e.Map = files, machine.Process()
+			e.FS, e.Map, e.Rand = files, machine.Process(), env.Seeded(seed, uint64(step)+1)
 			d, err := Open(e, testDir, "n1", WithMemory(4<<20), WithPage("/run/page"))
 			must(t, err)
 
