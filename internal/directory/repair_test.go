@@ -256,7 +256,7 @@ func TestRecoverSomeShards(t *testing.T) {
 		if shards.Lost == 0 || shards.Lost != shards.Unavailable || shards.Lost != shards.UnderReplicated {
 			c.Fatalf("%+v", shards)
 		}
-		if plan := c.recoverOn(c.nodes[3]); plan.Directory || len(plan.Shards) != shards.Lost || len(plan.Retire) != 1 {
+		if plan := c.recoverOn(c.nodes[3]); plan.Directory || len(plan.Shards) != shards.Lost || len(plan.Retire) != 2 {
 			c.Fatalf("%+v", plan)
 		}
 		c.awaitWhole(time.Minute)
