@@ -25,3 +25,5 @@ So a node counts all the same once it has been silent for 15 s and gossip still 
 ## Cost
 
 One small call to each such node, for each request that gossip alone would grant. Beside a partial cut, an admission can take 15 s longer. No format changes.
+
+`TestRecoverSomeShards` relied on the second bug: of two disks lost together, it expected an admission to have retired one, and recovery the other. It now expects recovery to retire both.
