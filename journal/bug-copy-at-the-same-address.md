@@ -15,8 +15,20 @@ A peer with such a mark does not count towards trusting it, and a majority of th
 
 **Cost.** One more row on each disk, of up to 1 KiB, written once a boot, as of cluster version 4. Earlier programs ignore it, and if one begins a boot the list starts again. A boot has up to a sixteenth fewer numbers.
 A disk that lost its last syncs and was vouched for may have to be vouched for again, if it restarts before it has met the peer that heard them, and needs that peer's word.
-Of two lives that begin the same boot from one snapshot, chance now decides which has the higher numbers.
+Of two lives that begin the same boot from one snapshot, chance now decides which has the higher numbers. That was [a bug](bug-rival-life-passes-by-chance.md).
 
 **What is left.** The check is made as a node starts. A copy that is moved onto the network while it runs meets none, and its marks still convict the originals (`TestBugRunningCopyAtTheSameAddress`). So do they an original that restarts while the copy is there.
-If it convicts nobody, its log may differ from theirs under the same terms; we have no run that shows it. The originals cannot ignore such marks. They would hear just the same if they had been paused while
-their snapshots were booted to replace them, and then they must not serve. Their data is kept: stop the copy, and take the disks back.
+If it convicts nobody, its log may differ from theirs under the same terms. That is now caught if it and an original began the same boot; by reading, not if only the copy has rebooted since they parted, and its peers made fewer syncs than the originals. The originals cannot ignore such marks. They would hear just the same if they had been paused while
+their snapshots were booted to replace them, and then they must not serve. Their data is kept: stop the copy, start the originals, and run `keelhaul recover`.
+
+**Attacked.**
+
+- An old copy could pass where it had been caught: [fixed](bug-rival-life-passes-by-chance.md).
+- The README said to run `take-back`. That refuses every disk that was found out of date, as these are. `recover` brings back all that the originals acknowledged and nothing of the copies'
+  (`TestOriginalsThatACopyConvictedAreRecovered`). In that run the third original was set aside too, after the copy had gone.
+- A disk was started 150 times with power cuts, some before its first sync, and two as an earlier program would. It never disowned a number of its own, and its list stopped at 65 runs.
+- No old-disk test was seen to depend on the draw: those of `witness` ran 100 times, and those of `replication` 20. The latter's rig draws the same for every life of a node.
+
+**Tried for the running copy, and failed.** A node dropped a message whose mark was above its number, and kept its disk. The open test then passed, 3 times of 3. But a reverted node that one peer
+had told of its loss went on too, and when that peer failed it elected a leader without 20 acknowledged writes, also 3 times of 3. `TestRevertedNodeIsToldBeforeItCountsAVote` failed as well.
+To ask for a majority of marks is the same on three nodes. In both stories a node hears one peer say that it has gone further, and the other agree with it.

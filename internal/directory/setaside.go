@@ -22,7 +22,7 @@ import (
 
 // setAsideAdvice must not suggest a new cluster, whatever else has gone wrong.
 const setAsideAdvice = "if most of the cluster's disks were set aside, their data is still there: stop each such node and run " +
-	"`keelhaul disk take-back` on its data folder, or, if that finds damage, start them all and run `keelhaul recover`"
+	"`keelhaul disk take-back` on its data folder, or, if that refuses, start them all and run `keelhaul recover`"
 
 // supersedeEvery is how often a node that has set a store aside looks whether the cluster is whole.
 const supersedeEvery = 5 * time.Second

@@ -24,6 +24,7 @@ type boots struct {
 
 	runs    Runs                   // as the disk was opened
 	unsaved atomic.Pointer[uint64] // where a new boot's numbers begin
+	first   atomic.Uint64          // where the latest boot's began; zero if that was not recorded
 }
 
 func (bs *boots) load(d *Disk) error {

@@ -87,6 +87,8 @@ func (l *lineage) open(d *Disk, path string) error {
 	switch ranHere := seen > 0 && lastPage == p.id.Load(); {
 	case seen > d.Syncs():
 		l.origin.Verdict = PageAhead
+	case d.Rival(seen):
+		l.origin.Verdict = PageAhead
 	case ranHere && p.rulings.Load() > l.rulings:
 		l.origin.Verdict = PageAhead
 	case ranHere:

@@ -31,6 +31,13 @@ func (rs Runs) Skipped(syncs uint64) bool {
 // Runs are those up to when the disk was opened.
 func (d *Disk) Runs() Runs { return d.boots.runs }
 
+// Rival reports whether a number is of the disk's latest boot, but below where that began. So another life
+// began the same boot. Had it drawn the higher place, it would be ahead of this disk, and chance must not decide.
+func (d *Disk) Rival(syncs uint64) bool {
+	first := d.boots.first.Load()
+	return BootStart(first) <= syncs && syncs < first
+}
+
 // loadRuns reads the row, which has the first and last number of each earlier boot, and the first of the latest.
 func (bs *boots) loadRuns(d *Disk) error {
 	syncs := d.Syncs()
@@ -46,6 +53,7 @@ func (bs *boots) loadRuns(d *Disk) error {
 		// A program before cluster version 4 may have begun boots since, and recorded none.
 		if first := binary.BigEndian.Uint64(row); BootStart(first) == BootStart(syncs) {
 			bs.runs = append(runs, Run{first, syncs})
+			bs.first.Store(first)
 		}
 		return nil
 	})
@@ -62,5 +70,6 @@ func (bs *boots) drain(b *Batch) uint64 {
 		row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(row, r.First), r.Last)
 	}
 	b.Set(runsKey, binary.BigEndian.AppendUint64(row, *first))
+	bs.first.Store(*first)
 	return *first
 }

@@ -81,7 +81,7 @@ func (d *diagnosis) setAside() {
 	if !c.Initialized || c.Shards.Lost > 0 || c.DirectoryLost {
 		d.about("set_aside", api.Critical, c.SetAside, "The disk was found corrupt or out of date, and set aside, on %s.",
 			"Its data is still there, so empty no folder. Unless the cluster can rebuild it, stop each node and run `keelhaul disk take-back --data DIR`; "+
-				"if that finds damage, start them all and run `keelhaul recover`.")
+				"if that refuses, start them all and run `keelhaul recover`.")
 		return
 	}
 	d.about("set_aside_kept", api.Note, d.reporting(func(r *api.Report) bool { return r.SetAsideKept > 0 }),

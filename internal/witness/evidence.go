@@ -95,7 +95,7 @@ func (p *peer) sound() bool {
 func (e *evidence) proven() bool {
 	contested := false
 	for _, p := range e.peers {
-		contested = contested || p.said.GetRuling() == witnesspb.Ruling_RULING_REFUSED
+		contested = contested || p.said.GetRuling() == witnesspb.Ruling_RULING_REFUSED || e.ofAnother(p)
 	}
 	return e.origin.Verdict == disk.PageAgrees && !contested
 }

@@ -817,6 +817,20 @@ var safeguards = []safeguard{
 		unseen: "no simulated process goes back with its disk",
 	},
 	{
+		name: "old disk: a running node is told of a rival in its boot",
+		file: "internal/replication/revert.go",
+		find: "case s.Disk.Rival(w.Seen):", put: "case !BROKEN && s.Disk.Rival(w.Seen):",
+		test:   "TestBugRivalLifeGoesOnRunning",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
+		name: "old disk: the page tells of a rival in its boot",
+		file: "internal/disk/page.go",
+		find: "case d.Rival(seen):", put: "case !BROKEN && d.Rival(seen):",
+		pkg: "internal/witness", test: "TestBugRivalLifePassesItsPage",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "old disk: a running node is told of a later moment",
 		file: "internal/replication/revert.go",
 		find: "case moment(w.SeenMoment)", put: "case !BROKEN && moment(w.SeenMoment)",

@@ -1,0 +1,17 @@
+# Chance decided whether an old copy was caught
+
+`rival_life_passes_by_chance`. It came with [the random start of a boot's numbers](bug-copy-at-the-same-address.md), and was never released.
+
+**How it showed.** Two lives began the same boot from one snapshot. Before, the one with fewer syncs was behind the other's marks and page. Now it was ahead, half of the time.
+
+- A cluster of one was restored on purpose and went on. The folder that it had given up was put back, and was trusted, although the page had seen ten later writes.
+- On five nodes such a disk counted as proven by its page, although a replica peer had a mark that it never made.
+- Three machines and their copies had each rebooted once. A running copy was moved among the originals, and by the draw nobody was behind a mark. All three went on, with different rows under the same terms.
+
+**Cause.** The page and the check of each message asked only whether a number was higher than the disk's.
+
+**Fix.** A number of the disk's latest boot that is below where the disk began it counts there as a higher one does (`Disk.Rival`). A disk that hears of a number that it skipped, as it starts, is not proven, so its replicas ask their peers.
+
+**Tests.** `TestBugRivalLifePassesItsPage`, `TestBugRivalLifeCountsAsProven` and `TestBugRivalLifeGoesOnRunning`. Each fails without the fix.
+
+**Cost.** An atomic read for each message, which was not timed. Where a running copy and the originals have begun the same boot, an original that hears from it now always sets its disk aside, and not half of the time. No format changes.
