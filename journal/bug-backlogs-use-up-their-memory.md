@@ -17,3 +17,8 @@ A burst of 2,000 messages of another kind, between sound actors, was not done af
 Each further kind that is so slow takes four fifths of the remaining room, so about four at once would still use it up; we did not run that.
 
 **Considered, and not tried.** Looking at the deferred mail whenever a receiver has credit again. With no backlog to say where its mail is, that reads all of the slow receivers' routes for every few pieces.
+
+**Attacked.** 7,000 senders sent two messages each to 280 receivers that took 5 s over a delivery, with 32 MiB. All arrived once and in order, within 100 s. By reading, the new rule only refuses a backlog sooner,
+so the bound on memory stands, and refused mail takes the timer that it took before.
+
+**Left out of `make race`,** and checked by someone else. Under the race detector the test had not ended after eight minutes on a busy machine. It still runs in `make test`, and the tests of `backlog_test.go` run under the detector.

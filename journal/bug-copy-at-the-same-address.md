@@ -27,7 +27,7 @@ their snapshots were booted to replace them, and then they must not serve. Their
 - The README said to run `take-back`. That refuses every disk that was found out of date, as these are. `recover` brings back all that the originals acknowledged and nothing of the copies'
   (`TestOriginalsThatACopyConvictedAreRecovered`). In that run the third original was set aside too, after the copy had gone.
 - A disk was started 150 times with power cuts, some before its first sync, and two as an earlier program would. It never disowned a number of its own, and its list stopped at 65 runs.
-- No old-disk test was seen to depend on the draw: those of `witness` ran 100 times, and those of `replication` 20. The latter's rig draws the same for every life of a node.
+- No old-disk test was seen to depend on the draw: those of `witness` ran 100 times, those of `replication` 20, and those of `memcluster` about 16. The latter's rig draws the same for every life of a node.
 
 **Tried for the running copy, and failed.** A node dropped a message whose mark was above its number, and kept its disk. The open test then passed, 3 times of 3. But a reverted node that one peer
 had told of its loss went on too, and when that peer failed it elected a leader without 20 acknowledged writes, also 3 times of 3. `TestRevertedNodeIsToldBeforeItCountsAVote` failed as well.
