@@ -41,6 +41,7 @@ type Pool struct {
 
 	launch    Launch
 	repeating chan struct{}
+	watching  chan struct{} // a place for each idle child of runWatched
 
 	testing chan struct{} // held for the test of an idle child, and guards sound
 	sound   bool          // one has passed it
@@ -60,7 +61,7 @@ type sharedChild struct {
 
 // NewPool starts no process until it is used.
 func NewPool(launch Launch) *Pool {
-	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1)}
+	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating), watching: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1)}
 }
 
 // Run is [Program.Run] in a child. It can also end with [ErrUnavailable], or ctx's error.
@@ -102,8 +103,14 @@ func wasKilled(err error) bool {
 // if its child is killed again and again while that one is spared.
 func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
 	for strikes := 0; ; {
+		select {
+		case p.watching <- struct{}{}:
+		case <-ctx.Done():
+			return Return{}, ctx.Err()
+		}
 		idle, err := start(p.launch)
 		if err != nil {
+			<-p.watching
 			return Return{}, err
 		}
 		g := p.enlist(new(split))
@@ -114,6 +121,7 @@ func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration
 		}
 		spared := !closed(idle.ended) || !idle.exit.Killed
 		idle.process.Kill()
+		<-p.watching
 		switch {
 		case !Is(err, Crashed):
 			return r, err
@@ -136,14 +144,16 @@ func (p *Pool) Settles(ctx context.Context) bool {
 	if s == nil {
 		return false // it was retired, and shows nothing
 	}
+	settled := time.After(settleTime)
+	// A later crash must be reported at once, since the node that tries the call follows a moment after it.
+	_ = p.checkSound()
 	select {
 	case <-s.ended:
-		return s.exit.Killed
-	case <-time.After(settleTime):
-		return true
+	case <-settled:
 	case <-ctx.Done():
 		return false
 	}
+	return !closed(s.ended) || s.exit.Killed
 }
 
 // checkSound fails if a child ends with no call in it, as it does when the program's set-up
