@@ -12,6 +12,8 @@ const (
 
 	// RoomVersion has nodes gossip how short of space their disks are.
 	RoomVersion = 4
+	// HangsVersion has them tell each other which calls have overrun.
+	HangsVersion = 4
 
 	// Baseline is the version whose formats this program writes whatever the table says. No member
 	// can be older, since earlier programs speak another wire version. So only what outlives a node

@@ -27,6 +27,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/tracing"
 	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/internal/vitals"
+	"github.com/keelhaul/keelhaul/internal/wake"
 	"github.com/keelhaul/keelhaul/internal/witness"
 )
 
@@ -176,6 +177,7 @@ func (l *life) live(ctx context.Context) error {
 	l.chores.Go(func() { l.watchShards(living) })
 	l.chores.Go(func() { l.watchRoom(living) })
 	l.chores.Go(func() { l.spreadProofs(living) })
+	l.chores.Go(func() { l.spreadHangs(living) })
 	spinning := make(chan error, 1)
 	go func() {
 		spinning <- l.quarantine.AwaitSpinning(living, l.cfg.Cores)
@@ -212,6 +214,21 @@ func (l *life) spreadProofs(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+// spreadHangs tells the same nodes which calls have overrun here, at most ten times a second.
+func (l *life) spreadHangs(ctx context.Context) {
+	for {
+		select {
+		case <-l.quarantine.Hung():
+		case <-ctx.Done():
+			return
+		}
+		if t := l.directory.Table(); t.ClusterVersion >= journal.HangsVersion {
+			l.quarantine.TellHangs(l.transport, slices.Sorted(maps.Keys(t.ReplicaPeers(l.self.ID))))
+		}
+		wake.After(ctx, 100*time.Millisecond)
 	}
 }
 

@@ -18,11 +18,14 @@ const warnTimeout = time.Second
 // Listen has peers' warnings taken in, and answered with what this node knows.
 func (q *Quarantine) Listen(t *transport.Transport) {
 	t.HandleCall(transport.KindQuarantine, func(_ ident.Node, history []byte, answer func([]byte)) {
-		q.merge(history)
+		if q.merge(history) == 0 { // it tells only of hangs
+			answer(nil)
+			return
+		}
 		// The peer takes the answer to mean that this node will never trust the culprit.
 		go func() {
 			q.archive.save(q.history)
-			answer(codec.Encode(q.history()))
+			answer(codec.Encode(&pb.History{Deaths: q.history().Deaths, Hangs: q.knownHangs()}))
 		}()
 	})
 }
@@ -90,9 +93,16 @@ func (q *Quarantine) history() *pb.History {
 	return q.suspects.history
 }
 
-func (q *Quarantine) merge(encoded []byte) {
+func (q *Quarantine) merge(encoded []byte) (deaths int) {
 	var theirs pb.History
-	if theirs.UnmarshalVT(encoded) == nil {
+	if theirs.UnmarshalVT(encoded) != nil {
+		return 0
+	}
+	if len(theirs.Hangs) > 0 {
+		q.learnHangs(theirs.Hangs...)
+	}
+	if len(theirs.Deaths) > 0 {
 		q.learn(theirs.Deaths...)
 	}
+	return len(theirs.Deaths)
 }

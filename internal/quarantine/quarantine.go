@@ -119,6 +119,7 @@ type Quarantine struct {
 	recorder        recorder
 	overran         chan struct{} // a call has been abandoned
 	proved          chan struct{} // there is proof that peers may lack
+	hung            chan struct{} // a call has been abandoned, or has returned after all
 
 	firstWarning []byte   // what there was to warn of at the start, or nil
 	warned       sync.Map // ident.Node to whether it has answered a warning; false while one is under way
@@ -145,7 +146,8 @@ func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
 		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{},
-		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
+		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
+		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
 		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were made in a child process."}),
 		crashed:  metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_crashes_total", Help: "Those of them that crashed it."}),
 	}
@@ -204,6 +206,9 @@ func mapFile(c Config) []byte {
 func (q *Quarantine) Close() {
 	q.recorder.clear()
 	q.archive.close()
+	q.mu.Lock()
+	q.suspects.hangs.stop()
+	q.mu.Unlock()
 	if q.pool != nil {
 		q.pool.Close()
 		q.providers.Close()
@@ -230,6 +235,7 @@ func (q *Quarantine) Run(ctx context.Context, c *Call) (sandbox.Return, error) {
 func (q *Quarantine) Abandon(c *Call, delta int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.noteHang(c.id(), delta)
 	if q.suspects.abandon(c.id().code, delta); delta > 0 {
 		wake.Up(q.overran)
 	}

@@ -46,6 +46,7 @@ type suspects struct {
 	crashes   map[uint64][]*pb.Death // those of codes that were surely no kills
 	onTrial   map[uint64]time.Time   // code on probation, and since when; zero before its first call
 	abandoned map[uint64]int         // by code
+	hangs     hangs
 }
 
 func newSuspects() *suspects {
@@ -136,7 +137,7 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 	switch abandoned := s.abandoned[id.code]; {
 	case serving(s.calls[id.call], refuseDeaths, now), abandoned >= refuseAbandoned:
 		return convicted
-	case s.calls[id.call] != nil, proven, abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code):
+	case s.calls[id.call] != nil, s.hangs.suspect(id), proven, abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code):
 		return suspected
 	}
 	return trusted
@@ -192,4 +193,4 @@ func (s *suspects) abandon(code uint64, delta int) {
 }
 
 // any reports whether a call could be other than trusted.
-func (s *suspects) any() bool { return len(s.history.Deaths)+len(s.abandoned) > 0 }
+func (s *suspects) any() bool { return len(s.history.Deaths)+len(s.abandoned)+len(s.hangs.codes) > 0 }

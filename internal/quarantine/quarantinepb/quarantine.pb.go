@@ -24,8 +24,10 @@ const (
 // History is the deaths that a node knows of, the newest first. It is kept in the
 // data folder, and exchanged with peers.
 type History struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Deaths        []*Death               `protobuf:"bytes,1,rep,name=deaths,proto3" json:"deaths,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Deaths []*Death               `protobuf:"bytes,1,rep,name=deaths,proto3" json:"deaths,omitempty"`
+	// The calls that have overrun in some processes, one list for each. It is never saved. Since cluster version 4.
+	Hangs         []*Death `protobuf:"bytes,2,rep,name=hangs,proto3" json:"hangs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +65,13 @@ func (*History) Descriptor() ([]byte, []int) {
 func (x *History) GetDeaths() []*Death {
 	if x != nil {
 		return x.Deaths
+	}
+	return nil
+}
+
+func (x *History) GetHangs() []*Death {
+	if x != nil {
+		return x.Hangs
 	}
 	return nil
 }
@@ -160,9 +169,10 @@ var File_internal_quarantine_quarantinepb_quarantine_proto protoreflect.FileDesc
 
 const file_internal_quarantine_quarantinepb_quarantine_proto_rawDesc = "" +
 	"\n" +
-	"1internal/quarantine/quarantinepb/quarantine.proto\x12\x13keelhaul.quarantine\"=\n" +
+	"1internal/quarantine/quarantinepb/quarantine.proto\x12\x13keelhaul.quarantine\"o\n" +
 	"\aHistory\x122\n" +
-	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\"\x8e\x01\n" +
+	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\x120\n" +
+	"\x05hangs\x18\x02 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x05hangs\"\x8e\x01\n" +
 	"\x05Death\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
@@ -190,11 +200,12 @@ var file_internal_quarantine_quarantinepb_quarantine_proto_goTypes = []any{
 }
 var file_internal_quarantine_quarantinepb_quarantine_proto_depIdxs = []int32{
 	1, // 0: keelhaul.quarantine.History.deaths:type_name -> keelhaul.quarantine.Death
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: keelhaul.quarantine.History.hangs:type_name -> keelhaul.quarantine.Death
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_quarantine_quarantinepb_quarantine_proto_init() }
