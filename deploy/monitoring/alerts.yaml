@@ -97,12 +97,12 @@ groups:
           description: Look for a slow disk, a busy node or a hot actor in the console.
 
       - alert: KeelhaulDiskFilling
-        expr: keelhaul_disk_free_bytes < 0.1 * keelhaul_disk_size_bytes or predict_linear(keelhaul_disk_free_bytes[6h], 4 * 3600) < 0
+        expr: keelhaul_disk_free_bytes < 0.1 * keelhaul_disk_size_bytes or keelhaul_disk_free_bytes < keelhaul_disk_needed_bytes or predict_linear(keelhaul_disk_free_bytes[6h], 4 * 3600) < 0
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: A disk is nine tenths full, or will be full within four hours.
-          description: A node stops when it is. Make room, or add nodes.
+          summary: A disk is nine tenths full, is down to its reserve, or will be full within four hours.
+          description: Turns are held back at the reserve, and a node stops when it is full. Make room, or add nodes.
 
       - alert: KeelhaulDiskSlow
         expr: histogram_quantile(0.5, rate(keelhaul_disk_sync_duration_seconds_bucket[5m])) > 0.1

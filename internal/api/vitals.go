@@ -40,6 +40,7 @@ type Report struct {
 	DiskUsed    int64 `json:"disk_used_bytes"`
 	DiskFree    int64 `json:"disk_free_bytes"`
 	DiskSize    int64 `json:"disk_size_bytes"`
+	DiskNeeded  int64 `json:"disk_needed_bytes,omitempty"` // with less free, turns may be held back
 	// The stores that it has set aside: those that may hold what no other disk does, and the rest.
 	SetAsideKept       int `json:"set_aside_kept,omitempty"`
 	SetAsideSuperseded int `json:"set_aside_superseded,omitempty"`

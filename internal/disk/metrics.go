@@ -13,6 +13,7 @@ var (
 	usedDesc    = prometheus.NewDesc("keelhaul_disk_used_bytes", "Space taken by the store.", nil, nil)
 	freeDesc    = prometheus.NewDesc("keelhaul_disk_free_bytes", "Space left on the data folder's file system.", nil, nil)
 	sizeDesc    = prometheus.NewDesc("keelhaul_disk_size_bytes", "The size of that file system.", nil, nil)
+	neededDesc  = prometheus.NewDesc("keelhaul_disk_needed_bytes", "With less space left than this, turns may be held back.", nil, nil)
 	debtDesc    = prometheus.NewDesc("keelhaul_disk_compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.", nil, nil)
 	readAmpDesc = prometheus.NewDesc("keelhaul_disk_read_amplification", "Tables that a read may have to consult.", nil, nil)
 	stalledDesc = prometheus.NewDesc("keelhaul_disk_stalled", "1 while a write or a read has been stuck for seconds.", nil, nil)
@@ -57,7 +58,7 @@ func (m *metrics) close() {
 
 func (m *metrics) Describe(out chan<- *prometheus.Desc) {
 	m.syncs.Describe(out)
-	for _, desc := range []*prometheus.Desc{usedDesc, freeDesc, sizeDesc, debtDesc, readAmpDesc, stalledDesc} {
+	for _, desc := range []*prometheus.Desc{usedDesc, freeDesc, sizeDesc, neededDesc, debtDesc, readAmpDesc, stalledDesc} {
 		out <- desc
 	}
 }
@@ -75,6 +76,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	if usage, err := m.disk.env.FS.GetDiskUsage(m.disk.folder.dir); err == nil {
 		gauge(freeDesc, usage.AvailBytes)
 		gauge(sizeDesc, usage.TotalBytes)
+		gauge(neededDesc, ampleFrom(usage, m.disk.buffer))
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -22,10 +22,26 @@ const (
 	reclaimEvery = time.Minute
 )
 
+func reserveOf(usage vfs.DiskUsage, buffer uint64) uint64 {
+	return min(max(leastReserve, buffersInReserve*buffer), usage.TotalBytes/4)
+}
+
+// ampleFrom is how much must be free for a disk that was short to hold nothing back.
+func ampleFrom(usage vfs.DiskUsage, buffer uint64) uint64 {
+	reserve := reserveOf(usage, buffer)
+	return reserve + reserve/16
+}
+
+// AlmostFull measures the disk, and reports whether three quarters of its reserve are gone.
+func (d *Disk) AlmostFull() bool {
+	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+	return err == nil && roomOf(usage, d.buffer, ident.RoomAmple) == ident.RoomGone
+}
+
 // roomOf judges a file system by the bytes that are free, and not by their share. It takes
 // a little more to leave a level than to enter it, since each change is gossiped.
 func roomOf(usage vfs.DiskUsage, buffer uint64, was ident.Room) ident.Room {
-	reserve := min(max(leastReserve, buffersInReserve*buffer), usage.TotalBytes/4)
+	reserve := reserveOf(usage, buffer)
 	below := func(level ident.Room, bytes uint64) bool {
 		if was >= level {
 			bytes += reserve / 16
@@ -54,7 +70,8 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 		} else if err == nil {
 			was := room
 			if room = roomOf(usage, d.buffer, was); room > was {
-				d.env.Log.Error("the disk is nearly full, and shards that need it hold back turns; make room", "free_mib", usage.AvailBytes>>20)
+				d.env.Log.Error("the disk is nearly full, and shards that need it hold back turns; make room",
+					"free_mib", usage.AvailBytes>>20, "needed_mib", ampleFrom(usage, d.buffer)>>20)
 			} else if room < was && room == ident.RoomAmple {
 				d.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
 			}

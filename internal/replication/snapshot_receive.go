@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -12,6 +13,24 @@ import (
 )
 
 var errNeedless = errors.New("the replica has all that the snapshot holds")
+
+// A new replica is not worth a node. Its copy stops before the disk is full, and none is begun for
+// crampedFor after that, or the disk would be filled and emptied without a pause.
+const crampedFor = 30 * time.Second
+
+// roomForCopy says why a new replica's snapshot cannot go on. A voter's always may, since its shard may need it.
+func (s *Store) roomForCopy(d Descriptor) error {
+	if d.votes(s.self) {
+		return nil
+	} else if since := s.cramped.Load(); since == nil || time.Since(*since) >= crampedFor {
+		if !s.Disk.AlmostFull() {
+			return nil
+		}
+		s.cramped.Store(new(time.Now()))
+		s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", d.Shard)
+	}
+	return errors.New("the disk is nearly full")
+}
 
 func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
 	st, closeStream := s.newStream(conn)
@@ -44,6 +63,9 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	if err := s.rebuild(func() error { return s.wants(rows, s.group(rows.desc.Shard)) }); err != nil {
 		return err
 	}
+	if err := s.roomForCopy(rows.desc); err != nil {
+		return err
+	}
 	if err := st.write(new(pb.Verdict)); err != nil {
 		return err
 	}
@@ -57,6 +79,9 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 			return err
 		}
 		s.metrics.snapshotBytes.Add(float64(chunk.SizeVT()))
+		if err := s.roomForCopy(rows.desc); err != nil {
+			return err
+		}
 		last = chunk.Last
 	}
 	if err := s.rebuild(func() error { return s.install(rows, stage) }); err != nil {

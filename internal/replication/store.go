@@ -80,6 +80,7 @@ type Store struct {
 	tasks  sync.WaitGroup
 
 	started   atomic.Bool
+	cramped   atomic.Pointer[time.Time] // when a snapshot last found the disk too full
 	vouched   atomic.Bool
 	fit       atomic.Bool  // the Advisor's word at the last tick
 	starved   atomic.Bool  // see starved.go

@@ -151,6 +151,13 @@ func (d *diagnosis) nodes() {
 	if waiting := d.reporting(func(r *api.Report) bool { return r.Waiting != "" }); len(waiting) > 0 && d.Cluster.InMajority {
 		d.about("not_ready", api.Warning, waiting, "Taking no sends: %s.", "The first says: "+d.Reports[waiting[0]].Waiting+".")
 	}
+	if short := d.reporting(func(r *api.Report) bool { return r.DiskFree < r.DiskNeeded }); len(short) > 0 {
+		r := d.Reports[short[0]]
+		d.add("disk_reserve", api.Critical, short,
+			fmt.Sprintf("The disk is down to its reserve on %s. %s has %d MiB free, and needs %d.", list(short), short[0], r.DiskFree>>20, r.DiskNeeded>>20),
+			"Shards that cannot do without those disks hold back sends, mail and timers, the large ones first, and nothing is lost. "+
+				"Make room, and all resumes by itself. A smaller --memory has a smaller reserve.")
+	}
 	d.about("disk_low", api.Warning, d.reporting(func(r *api.Report) bool { return float64(r.DiskFree) < minDiskFree*float64(r.DiskSize) }),
 		"Less than a tenth of the disk is free on %s.", "Turns are held back when most of a shard's disks are nearly full, and a node stops when its own is full. Make room, or add nodes.")
 	d.about("disk_slow", api.Warning, d.reporting(func(r *api.Report) bool { return r.Load.SyncDuration.P50Ms > maxSyncMs }),

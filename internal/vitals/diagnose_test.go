@@ -46,6 +46,7 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		"stalled":           func(_ *api.Vitals, r n3) { r.Stalled = []ident.Shard{ident.Directory, 1} },
 		"not_ready":         func(_ *api.Vitals, r n3) { r.Waiting = "its disk is 100% stalled" },
 		"disk_low":          func(_ *api.Vitals, r n3) { r.DiskFree = 9 },
+		"disk_reserve":      func(_ *api.Vitals, r n3) { r.DiskFree, r.DiskNeeded = 19, 25 },
 		"disk_slow":         func(_ *api.Vitals, r n3) { r.Load.SyncDuration.P50Ms = 150 },
 		"clock":             func(_ *api.Vitals, r n3) { r.ClockMs = -1500 },
 		"parked mail_stuck": func(_ *api.Vitals, r n3) { r.Parked, r.StuckRoutes = 1, 1 },

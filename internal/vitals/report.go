@@ -94,6 +94,7 @@ func (r reading) report(last reading) answer {
 		MemoryBytes: level("keelhaul_process_resident_memory_bytes"),
 		DiskUsed:    level("keelhaul_disk_used_bytes"),
 		DiskFree:    level("keelhaul_disk_free_bytes"),
+		DiskNeeded:  level("keelhaul_disk_needed_bytes"),
 		DiskSize:    level("keelhaul_disk_size_bytes"),
 	}}
 	window := r.at.Sub(last.at)
