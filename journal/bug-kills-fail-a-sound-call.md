@@ -23,4 +23,13 @@ five clients' messages to a second such handler cost two more, and got 500. It w
 The kernel's own kill for memory was not provoked.
 
 **Cost.** A call that the kernel kills runs six times where it ran twice, and takes a second longer besides. While all children keep being killed, the call's actor waits.
-Seldom-run code that fails, and whose goroutine takes over a second to crash, is held off only by [its growing terms](bug-repeating-timer-kills.md): seven deaths for a daily one.
+
+**Attacked,** in virtual time, by someone else. The fix had brought two bugs, which are fixed.
+
+- Each repeat started its idle child before it waited for its place. Fifty calls that the kernel kills had 54 children at once, on a machine that is short of memory.
+  Now there are at most two idle ones (`TestBugKilledCallsStartAChildEach`).
+- A daily timer that fails, and whose goroutine crashes after 1.5 s, killed seven nodes. Its sandbox crashed a second before the node did, but the node spent that second on testing
+  whether sandboxes end by themselves. It now tests that first, and so saves the proof in time: three deaths at most (`TestBugSlowGoroutineKillsANodeADay`).
+  If other code shared that sandbox there is no proof, and only [the growing terms](bug-repeating-timer-kills.md) hold it off.
+
+From reading: a call is repeated without end only while the idle child is killed too, which a handler can cause only by killing other processes.

@@ -21,6 +21,18 @@ No node exited, one that was killed started again, and sends resumed when the di
 **Cost.** Cluster version 4, for a field in the gossip; until the cluster has reached it nothing is held back. The reserve, 512 MiB to 4 GiB, is no longer there for
 large turns. A handler runs again at each try of a turn that is held. A question whose answer is held may time out, as it may in a split.
 
-**What is left.** [Whoever fills the disks still stops the others' sends](bug-one-sender-uses-up-the-room.md). Only turns are held: a replica that is moved or rebuilt onto
-a nearly full disk can still fill it, and so can a compaction that is larger than the reserve. We have not tested the first. On a disk of 96 MiB, whose reserve is
+**What is left.** [Whoever fills the disks still stops the others' sends](bug-one-sender-uses-up-the-room.md). A compaction that is larger than the reserve can still
+fill a disk, and so can the snapshot for a voter that has fallen behind. On a disk of 96 MiB, whose reserve is
 only 24, the runaway came within 1 MiB of the end in one run of 30.
+
+**Attacked** by someone else. Two things broke, and are fixed.
+
+- A replica that was rebuilt onto a nearly full disk filled it to the last byte, at which a node exits. The copy for a new replica now stops when three quarters of the reserve are gone,
+  and is tried again after 30 s (`TestBugMoveFillsADisk`). A voter's is never refused, since its shard may need it. The planner does not look at room, so such a move waits even if another node has some,
+  and each try may hold back that disk's other shards for a moment.
+- The reserve may be a quarter of a disk, but `doctor` and the alert spoke only below a tenth. With 3 GiB free of 16 and a reserve of 4, large sends were refused and `doctor` found nothing.
+  It now says what is free and what is needed (`disk_reserve`), as do the log and `keelhaul_disk_needed_bytes`. `TestEachAilmentHasItsFindingAndNoOther` has that case.
+
+These were only read, and we found no fault. A 429 speaks of one try, comes after the look for the id, and becomes 503 after a try in doubt. Held mail keeps its number, so none overtakes it.
+A dead peer counts for nothing, so one full replica of three holds a shard while another is down, which is right. A failing `statfs` keeps the last level. Only a change of level is gossiped; we did not run 300 nodes.
+A clean-up that fans out by mail, or a pipeline of mail over 4 KiB, is held like any growth, and needs an operator to make room. Nodes that share a file system share one reserve, which may be too small for them.

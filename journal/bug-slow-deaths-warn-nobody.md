@@ -1,0 +1,17 @@
+# A message that killed slowly took node after node
+
+`slow_deaths_warn_nobody`
+
+**How it showed.** On starved cores `TestRealFatalMessageUnderLoadGets500AndLeavesNoChild/overflow/5` failed with "after 4 deaths". In one run a single message killed four of five replicas, where the documents allow three.
+
+**Cause.** Peers were warned only by a node that had died and started again. With a sliver of a core, a stack took about a minute to overflow. The turn overran after 2 s, the node lost its shards soon after,
+and the retry, or the next such message, began to kill a host that knew nothing. Four nodes were doomed before the first had died.
+
+**Fix.** A node tells the peers that share its shards which of its calls have overrun, and again when one returns. Such a call runs in their sandboxes, and so does all of a handler that has such calls on two nodes.
+That lasts for at most 3 minutes, is not saved, and convicts nobody. A node that starts after a death hears of it in the answer to its warning.
+
+**Tests.** `TestBugSlowDeathsWarnNobody` and `TestACallIsASuspectElsewhereWhileItHangs`. The real test is unchanged. FIGURES
+
+**Cost.** A field in the warning, under cluster version 4. A handler that hangs on two nodes is slower on their peers for 3 minutes, and if it waits for something that only a node starts, it fails there for that long.
+
+**What is left.** Unlike the warning after a death, this one does not hold back the node's vote. A node that is frozen before its turn overruns tells nobody.
