@@ -16,7 +16,7 @@ import (
 type fester struct{}
 
 func (fester) Apply(*actor.Turn[Box]) error {
-	time.Sleep(50 * time.Second)
+	time.Sleep(100 * time.Second)
 	fatal.Die()
 	return nil
 }
@@ -37,7 +37,7 @@ func TestBugSlowDeathsWarnNobody(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		if deaths := c.Supervise(time.Minute); deaths != 2 {
+		if deaths := c.Supervise(2 * time.Minute); deaths != 2 {
 			t.Errorf("%d deaths", deaths)
 		}
 	})
