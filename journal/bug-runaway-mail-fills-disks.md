@@ -20,6 +20,6 @@ It used to allow 256 MiB of mail on a disk without a size, which only a quota co
 **What is left.** The runaway still [takes all the room that there is](bug-one-sender-uses-up-the-room.md).
 
 **The changed test was checked** by someone else, and is accepted. For the nodes that exited it is stricter than the old one. What the old one asked, a bound on any disk, is not fixed, and stays marked as `one_sender_uses_up_the_room`.
-The old one never ran under the race detector either, and `TestAShardHoldsTurnsBackWhileMostOfItsDisksAreNearlyFull` takes the same code there. It passed 59 runs of 59 on loaded cores, each with one change of level.
+The old one never ran under the race detector either, and `TestAShardHoldsTurnsBackWhileMostOfItsDisksAreNearlyFull` takes the same code there. It passed 59 runs of 59 on loaded cores, each with one change of level, and fails after 71 s when nothing is held.
 
 Its second half is weak: the restart finds more than the reserve free, so the backlog drains with nothing held. With 200 MiB left before the restart (one run) it drained too, and gave back 11 MiB.
