@@ -137,7 +137,7 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 	switch abandoned := s.abandoned[id.code]; {
 	case serving(s.calls[id.call], refuseDeaths, now), abandoned >= refuseAbandoned:
 		return convicted
-	case s.calls[id.call] != nil, s.hangs.suspect(id), proven, abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code):
+	case s.calls[id.call] != nil, proven, s.hangs.suspect(id), abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code):
 		return suspected
 	}
 	return trusted
