@@ -82,6 +82,11 @@ func (c *Config) maxConnections() int {
 	return min(c.Env.Files.Clients(), Memory(c.Memory).connections())
 }
 
+// maxWatchers leaves half of the API's file descriptors for requests that end.
+func (c *Config) maxWatchers() int {
+	return min(max(c.Env.Files.Clients()/2, 1), Memory(c.Memory).watchers())
+}
+
 // profilerConnections is so few that they need no share of their own.
 const profilerConnections = 8
 

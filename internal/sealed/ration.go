@@ -67,5 +67,15 @@ func (c *clientConn) Read(p []byte) (int, error) {
 	return c.Conn.Read(p)
 }
 
+// Write hangs up if it fails, since TLS cannot write again after that. Close would otherwise
+// wait 5 s more for a client that reads nothing to make room for an alert.
+func (c *clientConn) Write(p []byte) (int, error) {
+	n, err := c.Conn.Write(p)
+	if err != nil {
+		_ = c.below.Close()
+	}
+	return n, err
+}
+
 // NetConn returns the connection underneath, which is TLS.
 func (c *clientConn) NetConn() net.Conn { return c.Conn }

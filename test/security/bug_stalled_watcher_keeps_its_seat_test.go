@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package security_test
 
 import (

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package serve_test
 
 import (
