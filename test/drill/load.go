@@ -77,7 +77,7 @@ func (s *stage) judgeLoad(parts []*bench.Result) error {
 		s.count(Noted, "its attempts", float64(a.Total()), 0)
 		s.count(Noted, "of which answered 429", float64(a.ByStatus[http.StatusTooManyRequests]), 0)
 		s.count(Noted, "of which answered 503", float64(a.ByStatus[http.StatusServiceUnavailable]), 0)
-		s.count(Noted, "of which not answered within their Keelhaul-Timeout-Ms", float64(a.Late), 0)
+		s.count(Target, "of which not answered within their Keelhaul-Timeout-Ms", float64(a.Late), 0)
 	} else if s.fault == Cut {
 		s.note("its whole backlog answered after the heal, within", lastOwed(load, s.healed))
 	}

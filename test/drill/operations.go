@@ -135,11 +135,13 @@ func (s *stage) judgeOperation() {
 	// A node that is slower or busier than its fellow replicas is meant to shed shards to them.
 	// Apart from those, all should host alike, and with no load nothing should be shed.
 	mean, furthest := float64(len(now.shards))/float64(len(now.nodes)), 0.0
-	shedding, withTheRest, most := 0, len(now.shards), 0
+	shedding, withTheRest, most, fewest := 0, len(now.shards), 0, len(now.shards)
 	for _, n := range now.nodes {
 		furthest = max(furthest, math.Abs(float64(n.Hosts+n.Shed-n.StandsIn)-mean))
 		if most = max(most, n.Hosts); n.Shed > 0 {
 			shedding, withTheRest = shedding+1, withTheRest-n.Hosts
+		} else {
+			fewest = min(fewest, n.Hosts)
 		}
 	}
 	s.count(Noted, "nodes at the end", float64(len(now.nodes)), 0)
@@ -153,6 +155,7 @@ func (s *stage) judgeOperation() {
 	// That figure is blind to where the shed shards went.
 	rest := float64(withTheRest) / float64(max(len(now.nodes)-shedding, 1))
 	s.count(Target, "most that one hosts beyond the mean of those that have shed none", float64(most)-rest, leeway(rest))
+	s.count(Target, "most that one of those hosts below their mean", max(rest-float64(fewest), 0), leeway(rest))
 }
 
 // leeway is by how many shards a node may differ from the mean.

@@ -58,8 +58,8 @@ func (s *stage) splitUnderPlainLoad(load int) {
 	}
 	hostChanges(bystander, "a bystander", 1)         // for overload
 	hostChanges(displaced, "a displaced shard", 2+1) // away, back, and for overload
-	// The victims take it over, one passes it to the other as its lease lapses, the heal brings a host, and then the preferred one.
-	hostChanges(stranded, "a stranded shard", 4)
+	// The victims take it over, the heal brings a host, and then the preferred one.
+	hostChanges(stranded, "a stranded shard", 3)
 }
 
 var allowedCores = regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)-(\d+)\n`)
