@@ -47,14 +47,19 @@ func (w *world) syncsTake(d time.Duration, l *replication.Lead) time.Duration {
 }
 
 func TestCommitsThatOverlapShareSyncsAndPackets(t *testing.T) {
-	inWorld(t, three, func(t *testing.T, w *world) {
+	t.Run("three replicas", func(t *testing.T) { commitsShare(t, 3) })
+	t.Run("seven replicas", func(t *testing.T) { commitsShare(t, 7) })
+}
+
+func commitsShare(t *testing.T, replicas int) {
+	inWorld(t, rig.Config{Nodes: replicas, Replicas: replicas}, func(t *testing.T, w *world) {
 		l := w.Prefer(w.Nodes[0], rig.Shard)
 		prompt := w.syncsTake(2*time.Millisecond, l)
 		leader, writes := w.Nodes[0], "keelhaul_transport_writes_total"
 		syncs, packets := leader.Disk.Syncs(), leader.Metric(writes)
 		longest := w.trickle(l)
 		syncs, packets = leader.Disk.Syncs()-syncs, leader.Metric(writes)-packets
-		if syncs > 300 || packets > 600 || longest > prompt+batchWait {
+		if syncs > 260 || packets > float64(300*(replicas-1)) || longest > prompt+batchWait {
 			t.Errorf("1000 commits took the leader %v syncs and %v packets, and up to %v, where one takes %v", syncs, packets, longest, prompt)
 		}
 	})
