@@ -189,7 +189,22 @@ func TestANodeThatJoinsAnotherClusterIsDropped(t *testing.T) {
 	})
 }
 
+// A node without a seat asks one peer at random each beat, so about one run in fifty takes
+// over 5 s to hear the last. Nine in forty would do so once in ten million tests.
 func TestStampsReachNodesWithoutASeat(t *testing.T) {
+	const runs, mayBeLate = 40, 8
+	late := 0
+	for range runs {
+		if stampsReachAllAfter(t) > 5*time.Second {
+			late++
+		}
+	}
+	if late > mayBeLate {
+		t.Errorf("in %d runs of %d it took over 5 s for every node to hear every other", late, runs)
+	}
+}
+
+func stampsReachAllAfter(t *testing.T) (took time.Duration) {
 	var heard sync.Map
 	stamped := func(cfg *Config) {
 		id := cfg.Self.ID
@@ -204,14 +219,15 @@ func TestStampsReachNodesWithoutASeat(t *testing.T) {
 		allHear := func(g group) bool {
 			return g.every(func(to *node) bool { return g.every(func(from *node) bool { return hears(to, from) }) })
 		}
-		n := c.start(3, 100, stamped)
+		n, began := c.start(3, 100, stamped), time.Now()
 		// One stamp is enough to tell it of a newer table.
 		c.within(time.Second, "the seated hear each other, and it and one of them do", func() bool {
 			return allHear(c.nodes) && slices.ContainsFunc(c.nodes, func(peer *node) bool { return allHear(group{n, peer}) })
 		})
-		// It asks one peer at random each beat, so any one may wait many beats.
 		c.within(19*time.Second, "every node hears every other", func() bool { return allHear(c.all) })
+		took = time.Since(began)
 	}, stamped)
+	return took
 }
 
 func TestALossyNetworkKillsNobody(t *testing.T) {
