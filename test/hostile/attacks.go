@@ -45,13 +45,18 @@ var largeAttacks = []attack{
 	{"large reply", 3, largeReply},
 	{"large state", 3, largeState},
 	{"many rows", 2, manyRows},
-	{"full turn", 4, fullTurn},
+	fullTurnAttack,
 	{"long refusal", 6, longRefusal},
 	{"long panic", 1, longPanic},
 	{"wide fan-out", 2, func(p *plot) ident.Actor { return p.fanOut(pick(p.rand, 300, 1100, app.MaxTurnRows)) }},
 }
 
+var fullTurnAttack = attack{"full turn", 4, fullTurn}
+
 func (p *plot) drawAttack() attack {
+	if p.large && p.config.FullTurns {
+		return fullTurnAttack
+	}
 	attacks, total := smallAttacks, 0
 	if p.large {
 		attacks = largeAttacks

@@ -60,6 +60,8 @@ type Config struct {
 	// Huge lets some of those save as much as a turn may. Without it they go past that
 	// limit, and to every other, but save about a megabyte at most.
 	Huge bool
+	// FullTurns makes every large plot one that tries how much a turn may save.
+	FullTurns bool
 	// ParkAfter is how long a message must fail on these nodes to be parked.
 	ParkAfter time.Duration
 	// Upgrades says that every node will run rogue's second release before the load

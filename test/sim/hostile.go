@@ -18,12 +18,16 @@ import (
 // are the same with the hostile workload as they would be without.
 const hostileStream = 1<<20 + 2
 
+// From hugeSeeds on, each large plot has a turn save as much as it may, or more. Such a run needs up to 2.3 GiB.
+const hugeSeeds = 2_000_000
+
 // Hostility is the part of a scenario that comes by the front door.
 type Hostility struct {
 	// These are as in [hostile.Config]. If Every is zero, there is no hostile workload.
 	Every      time.Duration
 	LargeOneIn int
 	Huge       bool
+	FullTurns  bool
 	// UpgradeIn is the round, from 1, during which old and new programs run side by
 	// side; zero if the run has no upgrade. It is never the last round, since restarts
 	// after that one could set free what it had left stuck.
@@ -33,8 +37,8 @@ type Hostility struct {
 }
 
 // drawHostility gives a run about one large plot, since that may cost as much as all
-// the rest. It is never a huge one: a run that repeats has no garbage collector, and
-// a row of 8 MiB is too large for the cache, so every read beside it would leave a copy.
+// the rest. Below hugeSeeds it is never a huge one: a run that repeats has no garbage collector,
+// and a row of 8 MiB is too large for the cache, so every read beside it leaves a copy.
 func drawHostility(seed uint64, nodes int) Hostility {
 	r := env.Seeded(seed, hostileStream)
 	h := Hostility{Every: pick(r, 500*time.Millisecond, time.Second), LargeOneIn: 80, UpgradeIn: pick(r, 0, 0, 0, 0, 1, 2)}
@@ -48,7 +52,7 @@ func drawHostility(seed uint64, nodes int) Hostility {
 func (s *simulation) newHostileLoad(nodes []workload.Node) *hostile.Load {
 	return hostile.New(hostile.Config{
 		Nodes: nodes, Recorder: s.recorder, Dial: s.net.Host(clientIP).Dial,
-		Seed: s.Seed, Every: s.Every, LargeOneIn: s.LargeOneIn, Huge: s.Huge, ParkAfter: parkAfter, Upgrades: s.UpgradeIn > 0,
+		Seed: s.Seed, Every: s.Every, LargeOneIn: s.LargeOneIn, Huge: s.Huge, FullTurns: s.FullTurns, ParkAfter: parkAfter, Upgrades: s.UpgradeIn > 0,
 	})
 }
 

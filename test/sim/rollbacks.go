@@ -10,7 +10,7 @@ import (
 
 // A disk that goes back to just before its last writes is one that no mark convicts. It loses a turn
 // only if a replica lags, and the one that has the turn is slow to say so. Chance does not line that
-// up, so the seeds from rollbackSeeds on have only these rounds.
+// up, so the seeds from rollbackSeeds to hugeSeeds have only these rounds.
 const rollbackSeeds = 1_000_000
 
 // rollbackStream is a random stream that no machine has.

@@ -94,7 +94,10 @@ func Draw(seed uint64) Scenario {
 		s.Rounds = append(s.Rounds, s.drawRestart(env.Seeded(seed, restartStream)))
 	}
 	s.Hostility = drawHostility(seed, s.Nodes)
-	if seed >= rollbackSeeds {
+	switch {
+	case seed >= hugeSeeds:
+		s.Huge, s.FullTurns = true, true
+	case seed >= rollbackSeeds:
 		s.aimAtRollbacks(env.Seeded(seed, rollbackStream))
 	}
 	return s

@@ -76,7 +76,7 @@ func TestRestartsOnThreeNodes(t *testing.T) {
 	}
 }
 
-// No seed draws these: see drawHostility.
+// No seed draws so many of these: see drawHostility.
 func TestHugeTurnsUnderFaults(t *testing.T) {
 	scenario := Draw(3)
 	scenario.Hostility = Hostility{Every: time.Second, LargeOneIn: 2, Huge: true, UpgradeIn: 1}
