@@ -40,6 +40,9 @@ type Config struct {
 	// Isolate gives each node a network namespace, which Cut and Lose need, and
 	// the first node a disk that FillDisk can fill. See [CanIsolate].
 	Isolate bool
+	// OwnDisks gives each node an empty file system, so that how full the machine's
+	// is does not show. That takes root on Linux; without it the nodes use Dir.
+	OwnDisks bool
 	// Secure gives the nodes keys, in place of --insecure.
 	Secure bool
 	// SyncDelay is added to each of the nodes' syncs. See [CanDelaySyncs].
@@ -171,6 +174,9 @@ func (c *Cluster) place() (*Node, error) {
 	n.disk = filepath.Join(c.config.Dir, n.Name)
 	n.Log = n.disk + ".log"
 	c.Nodes = append(c.Nodes, n)
+	if c.config.OwnDisks {
+		_ = n.ownDisk()
+	}
 
 	address := net.TCPAddr{Port: 7000}
 	if c.hub == nil {

@@ -70,6 +70,14 @@ func (n *Node) CorruptFile(r *rand.Rand) (where string, err error) {
 	return fmt.Sprintf("byte %d of %d in %s", at, size, filepath.Base(victim)), os.WriteFile(victim, data, 0o644)
 }
 
+// ownDisk gives a node that has never run a file system of its own.
+func (n *Node) ownDisk() (err error) {
+	if n.tmpfs, err = newTmpfs(); err == nil {
+		n.disk = heldPath(n.tmpfs.File)
+	}
+	return err
+}
+
 // FillDisk leaves no free space on the disk of an isolated cluster's first node.
 func (n *Node) FillDisk() error {
 	if n.tmpfs == nil {

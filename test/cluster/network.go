@@ -41,11 +41,10 @@ func (c *Cluster) isolate(n *Node, number int) (err error) {
 	if n.namespace, err = newNamespace(); err != nil {
 		return err
 	}
-	if number == 1 {
-		if n.tmpfs, err = newTmpfs(); err != nil {
+	if number == 1 && n.tmpfs == nil {
+		if err := n.ownDisk(); err != nil {
 			return err
 		}
-		n.disk = heldPath(n.tmpfs.File)
 	}
 	n.ip = net.IPv4(10, byte(number>>8), byte(number), 2)
 	gateway := net.IPv4(10, byte(number>>8), byte(number), 1)

@@ -23,7 +23,7 @@ const (
 func TestConsole(t *testing.T) {
 	t.Parallel()
 	chromium := need(t, "chromium", "google-chrome")
-	c := clustertest.Start(t, cluster.Config{Program: os.Args[0], Shards: 32, Secure: true})
+	c := clustertest.Start(t, cluster.Config{Program: os.Args[0], Shards: 32, Secure: true, OwnDisks: true})
 	send(t, c, api.Send{Type: "note", Key: hostile, Message: "write", ID: markup}, map[string]string{"Text": markup, "To": "fragile", "Pad": strings.Repeat("W", 500_000)})
 	b := browse(t, chromium, c.Nodes[0].URL)
 	enter := func(field, text string) {

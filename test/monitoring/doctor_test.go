@@ -14,7 +14,7 @@ import (
 func TestDoctorAndLogsTellAFailover(t *testing.T) {
 	t.Parallel()
 	program := clustertest.Build(t, "cmd/keelhaul")
-	c := clustertest.Start(t, cluster.Config{Shards: 120})
+	c := clustertest.Start(t, cluster.Config{Shards: 120, OwnDisks: true})
 	n1, n2, n3 := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	doctorSays := func(code int, wants ...string) {
 		t.Helper()
