@@ -1,7 +1,6 @@
 # Tests that had been loosened
 
 [Journal 146](146-a-review-of-the-changed-tests.md) lists tests that were changed after they failed. This is what became of those that stayed looser, and of some that had gone stale.
-Only the first is strict again.
 
 ## Strict again
 
@@ -9,27 +8,44 @@ Only the first is strict again.
 The first probation is now 90 s, and the two tests in `internal/node/hosting_test.go` allow 120. The waits after a relapse are as they were.
 The cost: a node that only looks well because it hosts nothing is tried 30 s sooner, once. The transcripts show the same moves, 30 s earlier.
 
-## Tried, and still loose
+**A thousand commits that overlap take 260 syncs at most, on seven replicas as on three.** The test had come to allow 300, on three. The code never needed that: it takes 254 to 256 on either.
+The test still gives each sync 2 ms, since the present pacer gathers only what overlaps. With syncs of 1 ms it takes about 400, and with instant ones 1,000, which is by design.
 
-**A stranded shard may change its host four times in the split drills, where it was three.** We cut three of seven nodes off for 20 s, in memory and with no load, and healed them.
-In 2 runs of 160 some shard changed four times, so overload is not the cause. Three would need a change to how hosts are chosen around a cut, which we did not attempt.
-Those drills also only note late answers. [`late_answers`](../test/bugs/real/late_answers.sh) is an open bug.
+**The drills bound how few shards a node hosts.** One that has shed none must be within 15% of the mean of its like, or one shard. That is the old bound, with "has shed" for "is hot".
+A slow node still sheds all of its shards, by design. In one run each of `join` and `drain`, at 1,200 events a second, the figure was 0.85 of 1.48 allowed and 1.55 of 1.73.
+Those 13 nodes shared three cores with an audit. They kept every promise, but missed the aims for waits by far, and `drain` the bound on how *many* shards a node hosts, with 2.45.
 
-**No simulated seed draws turns of 8 MiB.** A run that repeats has no collector, and is stopped at 3 GiB. Even without such turns, seeds 94 and 4081 had outgrown that, though they kept every promise when given more.
-We left the limit, and made less garbage: see `test/sim/thrift.go`. Seed 4081 fell from about 3.5 GiB to 2.9, which was still close. What remained was mostly Pebble's, such as the blocks that the replicas' checksums read.
-So the simulator is now built with a copy of Pebble that uses its buffers again: see `test/sim/sweep/pebble.go`. Both seeds fell to 2.0 GiB, and their histories are the same to the byte.
-Sharing equal tables between nodes saved nothing. Huge turns are simulated only by `TestHugeTurnsUnderFaults`.
+**Simulated seeds have turns of 8 MiB,** from 2,000,000 on, where every large plot tries the limit of a turn. `make sim` runs eight of them, for about a minute of one processor. No other seed has changed.
+Of the first 40, 31 had such a plot and all kept every promise. The largest needed 2.3 GiB, of the 3 that a run may have without a collector.
+We first tried all kinds of large plot, four times as often. One seed of 30 then needed 3.4 GiB, and kept every promise when given that.
+The room for this came from [less garbage](../test/sim/thrift.go), and from a copy of Pebble that [uses its buffers again](../test/sim/sweep/pebble.go). Seeds 94 and 4081 had outgrown the limit, and fell to 2.0 GiB.
+A row of 8 MiB is still too large for a small node's cache, so every read beside it makes a copy.
 
-## Not changed
+**The doctor's and the console's tests pass on a disk that is over 90% full.** Their nodes have file systems of their own, given root. On a disk that was 91% full both failed before, and pass now.
+
+## Strict again, and expected to fail
+
+**A stranded shard may change its host three times in the split drills,** and not four. It [sometimes takes four](bug-split-changes-host-four-times.md), which is now an open bug.
+
+**Those drills may have no late answer,** as the floods may not. They used only to note them. We have not run them since; [`late_answers`](../test/bugs/real/late_answers.sh) is an open bug.
+
+## The old test was wrong
+
+| Test | Why | Now |
+| --- | --- | --- |
+| `TestStampsReachNodesWithoutASeat` | It allowed 5 s to hear every peer. Peers are drawn at random, and sound code missed that in 41 runs of 2,000. No promise needs it: one stamp tells of a newer table. | 1 s for the first and 20 s for the last, in each of 40 runs; and **5 s again** in at least 32 of them. To ask peers in turn would make 5 s sure, but would change the course of every simulated seed, so we did not. |
+| The size test's 2 GiB | With the least memory, a batch leaves replies out before the limit that the test is about. | The same checks. `TestBatchGetsAllItsRepliesInTheEndWithTheLeastMemory` has the same batch on the old nodes. |
+| The audit's fatal retry, 5 s for 1 | It wanted 500 within a time-out of 1 s. A sandbox may need longer to start and crash, and 503 is then the documented answer. | It still wants the 500, and allows 15 s in all, where it was over 60. |
+| The audit's `contract` | It timed its own work as the node's. | The same requests, limit and record. |
+| The load after a 425 | It left a working node for dead ones at each link of a chain, and so timed its own detours. | The same 15 s. A caller that does go round all nodes after each 425 can still miss them: seed 9589 took 15.3 s. |
+| The client's transcript `heal` | It is a record and no limit, and its last line is one phase of five distant clients that oscillate. When the wait there rose from 105 to 304 ms, goodput rose from 73 to 84%. | That line has 147 ms and 64%. The longest wait of the run is 520 ms, and was 521. |
+
+## Still loose
 
 | Test | How it is loose | What strictness needs |
 | --- | --- | --- |
-| The drills under load | They do not bound how few shards a node hosts. | A slow node sheds all of its shards by design. The bound would need the reason for each, which the status does not give. |
-| `TestStampsReachNodesWithoutASeat` | 20 s to hear every peer, where it was 5. It allows 1 s for the first, which is the one that matters. | A node without a seat must ask its peers in turn, and not at random. That would change the course of simulated seeds. |
-| `TestCommitsThatOverlapShareSyncsAndPackets` | 300 syncs on three replicas, where it was 260 on seven. | The old figure was for another mechanism, which could hold a commit for 8 ms and not 4. |
-| The client's transcript `heal`, and the balancer's for a flood of reads | A wait of 304 ms for 105, and a flooded node keeps its other shards. | Not looked into. |
-| The load after a 425, the fatal retry's 5 s, the size test's 2 GiB, the audit's `contract` | Each was changed after a failure, and reviewed as fair. | Not looked into again. |
-| `keelhaul drill flood` on reads; `split-starved`, `pause` and the audit's `flood` on two cores | The first fails, and the others miss an aim in some runs. | Not run again. |
-| Two tests in `test/monitoring` | They fail on a disk that is over 90% full, where `doctor` rightly warns. | A file system of their own. |
-| `make race` | It leaves out four tests of sheer volume, which `make test` runs. | Not tried. |
-| The simulator | It does not notice every broken safeguard, such as the sync before a vote. `make sabotage` names those, and each has a test of its own. | Faults aimed at each, such as a restart between two ballots of one term. |
+| The balancer's transcript for a flood of reads | The flooded node keeps its two other shards, which used to flee. | It came with `7fb0fee`, which limits what one node takes from slow ones, since the fastest of nine had ended with 2.5 times its share. We found no time to seek a rule that does both. |
+| `keelhaul drill flood` on reads | It failed, because [its load cannot make the flood](147-the-final-figures.md#a-flood-that-the-load-cannot-make). | A load that keeps no goroutine for each read that waits. Not attempted, and not run again. |
+| `split-starved`, `pause` and the audit's `flood` on two cores | They miss an aim for speed in some runs. No limit of theirs was raised. | Not run again. |
+| `make race` | It leaves out seven tests of sheer volume, which `make test` runs. | Minutes more. Under the race detector, on busy cores, those of `host` and of `replication` had not ended after 200 s, and had shown no race. |
+| The simulator | It does not notice every broken safeguard, such as the sync before a vote. `make sabotage` names those, and each has a test of its own. | Faults aimed at each, such as a restart between two ballots of one term. Not attempted. |

@@ -13,6 +13,7 @@ while the connections are also capped by the limit on open files. Where that cap
 **Test.** `TestBugWatchersTakeAllConnections`, on real nodes with 1,024 files.
 
 **The first case again.** The node seats 4,214, says 429 to the rest, and takes the send. The plan finishes, but still fails with 20,000 files,
-since it wants 8,192 seats and the API has only 8,428 connections in all. We left the plan, which needs the runbook's limit, and had no machine with that. RERUN
+since it wants 8,192 seats and the API has only 8,428 connections in all. We left the plan, which needs the runbook's limit, and had no machine with that.
+With its figure set to 4,214 for one run, the whole plan held.
 
 **Cost.** Fewer watchers where files are short: 4,214 with 20,000, where 7,902 got in. With 65,536 the most is 18,444, which shows above a `--memory` of 9 GiB.
