@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 )
 
@@ -27,31 +28,50 @@ func page(base uint64, t *placement.Table, from *pb.Cursor) (u *pb.Update, next 
 	if lineage(base) != lineage(t.Version) {
 		since = 0
 	}
-	rows := t.Since(since)
-	if from != nil {
-		rows.Members, next = pageOf(rows.Members, from)
-	}
-	if next != nil {
-		rows = placement.Rows{Members: rows.Members}
+	var rows placement.Rows
+	if from == nil {
+		rows = t.Since(since)
+	} else if rows.Members, next = pageOf(t, since, from); next == nil {
+		rest := (&placement.Table{Settings: t.Settings, Shards: t.Shards, Directory: t.Directory}).Since(since)
+		rows.Settings, rows.Shards = rest.Settings, rest.Shards
 	}
 	u = encodeRows(rows)
 	u.Base, u.Version, u.Whole = base, t.Version, since == 0
 	return u, next
 }
 
-func pageOf(members []placement.Member, from *pb.Cursor) (_ []placement.Member, next *pb.Cursor) {
-	members = slices.DeleteFunc(members, func(m placement.Member) bool {
-		return m.Stamp < from.Stamp || m.Stamp == from.Stamp && uint64(m.ID) < from.Id
-	})
-	slices.SortFunc(members, func(a, b placement.Member) int { return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.ID, b.ID)) })
+func pageOf(t *placement.Table, since uint64, from *pb.Cursor) (members []placement.Member, next *pb.Cursor) {
 	size := 0
-	for i, m := range members {
+	for _, m := range oldest(t, since, from, pageBytes/memberBytes+2) { // more than fit
 		if size >= pageBytes {
-			return members[:i], &pb.Cursor{Stamp: m.Stamp, Id: uint64(m.ID)}
+			return members, &pb.Cursor{Stamp: m.Stamp, Id: uint64(m.ID)}
 		}
+		members = append(members, *m)
 		size += memberBytes + len(m.Name) + len(m.Addr) + len(m.URL) + len(m.Machine) + len(m.Zone)
 	}
 	return members, nil
+}
+
+// oldest returns, in order, the first n members' rows from a cursor on that have changed since a version.
+// It neither copies nor sorts the others, which for a large table would take longer than a call may.
+func oldest(t *placement.Table, since uint64, from *pb.Cursor, n int) (found []*placement.Member) {
+	byAge := func(a, b *placement.Member) int { return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.ID, b.ID)) }
+	first := &placement.Member{Stamp: from.Stamp, ID: ident.Node(from.Id)}
+	var last *placement.Member // no later row is among them
+	for _, list := range [][]placement.Member{t.Members, t.Retired} {
+		for i := range list {
+			m := &list[i]
+			if m.Stamp <= since || byAge(m, first) < 0 || last != nil && byAge(m, last) > 0 {
+				continue
+			}
+			if found = append(found, m); len(found) == 2*n {
+				slices.SortFunc(found, byAge)
+				found, last = found[:n], found[n-1]
+			}
+		}
+	}
+	slices.SortFunc(found, byAge)
+	return found[:min(n, len(found))]
 }
 
 // inPages asks until an answer is the last, and gives that the rows of the earlier ones.
