@@ -18,6 +18,10 @@ Now the directory's leader calls the nodes that share a group with the former di
 To insist on the answer, which we tried first, let a cut between the leader and one node block the admission for as long as it lasted.
 So a node counts all the same once it has been silent for 15 s and gossip still calls it willing.
 
+Those 15 s were at first counted across pauses of up to 15 s between calls. So if the two came back with their volumes, and restarted without them again, two short silences made one long one, and a true disk was retired.
+A silence now ends once the node has not been called for 6 s, or more on a slow network. A newcomer asks again after half a second.
+`TestDiskIsNotRetiredBesideOneThatIsEmptyAgain` failed 6 times of 8 without that, and passed 20 of 20 with it. By reading, two nodes that go through all this every few seconds can still add their silences up.
+
 ## Tests
 
 `test/memcluster/bug_namesake_blocks_admission_test.go`. The first two tests fail without the fix, and the third without the 15 s.

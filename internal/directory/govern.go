@@ -39,6 +39,8 @@ const (
 	callBackTimeout = callTimeout - time.Second
 	// gossipLag is longer than gossip takes to give up on a disk that has gone.
 	gossipLag = 15 * time.Second
+	// silenceGap is longer than a newcomer takes to ask again. A node that was not called for longer may have been back.
+	silenceGap = 2 * callTimeout
 
 	// With fewer members than this, each is told of every version directly.
 	nudgeAllBelow = 32
@@ -360,12 +362,13 @@ func (g *governor) callFellows(ctx context.Context, m placement.Member) map[iden
 	}
 	slices.Sort(fellows)
 	fellows = slices.DeleteFunc(slices.Compact(fellows), func(n ident.Node) bool { return n == old.ID || present[n] || !view.Willing(n) })
+	asked := time.Now()
 	outcomes := g.callAll(ctx, fellows, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
 
 	g.inbox.Lock()
 	defer g.inbox.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(g.silences, func(_ ident.Node, s silence) bool { return now.Sub(s.latest) > gossipLag })
+	maps.DeleteFunc(g.silences, func(_ ident.Node, s silence) bool { return asked.Sub(s.latest) > silenceGap+2*g.Transport.Slack() })
 	for i, n := range fellows {
 		if outcomes[i].err == nil {
 			delete(g.silences, n)

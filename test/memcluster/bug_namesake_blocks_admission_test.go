@@ -89,3 +89,25 @@ func TestDiskIsReplacedBesideAPartialCut(t *testing.T) {
 		t.Fatalf("the story failed: the routes are %s", body)
 	})
 }
+
+// The two come back with their volumes, and soon restart without them again. That is two short silences, and not one long one.
+func TestDiskIsNotRetiredBesideOneThatIsEmptyAgain(t *testing.T) {
+	trueDisksStory(t, func(w *trueDisks) {
+		before := w.status(w.other).Nodes
+		for range 3 {
+			_, current := w.age(w.a, w.b)
+			w.startOn(w.a, vfs.NewCrashableMem())
+			w.startOn(w.b, vfs.NewCrashableMem())
+			time.Sleep(4 * time.Second)
+			w.startOn(w.a, current[0])
+			w.startOn(w.b, current[1])
+			time.Sleep(10 * time.Second)
+		}
+		for i, n := range w.status(w.other).Nodes {
+			if n.ID != before[i].ID {
+				w.t.Fatalf("the true disk of %s was retired", n.Name)
+			}
+		}
+		w.mends()
+	})
+}
