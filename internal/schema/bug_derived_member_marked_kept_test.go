@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/json"
 	"testing"
 )
@@ -64,4 +65,55 @@ func (b *runningBook) UnmarshalJSON(data []byte) error {
 
 func TestMemberDerivedFromItsNamesakeIsNotKept(t *testing.T) {
 	readADayLater(t, &runningBook{{5, 900}, {6, 0}, {7, 0}})
+}
+
+// renamedBook is such a book under another name, so the writer cannot tell which line has written a member.
+type renamedBook struct {
+	Owner string
+	lines runningBook
+}
+
+func (b renamedBook) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"Owner": b.Owner, "entries": b.lines})
+}
+
+func (b *renamedBook) UnmarshalJSON(data []byte) error {
+	var read struct {
+		Owner   string
+		Entries runningBook
+	}
+	err := json.Unmarshal(data, &read)
+	*b = renamedBook{read.Owner, read.Entries}
+	return err
+}
+
+func TestMemberDerivedFromItsNamesakeInARenamedListIsNotKept(t *testing.T) {
+	readADayLater(t, &renamedBook{"acme", runningBook{{5, 900}, {6, 0}, {7, 0}}})
+}
+
+// renamedFees has members of one name too, but each holds its own number.
+type renamedFees struct {
+	Owner string
+	lines []struct{ Cents int }
+}
+
+func (f renamedFees) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"Owner": f.Owner, "entries": f.lines})
+}
+
+func (f *renamedFees) UnmarshalJSON(data []byte) error {
+	var read struct {
+		Owner   string
+		Entries []struct{ Cents int }
+	}
+	err := json.Unmarshal(data, &read)
+	*f = renamedFees{read.Owner, read.Entries}
+	return err
+}
+
+func TestNamesakesThatAreAllStoredAreKept(t *testing.T) {
+	data, err := EncodeState(&renamedFees{lines: []struct{ Cents int }{{5}, {6}, {7}}})
+	if err != nil || bytes.Count(data, []byte(`"Cents"`+keptMark+":")) != 3 {
+		t.Errorf("%q, %v", data, err)
+	}
 }
