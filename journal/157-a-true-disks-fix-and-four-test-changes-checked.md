@@ -36,3 +36,15 @@ see `TestStarvedLeaderThatDiesIsReplacedAndNotHandedTheShardWhileStarved`. So th
 It now waits, with its usual patience, until the new program has written a tally, and then goes on as before. A node that never gets a shard back still fails it.
 With the node stopped for 170 ms of every 230 during its first 30 s, the old test failed in the same words and the new one passed.
 A machine that starves the node for two whole minutes would still fail it.
+
+## These fixes attacked in turn
+
+By someone who wrote neither them nor the two changes below.
+
+- The calls before an admission were [broken, and fixed](bug-namesake-blocks-admission.md): two short silences of a node counted as one long one. No admission was seen to hang. By reading, one would beside a partial cut, if the newcomer's requests were always over 6 s apart.
+- The page's new id was only read. A kill between the change of the page and that of the disk leaves a disk unproven, and convicts none. Sound disks met [kills and power cuts](bug-rival-life-passes-by-chance.md).
+
+| Change | Was the old one wrong? | As strict? |
+| --- | --- | --- |
+| 03b259d, `TestRollingUpgrade` | Yes. It killed a node for the state that it had written, without knowing that it had written any. | Yes. It adds a wait that can fail, and only reads; only the new program counts a ring. No assertion or limit changed. The node now has two minutes to get a shard, where chance gave it seconds, but that was never a limit that the test stated. It passed the one run that we made. |
+| 37ec737, `TestRecoverSomeShards` | Yes. It demanded that an admission retire a disk on the vote of a dead one. | Yes. The count is still exact. With the earlier rule for admissions it fails 5 times of 5, on that count, and with the present one it passes 20 of 20. |

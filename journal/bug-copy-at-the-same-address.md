@@ -18,7 +18,7 @@ A disk that lost its last syncs and was vouched for may have to be vouched for a
 Of two lives that begin the same boot from one snapshot, chance now decides which has the higher numbers. That was [a bug](bug-rival-life-passes-by-chance.md).
 
 **What is left.** The check is made as a node starts. A copy that is moved onto the network while it runs meets none, and its marks still convict the originals (`TestBugRunningCopyAtTheSameAddress`). So do they an original that restarts while the copy is there.
-If it convicts nobody, its log may differ from theirs under the same terms. That is now caught if it and an original began the same boot; by reading, not if only the copy has rebooted since they parted, and its peers made fewer syncs than the originals. The originals cannot ignore such marks. They would hear just the same if they had been paused while
+If it convicts nobody, its log may differ from theirs under the same terms. That is now caught if it and an original began the same boot; but [not if only the copy has rebooted](bug-running-copy-diverges.md) since they parted, and its peers made fewer syncs than the originals. The originals cannot ignore such marks. They would hear just the same if they had been paused while
 their snapshots were booted to replace them, and then they must not serve. Their data is kept: stop the copy, start the originals, and run `keelhaul recover`.
 
 **Attacked.**

@@ -41,3 +41,5 @@ Both are stored as the default, and both are read as something else later. To ex
 This bug needs an unusual type, names the field in its error, and leaves the stored state as it was, for a release with the tag to read.
 
 **The way out.** Tag the field `json:"-"`, and write a derived member always.
+
+**A map, too.** A member that is stored in one element of a map, and derived from that and the clock in the others, [stops its actor](bug-derived-member-marked-kept.md) as well: `TestBugDerivedBalanceInMapStopsActor`.

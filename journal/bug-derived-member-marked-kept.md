@@ -13,4 +13,9 @@ Both tests pass at 8ebcda1, and failed with the marks.
 
 **Cost.** One more pass over the JSON for each try in a list that changes the value. Not measured.
 
-**What is left.** By reading, the second cause remains where the writer cannot find the element, as in a map or in a list whose field has another name. No test shows it yet.
+**Where the writer cannot find the element,** as in a map or in a list whose field has another name, the second cause remained. There it now changes every second such number, and then the others.
+If one that it left alone is written differently, none of them is marked (`linked`). `TestMemberDerivedFromItsNamesakeInARenamedListIsNotKept` fails without that, and `TestNamesakesThatAreAllStoredAreKept` guards the marks that should stay.
+It costs two more reads and writes for each such name, which count towards the bound on tries. So a large state may have fewer marks. That was not timed.
+
+**What is left.** The map gets no wrong mark now, but its actor still stops: the reader refuses that state even with every mark taken off, and so did 8ebcda1. `TestBugDerivedBalanceInMapStopsActor` is expected to fail, under [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md).
+No change to the reader was tried. By reading, a link is also missed if the stored number and all that follow from it are in the same half.

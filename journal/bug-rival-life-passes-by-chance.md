@@ -15,3 +15,6 @@
 **Tests.** `TestBugRivalLifePassesItsPage`, `TestBugRivalLifeCountsAsProven` and `TestBugRivalLifeGoesOnRunning`. Each fails without the fix.
 
 **Cost.** An atomic read for each message, which was not timed. Where a running copy and the originals have begun the same boot, an original that hears from it now always sets its disk aside, and not half of the time. No format changes.
+
+**Attacked.** No sound disk was convicted in 12 clusters of three to five whole nodes, each with 40 rounds of kills and power cuts from 1 ms to 4 s apart, and no turn was lost. That test was not kept, and it delayed no packets.
+By reading, a late packet cannot convict: a number leaves a node only after the sync that saved where its boot began. A running copy of a later boot [still passes](bug-running-copy-diverges.md).

@@ -55,7 +55,9 @@ func pageOf(t *placement.Table, since uint64, from *pb.Cursor) (members []placem
 // oldest returns, in order, the first n members' rows from a cursor on that have changed since a version.
 // It neither copies nor sorts the others, which for a large table would take longer than a call may.
 func oldest(t *placement.Table, since uint64, from *pb.Cursor, n int) (found []*placement.Member) {
-	byAge := func(a, b *placement.Member) int { return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.ID, b.ID)) }
+	byAge := func(a, b *placement.Member) int {
+		return cmp.Or(cmp.Compare(a.Stamp, b.Stamp), cmp.Compare(a.ID, b.ID))
+	}
 	first := &placement.Member{Stamp: from.Stamp, ID: ident.Node(from.Id)}
 	var last *placement.Member // no later row is among them
 	for _, list := range [][]placement.Member{t.Members, t.Retired} {
