@@ -163,7 +163,7 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	size := max(draft.Size(), len(t.Output.State.Data))
 	sh.workspace.settle(&j.work, &a.working, size)
 	sh.charge(sh.session.Context(), j.class(), size-len(j.body))
-	bytes := int64(draft.Size())
+	bytes := int64(draft.Weight())
 	sh.noteUnsaved(j.client, bytes)
 	f := a.takeOff(j.id)
 	draft.Append(func(err error) {

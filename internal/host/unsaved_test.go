@@ -40,3 +40,29 @@ func TestManyLightCallersAnswerForTheDisksTogether(t *testing.T) {
 		}
 	})
 }
+
+// A turn that leaves a large state as it is adds little to the log. But replicas write that state again, so it puts the shard behind.
+func TestCallerAnswersForTheLargeStatesThatItsTurnsKeep(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		const actors = 8
+		for i := range actors {
+			w.Must(w.send(fmt.Sprint(i), note{Line: "x", Repeat: 600 << 10}).err)
+		}
+		for _, n := range w.Nodes {
+			n.DelaySyncs(time.Second)
+			defer n.DelaySyncs(0)
+		}
+		h, heavy := w.host.Load(), api.Caller{Token: "heavy"}
+		var all sync.WaitGroup
+		for i := range actors {
+			all.Add(1)
+			h.Send(&api.Send{Type: "diary", Key: fmt.Sprint(i), Message: "note", ID: "refused", Body: []byte(`{"Refuse": true}`), Caller: heavy},
+				uint64(1<<16+i), time.Now().Add(time.Minute), func(api.Ack, error) { all.Done() })
+		}
+		time.Sleep(700 * time.Millisecond)
+		if own, other := h.CommitDelay(0, heavy), h.CommitDelay(0, api.Caller{Token: "other"}); own == 0 || other > 0 {
+			t.Errorf("it answers for %v, and another caller for %v", own, other)
+		}
+		all.Wait()
+	})
+}

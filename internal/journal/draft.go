@@ -87,6 +87,14 @@ func sizeInEntry(size int) int { return 1 + protowire.SizeBytes(size) }
 // Size is how many bytes the draft adds to its entry, or would if its state were whole.
 func (d *Draft) Size() int { return d.size }
 
+// Weight is what the draft adds to its shard's backlog. Replicas read and write even a state that it keeps.
+func (d *Draft) Weight() int {
+	if d.turn.KeepsState {
+		return d.size + len(d.state.Data)
+	}
+	return d.size
+}
+
 // Append adds the draft to its actor's journal. It calls done, on another goroutine,
 // once that is on a majority of disks, or with an error.
 func (d *Draft) Append(done func(error)) {
@@ -100,9 +108,6 @@ func (d *Draft) Append(done func(error)) {
 		}
 		b.entry.Turns = append(b.entry.Turns, d.turn)
 		b.appends = append(b.appends, appended{d.rows, done})
-		if d.turn.KeepsState { // which replicas read and write all the same
-			return d.size + len(d.state.Data)
-		}
-		return d.size
+		return d.Weight()
 	})
 }
