@@ -41,6 +41,7 @@ The cost is a lock for each large run, and that the slow ones yield.
 **Attacked, and broken.** At first the two lines took turns. Beside three actors that stayed slow, each of 24 quick ones then waited for a slow run of its own, and the last timer was 37 s late.
 With no second line it had been 4 s. Joining the common line one at a time brings that back to 2.5 to 4 s (`TestManyLargeActorsPassAFewThatStaySlow`), and the slow ones have all their turns.
 No deadlock showed: every claim takes the lines in the same order, and holds no room meanwhile.
+A second reader found none either, by reading. Only these actors use that line. Each of them now waits for the whole common line in its turn, so a steady stream of quick large actors slows them, but cannot stop them.
 
 **It does nothing for `TestBugLargeActorWaitsForItsLike`,** which is still 22 s late: there the sixteen have never been slow before.
 

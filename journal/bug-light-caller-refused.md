@@ -47,6 +47,14 @@ The tests are `TestCallerWhoseMailOverloadsTheDisksIsHeldBack`, where the mail w
 A light caller is thus refused once more beside a flood that comes as mail or timers, or from more than eight callers. The runs above were not repeated.
 The bound on memory was only read, not measured: a turn keeps its claim on the workspace until it is saved, whoever sent it.
 
+## Attacked again, and broken once more
+
+A turn that leaves its state as it was, such as a refusal, adds little to the log. But replicas write that state again, so the shard's backlog counts it, and the caller's account did not.
+Eight refusals by actors of 600 KiB put a shard behind, and nobody answered for it. Both now count `Draft.Weight`; `TestCallerAnswersForTheLargeStatesThatItsTurnsKeep` fails without that.
+So a caller with one unsaved turn of a state of over 64 KiB is no longer light, whether the turn changes it or not.
+
+By reading: the sums cannot drift, since each addition is undone by the same amount. Asides, such as dropped mail, are in the backlog and still in no account.
+
 ## Cost
 
 Each of eight callers may add 64 KiB on each host to a shard that is behind, and whatever it has been admitted to run, before it is held back. The memory budgets bound that as before.

@@ -16,3 +16,6 @@ A restore gives all shards the highest count that any had. So if some shard was 
 The other way round, a lost use would be applied twice if the recoveries between came to an exact multiple of 64, or if an earlier release's command had restored with `--tokens-above` and so happened to undo the remainder.
 
 **Tests.** `TestBugRestoreParksMailOfAnIDUsedAgain` in `test/memcluster` and in `internal/host` fail without the fix. The latter also holds a recovery to casting doubt after a restore. `TestRestoreKeepsTheRemainderOfTheRecoveries` has the arithmetic.
+
+**Read by someone who did not write it, and no hole found.** A kin's stub keeps the block of its *first* use, so the doubt of one recovery outlasts any later uses and restores.
+All shards of a cluster start at one count and a restore takes the highest, so the remainder comes round only after 64 real recoveries. Mail of a kept turn is judged before this rule. Nothing was run for this.

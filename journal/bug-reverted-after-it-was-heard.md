@@ -49,3 +49,16 @@ The sync numbers are still the only evidence if, for every replica in reach:
 - it did not exchange Raft messages with the node for a second or so after the snapshot. It was cut off or down by then, or neither led a shard of the other;
 - or it has restarted since, as moments are kept in memory only;
 - or the node's process restarted between the snapshot and their meeting, or was down at the snapshot. The exception is a restart that the peer never heard of and that the revert undid.
+
+## Attacked, and not broken
+
+By someone who did not write it.
+
+| Attack | Result |
+| --- | --- |
+| 24 seeds of 200 faults on three and five stores: cuts, restarts, reboots and false news of a connection, on links with up to 1.1 s of delay, 20% loss and 30% repeats. Each process begins to tell its moment at a time of its own, and in a third of the seeds leaves it out at random. | No alarm, and all converged. The test was not kept: it takes 36 s. |
+| [Upgrades and rollbacks of real nodes](158-version-4-beside-version-3.md) under load and faults, through the rise from 3 to 4 | No node started again by itself. |
+| Real nodes under load, patched to set their moments back 8 to 27 s after each start in their first minute (`test/record`, seed 504) | Ten setbacks gave ten restarts, each on the node that was set back. None spread or looped. 139,311 messages, and no violation. |
+| Twins (read, not run) | Two processes with one identity start at unrelated moments, so they raise no alarm. Only a clone with memory does, rightly. |
+| Other paths (read) | Every Raft message, corked or not, is stamped for its one receiver in `postBy`, and checked in `receive`. Only a connection for posts sets the bar, so trials of a peer do not. |
+| Memory (read) | The map is never pruned: one entry of under 100 bytes for each disk that the process has met, as with the bars. |
