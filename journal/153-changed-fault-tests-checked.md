@@ -105,6 +105,6 @@ A reader who wrote none of them checked these.
 
 | Change | Verdict |
 |---|---|
-| the recorder plays several faults at once | Stricter for the old runs, whose seeds, decks and limits are the same. The deadline's new allowance is zero without `-far`, and the logs are now searched even if the other checks end early. Its `upgrade`, `tempest` and backups [were run](158-version-4-beside-version-3.md), without `-disks` or `-clocks`. One gap, in the new faults only: a node that outlives a failing disk is not held to stay up until its next start, though a panic in its log still counts. |
+| the recorder plays several faults at once | Stricter for the old runs, whose seeds, decks and limits are the same. The deadline's new allowance is zero without `-far`. Its `upgrade`, `tempest` and backups [were run](158-version-4-beside-version-3.md), without `-disks` or `-clocks`. One gap, in the new faults only: a node that outlives a failing disk is not held to stay up until its next start, though a panic in its log still counts. |
 | the recorder kills a tracer that hangs | Fair, by reading. The hang was `strace`'s. The kill comes 2 s after the fault was to end, and the node's exit code is checked as before. |
 | a bulky test of slow actors is left out of the race detector's run (not marked as a change) | Fair. The pattern matches one test, which was new, injects no fault, and still runs in `make test`. Under `-race -cpu 1` it passed once, in 46 s. `TestLargeActorPassesThoseThatHaveBeenSlow` takes the same lines, and stays in `make race`. |
