@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -144,5 +146,24 @@ func TestAFailedReadingIsNotOneOfZero(t *testing.T) {
 	broken.Store(false)
 	if turns := s.read([]string{node.URL}).since(before).sum("host_turns_total"); turns != 0 || s.err == nil {
 		t.Errorf("it counted %v turns, with the error %v", turns, s.err)
+	}
+}
+
+// unhealing hands cannot end their fault.
+type unhealing struct{ othersHands }
+
+func (unhealing) heal() error { return syscall.EMFILE }
+
+func TestAnInterruptedDrillSaysThatItsHealFailed(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	const url = "http://127.0.0.1:1" // nothing is sent
+	s := &stage{
+		Config: Config{Rate: 1}, remote: newRemote(url, nil, api.Credentials{}), hands: unhealing{},
+		chart:    &chart{nodes: []api.Node{{Name: "n1", URL: url}}},
+		scenario: scenario{play: func(s *stage) { s.heal(); interrupt() }},
+	}
+	if _, err := s.perform(ctx); !errors.Is(err, syscall.EMFILE) || !errors.Is(err, context.Canceled) {
+		t.Errorf("it said only: %v", err)
 	}
 }

@@ -63,7 +63,12 @@ type stage struct {
 	err     error
 }
 
-func (s *stage) try(err error) { s.err = errors.Join(s.err, err) }
+// try notes a step's error. Once the drill is interrupted it has failed, and so does every step, which is no news.
+func (s *stage) try(err error) {
+	if s.ctx.Err() == nil {
+		s.err = errors.Join(s.err, err)
+	}
+}
 
 func (s *stage) perform(ctx context.Context) (_ *Outcome, err error) {
 	if s.Rate < 1 || s.Crowd < 0 || s.Timers < 0 || s.Hold < 0 {
@@ -98,7 +103,7 @@ func (s *stage) perform(ctx context.Context) (_ *Outcome, err error) {
 	s.outcome = Outcome{Scenario: s.name, Nodes: len(s.chart.nodes), Shards: len(s.chart.shards), Victims: len(s.victims)}
 	s.play(s)
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return nil, errors.Join(err, s.err) // a step that failed may be why somebody gave up waiting
 	}
 	if s.err != nil {
 		s.outcome.Problem = s.err.Error()
