@@ -75,7 +75,8 @@ So **it can report a minority that worked for over 5 s when it had not been cut 
 and all 20 nodes of the smaller side lost their leases at 7.8 to 8.0 s, where other runs have 3.9 to 4.3. So the cut was at least 1.2 s late, which clears that turn, and probably nearly 4. The 5.05 s for the smaller side's last answer in the first run of 300 is alike: its leases ended at 4.7 to 4.9 s, and its last turn was at 4.6.
 In pair 2 the drill saw an answer of `5588e3a` at 5.9 s. The last recorded turn there was at 3.4 s and the leases ended at 4.1; we cannot say whether the answer lay with the node or with the drill.
 
-**Two more reports of `minority` are not explained.** They came in two of the first five runs of the bug's script, on two cores (one with 24 nodes), which keeps neither logs nor history. A late cut would account for them, but we have not shown that.
-In two other runs on two cores, the call that makes the cut returned after 1.8 and 2.7 s, though the leases ended on time.
+**Two more reports of `minority` are not cleared.** They came in two of the first five runs of the bug's script, on two cores (one with 24 nodes), which keeps neither logs nor history. A late cut would account for them, but we have not shown that for those runs.
+We timed the call that makes the cut in four other runs on two cores. It returned after 1.8, 2.7, 4.5 and 12.1 s. The leases ended about 4 s after the noted time in the first three, and after 12.1 s in the last:
+never as much as 4 s after the call had returned.
 
 We left the drill's timing as it is. It errs towards an alarm.
