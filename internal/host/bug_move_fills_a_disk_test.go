@@ -1,13 +1,14 @@
 package host_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -44,8 +45,8 @@ func TestBugMoveFillsADisk(t *testing.T) {
 			}
 		}
 		store(40)
-		if _, vitals := c.Nodes[0].Get("/v1/cluster/vitals"); !strings.Contains(vitals, `"under_replicated"`) {
-			t.Fatalf("the replica has found room: %.300s", vitals)
+		if replicasOf(c, c.Nodes[2]) == 0 {
+			t.Fatal("the replica has found room")
 		}
 
 		disk.size.Store(100 << 30)
@@ -54,4 +55,17 @@ func TestBugMoveFillsADisk(t *testing.T) {
 			t.Errorf("with room, the spare node has got %v bytes", copied)
 		}
 	})
+}
+
+// replicasOf is how many replicas the table gives a node, dead or alive.
+func replicasOf(c *memcluster.Cluster, n *memcluster.Node) int {
+	var vitals api.Vitals
+	_, body := c.Nodes[0].Get("/v1/cluster/vitals")
+	c.Must(json.Unmarshal([]byte(body), &vitals))
+	for _, node := range vitals.Cluster.Nodes {
+		if node.Name == n.Config.Name {
+			return node.Replicas
+		}
+	}
+	return 0
 }
