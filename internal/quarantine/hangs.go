@@ -28,7 +28,7 @@ type hangs struct {
 	own     []hang
 	id      uint64               // of this process's report; 0 until it has made one
 	reports map[uint64]*pb.Death // each process's latest
-	expiry  *time.Timer
+	review  *time.Timer          // nil unless one is due
 
 	calls map[uint64]bool // those that hang in another process
 	codes map[uint64]int  // in how many processes each does
@@ -62,7 +62,24 @@ func (q *Quarantine) Hung() <-chan struct{} { return q.hung }
 func (q *Quarantine) TellHangs(t *transport.Transport, peers []ident.Node) {
 	news := codec.Encode(&pb.History{Hangs: []*pb.Death{q.reportHangs()}})
 	for _, peer := range peers {
-		t.Go(peer, transport.KindQuarantine, news, time.Now().Add(hangsCount), func([]byte, error) {})
+		t.Go(peer, transport.KindQuarantine, news, time.Now().Add(hangsCount), func(_ []byte, err error) {
+			if err != nil {
+				q.hangsUntold.Store(true)
+			}
+		})
+	}
+}
+
+// reviewHangs forgets old reports, and has this node's told again if a peer has missed it.
+func (q *Quarantine) reviewHangs() {
+	q.mu.Lock()
+	h := &q.suspects.hangs
+	h.review = nil
+	matters := len(h.reports[h.id].GetCalls()) > 0
+	q.mu.Unlock()
+	q.learnHangs()
+	if matters && q.hangsUntold.Swap(false) {
+		wake.Up(q.hung)
 	}
 }
 
@@ -109,14 +126,14 @@ func (q *Quarantine) learnHangs(news ...*pb.Death) {
 		}
 	}
 	q.wary.Store(q.suspects.any())
-	if h.stop(); len(h.reports) > 0 {
-		h.expiry = time.AfterFunc(probation, func() { q.learnHangs() })
+	if h.review == nil && len(h.reports) > 0 {
+		h.review = time.AfterFunc(probation, q.reviewHangs)
 	}
 }
 
 func (h *hangs) stop() {
-	if h.expiry != nil {
-		h.expiry.Stop()
+	if h.review != nil {
+		h.review.Stop()
 	}
 }
 

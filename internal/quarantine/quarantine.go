@@ -121,8 +121,9 @@ type Quarantine struct {
 	proved          chan struct{} // there is proof that peers may lack
 	hung            chan struct{} // a call has been abandoned, or has returned after all
 
-	firstWarning []byte   // what there was to warn of at the start, or nil
-	warned       sync.Map // ident.Node to whether it has answered a warning; false while one is under way
+	firstWarning []byte      // what there was to warn of at the start, or nil
+	warned       sync.Map    // ident.Node to whether it has answered a warning; false while one is under way
+	hangsUntold  atomic.Bool // a peer may have missed the news of hung calls
 
 	isolated, crashed         prometheus.Counter
 	complaint, crashComplaint rate.Sometimes
