@@ -49,3 +49,17 @@ A row of 8 MiB is still too large for a small node's cache, so every read beside
 | `split-starved`, `pause` and the audit's `flood` on two cores | They miss an aim for speed in some runs. No limit of theirs was raised. | Not run again. |
 | `make race` | It leaves out seven tests of sheer volume, which `make test` runs. | Minutes more. Under the race detector, on busy cores, those of `host` and of `replication` had not ended after 200 s, and had shown no race. |
 | The simulator | It does not notice every broken safeguard, such as the sync before a vote. `make sabotage` names those, and each has a test of its own. | Faults aimed at each, such as a restart between two ballots of one term. Not attempted. |
+
+## The check of these changes
+
+Someone who did not write them checked the five changes. None is looser than the test before it, and none needed mending.
+
+| Change | Can it fail by chance? |
+| --- | --- |
+| The drills' aims | Not in CI. All three are targets, and `go test ./test/drill` holds only to promises. We read that, and ran no drill. |
+| 260 syncs | In 200 runs on each of three and seven replicas, they took 254 to 256 syncs, and at most 554 packets of 600 and 1,660 of 1,800. |
+| Stamps | Of 6,000 single runs 142 took over 5 s, so nine of forty would in about one test of three million. The limits of each run are far off: the first stamp took at most 0.26 s of 1, and the last 8 s of 20. |
+| Turns of 8 MiB | Seeds repeat, and those below two million draw as before. All 245 runs of `make sim` kept every promise, with the fix for [lost news of hangs](bug-cut-loses-news-of-a-hang.md) in. |
+| Disks of their own | The file systems are mounted nowhere, and end with the test's process. For a user who is not root the attempt is refused and the node keeps its folder, which we ran. |
+
+`TestBugMoveFillsADisk` had a check that could not fail: it looked for `under_replicated`, which every answer has. It now asks whether the dead node still has its replica, and passed 20 runs. Nobody else has checked that change.

@@ -13,3 +13,5 @@ in a socket that is full. The handler returned, and gave up its seat, only after
 **Test.** `TestBugStalledWatcherKeepsItsSeat` measured 35.02 s in virtual time, and allows 32. The first case holds again.
 
 **Cost.** Such a client gets no TLS alert. It would have followed a record that was cut short, so none could have read it.
+
+**Read** by someone else, who found no fault. The socket is now closed twice, and both the seat and the place in the lobby are given up only once.

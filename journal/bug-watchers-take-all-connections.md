@@ -17,3 +17,5 @@ since it wants 8,192 seats and the API has only 8,428 connections in all. We lef
 With its figure set to 4,214 for one run, the whole plan held.
 
 **Cost.** Fewer watchers where files are short: 4,214 with 20,000, where 7,902 got in. With 65,536 the most is 18,444, which shows above a `--memory` of 9 GiB.
+
+**Read** by someone else, who found no fault. Where memory is the lower cap, its least number of connections is still above the 1,024 watchers.
