@@ -16,3 +16,13 @@ That is about 9% less at saturation, and the ranges do not overlap. The same com
 within what the runs vary by. We have not looked for which of the later fixes took the rest.
 This benchmark's store is nearly empty, so it does not show
 [what ids that never expire cost a full one](bug-id-forgotten-after-retention.md#cost).
+
+The same comparison after the fixes of cluster version 4, on a noisier machine:
+
+| | `4401034` | `f6f7255` |
+| --- | --- | --- |
+| Events a second at saturation, thousands | 98.6 (73.6-106.5) | 80.4 (71.2-94.2) |
+| CPU an event at saturation, µs | 106 (98-137) | 130 (111-147) |
+| p99 at 20,000 a second, ms | 9.3 (8.8-14.6) | 9.0 (8.5-11.7) |
+
+The medians are 18% apart. Each of the five pairs was slower, by 3 to 28%, but the ranges overlap, so these runs do not show whether version 4 has added to the 9%.
