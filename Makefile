@@ -20,8 +20,19 @@ test: ## Run the tests
 # finds races on one, since it looks for accesses without an order, not for simultaneous ones.
 # A few tests are about sheer volume, and would take it many minutes each.
 BULKY = TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass
-race: ## Run the tests of the core under the race detector, which needs a C compiler
-	CGO_ENABLED=1 $(GOTEST) -race -cpu 1 -skip '$(BULKY)' ./client $(addprefix ./internal/,express gateway host journal membership node replication router transport)
+RACE = CGO_ENABLED=1 $(GOTEST) -race -cpu 1
+# On one thread two packages take far longer than the rest, so they are run in parts, which -j runs side by side.
+SLOWEST = ./internal/host ./internal/replication
+.PHONY: race-1 race-2 race-3 race-4
+race: race-1 race-2 race-3 race-4 ## Run the tests of the core under the race detector, which needs a C compiler
+race-1:
+	$(RACE) -skip '$(BULKY)' ./client $(addprefix ./internal/,express gateway journal membership node router transport)
+race-2:
+	$(RACE) -skip '$(BULKY)' -run '^Test[A-E]' $(SLOWEST)
+race-3:
+	$(RACE) -skip '$(BULKY)' -run '^Test[F-M]' $(SLOWEST)
+race-4:
+	$(RACE) -skip '$(BULKY)|^Test[A-M]' $(SLOWEST)
 
 bench: build ## Run the standard benchmark on a fresh local cluster
 	@bin/keelhaul bench local
