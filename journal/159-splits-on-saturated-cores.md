@@ -80,3 +80,11 @@ We timed the call that makes the cut in four other runs on two cores. It returne
 never as much as 4 s after the call had returned.
 
 We left the drill's timing as it is. It errs towards an alarm.
+
+## The change to the drill, checked
+
+Someone who did not write `83954f3` read it, and found it **as strict as before**. No limit, timing, workload or seed changes. `try` now drops an error only once the drill is interrupted,
+and `perform` then always returns an error, as it did. So no run that failed can pass. The new test passed 20 times of 20, and fails with the old `stage.go` ("it said only: context canceled").
+
+It has one side effect, which was read and not run. `grow` stopped adding nodes at its first error, and an interruption used to give it one. An interrupted `grow` now starts all its remaining nodes, with no wait between them,
+before it ends. It still ends, and fails. Its loop should also look at the context.
