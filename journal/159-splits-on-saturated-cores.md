@@ -75,7 +75,7 @@ So **it can report a minority that worked for over 5 s when it had not been cut 
 and all 20 nodes of the smaller side lost their leases at 7.8 to 8.0 s, where other runs have 3.9 to 4.3. So the cut was at least 1.2 s late, which clears that turn, and probably nearly 4. The 5.05 s for the smaller side's last answer in the first run of 300 is alike: its leases ended at 4.7 to 4.9 s, and its last turn was at 4.6.
 In pair 2 the drill saw an answer of `5588e3a` at 5.9 s. The last recorded turn there was at 3.4 s and the leases ended at 4.1; we cannot say whether the answer lay with the node or with the drill.
 
-**Two more reports of `minority` are not cleared.** They came in two of the first five runs of the bug's script, on two cores (one with 24 nodes), which keeps neither logs nor history. A late cut would account for them, but we have not shown that for those runs.
+**Two more reports of `minority` cannot be cleared themselves,** though [three like them were](#against-the-true-time-of-the-cut). They came in two of the first five runs of the bug's script, on two cores (one with 24 nodes), which keeps neither logs nor history. A late cut would account for them, but we have not shown that for those runs.
 We timed the call that makes the cut in four other runs on two cores. It returned after 1.8, 2.7, 4.5 and 12.1 s. The leases ended about 4 s after the noted time in the first three, and after 12.1 s in the last:
 never as much as 4 s after the call had returned.
 
@@ -88,3 +88,35 @@ and `perform` then always returns an error, as it did. So no run that failed can
 
 It has one side effect, which was read and not run. `grow` stopped adding nodes at its first error, and an interruption used to give it one. An interrupted `grow` now starts all its remaining nodes, with no wait between them,
 before it ends. It still ends, and fails. Its loop should also look at the context.
+
+## Against the true time of the cut
+
+We ran the script's drill again at `f6f7255`, two at a time on two cores each, and kept the logs and histories. A patch, not kept, had the kernel date the cut. The transaction that makes it also added an element with a timeout to a set,
+and the first dropped packets added others. Their ages bound the cut within 0.04 s. Times below are in seconds from the earlier bound, which is the stricter.
+
+Thirteen runs ended: twelve of 16 nodes (seeds 1 to 3) and one of 24. Two more left no history: one of 24 nodes was killed after 300 s, and we stopped the last.
+
+**Three reported `minority`, and each was a false alarm.** They are the three whose cuts were latest.
+
+| The cut was late by | Violations reported | The smaller side's last recorded turn: by the drill's time | By the true time | It refused work from |
+| --- | --- | --- | --- | --- |
+| 1.60 | 17 | 5.38 | 3.78 | 3.90 to 3.97 |
+| 1.87 | 10 | 5.34 | 3.47 | 3.96 to 4.02 |
+| 2.97 | 12 | 6.80 | 3.83 | 3.92 to 4.01 |
+| The other ten: 0.01 to 1.02 | 0 | | 3.95 at most | 3.83 to 4.07 |
+
+- **Turns.** No recorded turn of the smaller side came after 3.95 s. In five runs the nodes also logged the time of every turn that they released, the load's included. The last was at 3.93 s.
+- **Requests made after 5 s.** Of those that went to the smaller side and ended before the heal, 8,888 got 503 and 20,086 no answer. None was served.
+- **Fees.** Every recorded actor's journal was collected. There were 9,756 fees and as many charges, none missing or repeated. No ID had two turns, and every acknowledged send had one. `fees` and `one-history` held in all thirteen.
+
+**The drill did note some answers after 5 s, to requests made before then.** It reads its clock when its own starved process gets to an answer.
+For timed sends to stranded shards that was as late as 10.2 s. Those go in batches, and in the same five runs the nodes logged when they handed a batch's answer with any success in it to their HTTP server.
+On the smaller side the last was at 4.22 s, so the delay arose after that.
+
+**What this does not show.**
+
+- One recorded send was made at 2.58 s, and its answer noted at 7.78 s. It repeated a message whose turn had run 7 s *before* the cut. The nodes did not log single answers, so we cannot say where that one waited.
+- The run whose cut was 1.87 s late also counted four `answers from stranded shards after 5 s`. That takes in sends due from 3.13 s by the true time, when the smaller side could still work. We did not keep their times.
+- The two earlier reports left no record. No run here failed to collect its journals, so the earlier report of `fees` and `one-history` did not recur, and says nothing either way.
+
+To note the time after `nft` returns would hide real faults: the call came back up to 3.2 s after the cut was in force. The drill needs both times, or the kernel's.
