@@ -22,3 +22,7 @@ Now a fault can name the slices that it spared, and the checker excuses only wor
 - That the cluster is whole again needs every node to be ready, so it is excused as before.
 
 A wait of the directory's replicas excuses no actor.
+
+## At f6f7255
+
+Seeds 210001 to 210800 and 1201001 to 1201080 held. With about 2,800 at the commits before it, that makes about 3,700 new seeds since `8ebcda1`, where we had aimed at 5,000.

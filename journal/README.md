@@ -190,11 +190,20 @@ The [known issues](../README.md#known-issues) say which are open.
 - [153](153-changed-fault-tests-checked.md) The changed fault tests, checked.
 - [154](154-loosened-tests.md) Tests that had been loosened.
 - [155](155-the-promises-checked-after-the-fixes.md) The promises, checked after the fixes.
+- [156](156-a-stricter-simulator.md) A stricter simulator.
+- [157](157-the-promises-checked-with-several-faults-at-once.md) The promises, checked with several faults at once.
+- [158](158-version-4-beside-version-3.md) Version 4 beside version 3.
+- [159](159-splits-on-saturated-cores.md) Splits on saturated cores.
+- [160](160-the-promises-checked-after-the-last-fixes.md) The promises, checked after the last fixes.
+- [161](161-a-true-disks-fix-and-four-test-changes-checked.md) The fix for true disks attacked, and four changes of fault tests checked.
 
+- [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
 - [`applies_outgrow_memory`](bug-applies-outgrow-memory.md) A follower with a slow disk took twice its memory.
+- [`backlogs_use_up_their_memory`](bug-backlogs-use-up-their-memory.md) Slow receivers took all the memory for backlogs, and so slowed other mail.
 - [`batch_with_an_id_twice`](bug-batch-with-an-id-twice.md) A chain that came back to one of its ids lost its order in a batch.
+- [`binary_enum_passes_for_derived`](bug-binary-enum-passes-for-derived.md) An enum in a binary form may pass for derived, and be read as another.
 - [`binary_state_shares_buffer`](bug-binary-state-shares-buffer.md) A binary state that used its buffer again overwrote the host's copy.
 - [`binary_views_outgrow_memory`](bug-binary-views-outgrow-memory.md) Reads of binary states were counted by their stored size.
 - [`bodies_swell_past_memory`](bug-bodies-swell-past-memory.md) Bodies that swell as they are decoded took a node past its `--memory`.
@@ -207,13 +216,17 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
 - [`convert_skipped`](bug-convert-skipped.md) A renamed field that had no value skipped its Convert.
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
+- [`copy_at_the_same_address`](bug-copy-at-the-same-address.md) A copy that had run elsewhere made two sound nodes set their disks aside.
 - [`copy_from_one_node_keeps_its_fork`](bug-copy-from-one-node-keeps-its-fork.md) A copy from when the cluster was one node kept its own history after the others were back.
 - [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
 - [`copy_never_catches_up`](bug-copy-never-catches-up.md) A large, busy shard was copied again and again.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
+- [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
 - [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) A derived field stops its actor if the form is encrypted, or holds that field too.
+- [`derived_interface_stops_actor`](bug-derived-interface-stops-actor.md) A derived interface that had become nil stopped its binary state.
+- [`derived_member_marked_kept`](bug-derived-member-marked-kept.md) A derived member was marked as kept, and its actor stopped.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
@@ -240,16 +253,17 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`kill_parks_large_handler`](bug-kill-parks-large-handler.md) Two kills ended a sound handler that needs 160 MiB.
 - [`killed_sandbox_is_proof`](bug-killed-sandbox-is-proof.md) A kill of a sandbox counted as proof against the code in it.
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
-- [`kills_fail_a_sound_call`](bug-kills-fail-a-sound-call.md) Kills of sandboxes, or a restart after old crashes, fail a sound call.
+- [`kills_fail_a_sound_call`](bug-kills-fail-a-sound-call.md) Kills of sandboxes, or a restart after old crashes, failed a sound call.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
 - [`large_packets_stall_shard`](bug-large-packets-stall-shard.md) A leader whose large packets were lost stopped its shard.
 - [`large_slow_actors`](bug-large-slow-actors.md) Sixteen large slow actors made others' timers late.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
+- [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
 - [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
-- [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller gets 429.
+- [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
 - [`lone_node_forgets_its_tail`](bug-lone-node-forgets-its-tail.md) A log that was cut short was accepted in silence.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.
@@ -266,6 +280,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
 - [`mixed_builds`](bug-mixed-builds.md) Builds with different formats served together, and destroyed acknowledged state.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
+- [`namesake_blocks_admission`](bug-namesake-blocks-admission.md) A stray process blocked admissions, and two empty disks retired a true one.
 - [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
 - [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
@@ -274,14 +289,17 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
-- [`one_token_fills_the_disk`](bug-one-token-fills-the-disk.md) One token can fill the disks.
+- [`one_sender_uses_up_the_room`](bug-one-sender-uses-up-the-room.md) One token or one handler can use up the room of all.
+- [`one_token_fills_the_disk`](bug-one-token-fills-the-disk.md) One token could fill the disks, and the nodes exited.
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
+- [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`padded_bodies`](bug-padded-bodies.md) Spaces in bodies took a node past any --memory.
 - [`padded_id_applies_twice`](bug-padded-id-applies-twice.md) An id that ended in a space was two ids.
 - [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
 - [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
 - [`power_cut_forgets_warning`](bug-power-cut-forgets-warning.md) A loss of power made a node forget which message is fatal.
 - [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) A power cut while a node was joining left the others waiting for an operator.
+- [`promoted_replica_waits_in_silence`](bug-promoted-replica-waits-in-silence.md) A shard stopped for good, and every node said that it was ready.
 - [`proxy_timeout_is_not_applied`](bug-proxy-timeout-is-not-applied.md) A proxy's time-out passed for "not applied".
 - [`python_error_hides_unknown`](bug-python-error-hides-unknown.md) A Python send raised a plain exception, and was applied later.
 - [`python_fork_crosses_answers`](bug-python-fork-crosses-answers.md) After a fork, one Python process got the other's answers.
@@ -289,10 +307,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`quiet_watch_is_late`](bug-quiet-watch-is-late.md) A quiet watch's comment came after its time-out.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
 - [`reboot_on_three_nodes`](bug-reboot-on-three-nodes.md) With one of three replicas down, a reboot of another stops the shard.
+- [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waits at a full disk, though other nodes have room.
 - [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
 - [`recovery_keeps_uncommitted_turns`](bug-recovery-keeps-uncommitted-turns.md) A recovery kept turns that were never committed, and did not say so.
 - [`recovery_loses_kept_mail`](bug-recovery-loses-kept-mail.md) A turn that a recovery kept was acknowledged, and its mail never applied.
+- [`recovery_repeats_late_mail`](bug-recovery-repeats-late-mail.md) After a forced recovery, mail was applied twice if it came late or of a waived id.
 - [`recovery_repeats_mail`](bug-recovery-repeats-mail.md) After a forced recovery, a shard's mail was applied twice or not at all.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`refused_starts_brick_the_disk`](bug-refused-starts-brick-the-disk.md) After 1,000 refused starts, a sound disk never opened.
@@ -305,6 +325,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`restart_on_a_bare_majority`](bug-restart-on-a-bare-majority.md) A restart on the larger side of a cut stopped that side.
 - [`restore_changes_request`](bug-restore-changes-request.md) After a restore, a message that finds another state makes a second call.
 - [`restore_mismatches_calls`](bug-restore-mismatches-calls.md) After a restore, a beat or one of several like messages paid twice.
+- [`restore_parks_reused_id`](bug-restore-parks-reused-id.md) After a restore, the mail of an id that was used again was parked.
 - [`restore_pays_twice`](bug-restore-pays-twice.md) After a restore, a message that was sent again paid twice.
 - [`restore_repeats_beats`](bug-restore-repeats-beats.md) After a restore, later beats are taken for the ones that were lost.
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
@@ -312,30 +333,39 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`returning_node_deletes_last_copy`](bug-returning-node-deletes-last-copy.md) A node that came back deleted the last copy of a shard.
 - [`retype_is_misread`](bug-retype-is-misread.md) A change from string to []byte, or within a binary form, misread stored values.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
+- [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md) A reverted machine voted beside a peer that had heard from it since.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
-- [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplies fills the disks.
+- [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
+- [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
+- [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy goes on among the originals with another history.
 - [`running_node_is_never_checked`](bug-running-node-is-never-checked.md) A machine that was reverted with its memory voted at once.
 - [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) A recovery dropped turns that a damaged disk still had.
 - [`sandbox_holds_actor`](bug-sandbox-holds-actor.md) An overrun in the sandbox held its actor for 94 s.
 - [`sandbox_lacks_service`](bug-sandbox-lacks-service.md) Two kills parked all calls of a sound service for good.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
+- [`save_probe_hangs`](bug-save-probe-hangs.md) A save hangs if a marshaler loops on a value that the program never makes.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`silence_passes_for_a_narrow_link`](bug-silence-passes-for-a-narrow-link.md) After a long silence, a large message waited long past the heal.
 - [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
-- [`slow_answer_hides_clock_error`](bug-slow-answer-hides-clock-error.md) A slow answer hides a clock that is ahead, and timers fire early.
+- [`slow_answer_hides_clock_error`](bug-slow-answer-hides-clock-error.md) A slow answer hid a clock that was ahead, and timers fired early.
 - [`slow_bodies_keep_out_batches`](bug-slow-bodies-keep-out-batches.md) One token's slow bodies kept out other tokens' large batches.
+- [`slow_deaths_warn_nobody`](bug-slow-deaths-warn-nobody.md) A message that killed slowly took node after node.
 - [`slow_failure_is_never_told`](bug-slow-failure-is-never-told.md) A handler that failed slowly hung its sender.
+- [`slow_host_sheds_nothing`](bug-slow-host-sheds-nothing.md) Beside busy peers, a slow node sheds no hosting.
 - [`slow_links_stop_shards`](bug-slow-links-stop-shards.md) On a slow network no failover ended.
 - [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox.
 - [`slow_uplink_sends_for_ever`](bug-slow-uplink-sends-for-ever.md) On a narrow link, every attempt was cut off before its end.
 - [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md) An old copy of a disk voted while its one witness was cut off.
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
+- [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot can fill a disk that has room for its shard.
+- [`split_changes_host_four_times`](bug-split-changes-host-four-times.md) A stranded shard changes its host four times.
 - [`split_strands_actors`](bug-split-strands-actors.md) A split strands the actors whose replicas are on the smaller side.
 - [`spoiled_sector_takes_acknowledged_turn`](bug-spoiled-sector-takes-acknowledged-turn.md) A power cut in one write spoiled the acknowledged write before it.
 - [`stale_split_recurses`](bug-stale-split-recurses.md) After a split, routing recursed until the stack overflowed.
 - [`stale_survivor_blocks_recovery`](bug-stale-survivor-blocks-recovery.md) An old copy that stayed on as a witness blocked a forced recovery.
+- [`stalled_watcher_keeps_its_seat`](bug-stalled-watcher-keeps-its-seat.md) A watcher that read nothing kept its seat for 35 s.
 - [`stranded_mail_throttles_others`](bug-stranded-mail-throttles-others.md) Mail for a stranded shard slowed all other mail.
 - [`stranger_memory`](bug-stranger-memory.md) A stranger took a node to 1.7 GiB in a second.
 - [`strangers_keep_their_places`](bug-strangers-keep-their-places.md) Strangers, or one token, could lock every new client out.
@@ -360,6 +390,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
 - [`waiting_copy_is_overtaken`](bug-waiting-copy-is-overtaken.md) A copy that was waiting when its id was applied went on waiting, and was overtaken.
+- [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
 - [`wrong_clock_beside_dead_node`](bug-wrong-clock-beside-dead-node.md) With one node of three down, one wrong clock still silenced timers for a day.
