@@ -18,3 +18,7 @@
 
 **Attacked.** No sound disk was convicted in 12 clusters of three to five whole nodes, each with 40 rounds of kills and power cuts from 1 ms to 4 s apart, and no turn was lost. That test was not kept, and it delayed no packets.
 By reading, a late packet cannot convict: a number leaves a node only after the sync that saved where its boot began. A running copy of a later boot [still passes](bug-running-copy-diverges.md).
+
+**A test that had the bug in its model.** `TestPageKnowsTheLastMemberThatSynced` was written beside this fix, and took a disk for old only if its number was the lower.
+In its seed 6 a disk lacks the last write, which a rival life made under lower numbers. The page now convicts it, and the test called that wrong.
+The test now demands that verdict of such a disk, and still forbids it for every other. Its seeds and steps are as they were.

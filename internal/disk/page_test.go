@@ -42,7 +42,9 @@ func TestPageKnowsTheLastMemberThatSynced(t *testing.T) {
 
 			verdict := d.Origin().Verdict
 			verdicts[verdict]++
-			last, behind := d.Node() == owner && from.write == writes, d.Node() == owner && d.Syncs() < reached
+			// Two lives may begin the same boot, and the one that lacks the last write may have drawn the higher numbers.
+			rival := BootStart(d.Syncs()) == BootStart(reached) && reached < d.Runs()[len(d.Runs())-1].First
+			last, behind := d.Node() == owner && from.write == writes, d.Node() == owner && (d.Syncs() < reached || rival)
 			if last != (verdict == PageAgrees) || behind != (verdict == PageAhead) {
 				t.Errorf("seed %d, step %d: verdict %d on a disk that is the last: %v, or behind: %v", seed, step, verdict, last, behind)
 			}
