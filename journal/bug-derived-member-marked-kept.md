@@ -13,9 +13,11 @@ Both tests pass at 8ebcda1, and failed with the marks.
 
 **Cost.** One more pass over the JSON for each try in a list that changes the value. Not measured.
 
-**Where the writer cannot find the element,** as in a map or in a list whose field has another name, the second cause remained. There it now changes every second such number, and then the others.
-If one that it left alone is written differently, none of them is marked (`linked`). `TestMemberDerivedFromItsNamesakeInARenamedListIsNotKept` fails without that, and `TestNamesakesThatAreAllStoredAreKept` guards the marks that should stay.
-It costs two more reads and writes for each such name, which count towards the bound on tries. So a large state may have fewer marks. That was not timed.
+**What is left.** Where the writer cannot find the element, as in a map or in a list whose field has another name, the second cause remains, and the actor stops with an error.
+For the map it did so at 8ebcda1 too. For the renamed list it is new with the marks. `TestBugDerivedBalanceInMapStopsActor` and `TestBugDerivedBalanceInRenamedListStopsActor` are expected to fail,
+under [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md). No change to the reader was tried.
 
-**What is left.** The map gets no wrong mark now, but its actor still stops: the reader refuses that state even with every mark taken off, and so did 8ebcda1. `TestBugDerivedBalanceInMapStopsActor` is expected to fail, under [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md).
-No change to the reader was tried. By reading, a link is also missed if the stored number and all that follow from it are in the same half.
+**Tried, and undone** (851ce20). The writer changed every second such number, and marked none of them if one that it had left alone was then written differently. That cured the renamed list.
+But a list that is sorted as it is written looks the same, so its members lost their marks, and an earlier release read two names of a lenient enum as the default, with no error.
+It also made [a save's tries hang](bug-save-probe-hangs.md) on 27 of 30 pairs of days, where 3 do without it. A wrong value is worse than a stopped actor.
+`TestNamesakesInASortedListAreKept` fails with that change.

@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"testing"
 )
 
@@ -67,31 +68,7 @@ func TestMemberDerivedFromItsNamesakeIsNotKept(t *testing.T) {
 	readADayLater(t, &runningBook{{5, 900}, {6, 0}, {7, 0}})
 }
 
-// renamedBook is such a book under another name, so the writer cannot tell which line has written a member.
-type renamedBook struct {
-	Owner string
-	lines runningBook
-}
-
-func (b renamedBook) MarshalJSON() ([]byte, error) {
-	return json.Marshal(map[string]any{"Owner": b.Owner, "entries": b.lines})
-}
-
-func (b *renamedBook) UnmarshalJSON(data []byte) error {
-	var read struct {
-		Owner   string
-		Entries runningBook
-	}
-	err := json.Unmarshal(data, &read)
-	*b = renamedBook{read.Owner, read.Entries}
-	return err
-}
-
-func TestMemberDerivedFromItsNamesakeInARenamedListIsNotKept(t *testing.T) {
-	readADayLater(t, &renamedBook{"acme", runningBook{{5, 900}, {6, 0}, {7, 0}}})
-}
-
-// renamedFees has members of one name too, but each holds its own number.
+// renamedFees has members of one name, but each holds its own number.
 type renamedFees struct {
 	Owner string
 	lines []struct{ Cents int }
@@ -115,5 +92,52 @@ func TestNamesakesThatAreAllStoredAreKept(t *testing.T) {
 	data, err := EncodeState(&renamedFees{lines: []struct{ Cents int }{{5}, {6}, {7}}})
 	if err != nil || bytes.Count(data, []byte(`"Cents"`+keptMark+":")) != 3 {
 		t.Errorf("%q, %v", data, err)
+	}
+}
+
+// sortedRegimes is a renamed list of a lenient enum, which is sorted as it is written.
+type sortedRegimes struct {
+	Owner string
+	codes []int
+}
+
+// regimeNames are those that the running release knows.
+var regimeNames map[int]string
+
+func (r sortedRegimes) MarshalJSON() ([]byte, error) {
+	var entries []map[string]string
+	for _, code := range slices.Sorted(slices.Values(r.codes)) {
+		entries = append(entries, map[string]string{"regime": regimeNames[code]})
+	}
+	return json.Marshal(map[string]any{"Owner": r.Owner, "entries": entries})
+}
+
+func (r *sortedRegimes) UnmarshalJSON(data []byte) error {
+	var read struct {
+		Owner   string
+		Entries []map[string]any
+	}
+	err := json.Unmarshal(data, &read)
+	*r = sortedRegimes{read.Owner, make([]int, len(read.Entries))}
+	for i, entry := range read.Entries {
+		for code, name := range regimeNames {
+			if entry["regime"] == name {
+				r.codes[i] = code
+			}
+		}
+	}
+	return err
+}
+
+func TestNamesakesInASortedListAreKept(t *testing.T) {
+	regimeNames = map[int]string{0: "free", 4711: "bonded", 4712: "T1", 4713: "T5"}
+	data, err := EncodeState(&sortedRegimes{"acme", []int{4712, 4713}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	regimeNames = map[int]string{0: "free", 4711: "bonded"}
+	var old sortedRegimes
+	if Decode(data, &old) == nil {
+		t.Errorf("an earlier release reads %q as %v", data, old.codes)
 	}
 }

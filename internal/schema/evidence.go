@@ -93,20 +93,13 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 				owners[m.at] = m.owner
 			}
 		}
-		var ownerless []member
-		group = slices.DeleteFunc(group, func(m member) bool {
+		return slices.DeleteFunc(group, func(m member) bool {
 			differs := m.leaf && !m.in(written, data)
-			if differs && !m.owner.CanAddr() && m.lastDigit(data) >= 0 {
-				ownerless = append(ownerless, m)
-			} else if differs && !sameOwner(m.owner, owners[m.at]) { // or it is derived from another of the group
+			if differs && !sameOwner(m.owner, owners[m.at]) { // or it is derived from another of the group
 				missed = append(missed, m)
 			}
 			return differs
 		})
-		if !j.linked(c, data, ownerless) {
-			missed = append(missed, ownerless...)
-		}
-		return group
 	}
 	for _, group := range groups[:min(len(groups), judgementTries, judgementBytes/len(data))] {
 		if j.bytes > j.limit {
@@ -150,29 +143,6 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 			}
 		}
 	}
-}
-
-// linked reports whether some of these members are seen to follow from others of them, as a running balance does.
-// It alters every second one, and looks at the rest; and then the other way round.
-func (j *judgement) linked(c coding, data []byte, members []member) bool {
-	if len(members) < 2 {
-		return false
-	}
-	var halves [2][]member
-	for i, m := range members {
-		halves[i%2] = append(halves[i%2], m)
-	}
-	for i, half := range halves {
-		other := j.read(c, replaced(data, half, func(m member) []byte { return m.altered(data) }))
-		if other == nil {
-			continue
-		}
-		written, _ := writtenBy(c, other)
-		if written != nil && slices.ContainsFunc(halves[1-i], func(m member) bool { return !m.in(written, data) }) {
-			return true
-		}
-	}
-	return false
 }
 
 // read returns nil if the type objects.
