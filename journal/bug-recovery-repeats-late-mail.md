@@ -86,3 +86,10 @@ A bound with no wrong answer looks possible: one row for each unbroken run of a 
 
 **The changed tests are as strict.** The two cases that left the open test have the same mail and the same checks. With 70 s they still wait two retentions, and expiry goes by sevenths of the retention.
 With stubs made to expire, all three cases of `TestBugRecoveryRepeatsLateMail` in `internal/host` fail at 70 s, as do the two late ones in `test/memcluster`. The case that stays open is unchanged.
+
+## A fault test whose aim this moved
+
+`TestDamagedTablesCostOnlyWhatThePlanNames` damaged the byte at 80% of the largest table, meant to be among rows of turns, and demands that half of 200 shipments stay whole on a lone node.
+With the stubs among the kept ids, that byte fell on the senders' counts of mail in about a quarter of the runs, and 39 to 95 stayed whole. The plan named the loss, and no shipment was wrong.
+One block of those small rows has the counts of most of 200 actors. They are truly gone, and an actor that went on without its counts would have its mail dropped as repeats. So no salvage could meet the demand there.
+The test now finds the kept ids by their key, and damages a block of the shipments'. Its assertions are as they were, and on a lone node it also demands that some shipment was hit. It no longer lands on other kinds of row by chance.

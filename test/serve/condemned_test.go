@@ -2,13 +2,11 @@ package serve_test
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +15,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -334,7 +334,7 @@ func TestDamagedTablesCostOnlyWhatThePlanNames(t *testing.T) {
 			killAll(c)
 			for i, n := range c.Nodes {
 				condemn(t, n)
-				damageLargestTable(t, n, 0.8+0.05*float64(i)) // among the actors' histories
+				damageTurns(t, n, 0.92+0.02*float64(i)) // the shipments' ids; the account's rows fill the middle
 			}
 			if n := c.Nodes[0]; nodes == 1 {
 				op.refused(n, "keelhaul disk set-aside", "disk", "take-back", "--data", n.Data())
@@ -362,14 +362,19 @@ func TestDamagedTablesCostOnlyWhatThePlanNames(t *testing.T) {
 			}
 			if t.Logf("%d of %d shipments are whole", whole, shipments); whole < shipments/2 {
 				t.Error("one block cost most of the data")
+			} else if nodes == 1 && whole == shipments {
+				t.Error("the damage missed the shipments")
 			}
 		})
 	}
 }
 
-// damageLargestTable goes by a condemned store's manifest. Its folder may also hold tables
+// damageTurns inverts a byte at a fraction of the rows that each turn leaves: its id, and its mail's stubs.
+// Elsewhere one block may hold a small row of nearly every one of so few actors.
+//
+// It goes by a condemned store's manifest. Its folder may also hold tables
 // that a compaction had replaced, or was still writing, and whose damage harms nothing.
-func damageLargestTable(t *testing.T, n *cluster.Node, at float64) {
+func damageTurns(t *testing.T, n *cluster.Node, at float64) {
 	stores, err := disk.ListCondemned(vfs.Default, n.Data())
 	must.Do(t, err)
 	remains, err := stores[0].Open()
@@ -377,8 +382,34 @@ func damageLargestTable(t *testing.T, n *cluster.Node, at float64) {
 	sizes, err := remains.Tables()
 	remains.Close()
 	must.Do(t, err)
-	largest := slices.MaxFunc(slices.Sorted(maps.Keys(sizes)), func(a, b string) int { return cmp.Compare(sizes[a], sizes[b]) })
-	damage(t, n, largest, at)
+	var table string
+	var start, length uint64
+	for name := range sizes {
+		if s, l := keptIDsIn(t, filepath.Join(stores[0].Path, name)); l > length {
+			table, start, length = name, s, l
+		}
+	}
+	if length == 0 {
+		t.Fatal("no table has ids")
+	}
+	damage(t, n, table, (float64(start)+at*float64(length))/float64(sizes[table]))
+}
+
+// keptIDsIn finds the blocks of a table that hold the journal's second kind of row.
+func keptIDsIn(t *testing.T, path string) (start, length uint64) {
+	const kind = disk.KindJournal + 1
+	f, err := vfs.Default.Open(path)
+	must.Do(t, err)
+	readable, err := sstable.NewSimpleReadable(f)
+	must.Do(t, err)
+	table, err := sstable.NewReader(t.Context(), readable, sstable.ReaderOptions{Merger: &pebble.Merger{Name: "keelhaul.greatest"}})
+	must.Do(t, err)
+	defer table.Close()
+	start, err = table.EstimateDiskUsage([]byte{0}, []byte{kind}, sstable.NoReadEnv)
+	must.Do(t, err)
+	length, err = table.EstimateDiskUsage([]byte{kind}, []byte{kind + 1}, sstable.NoReadEnv)
+	must.Do(t, err)
+	return start, length
 }
 
 func TestClusterOfOneTakesItsDiskBack(t *testing.T) {
