@@ -9,7 +9,7 @@ A burst of 2,000 messages of another kind, between sound actors, was not done af
 
 **Fix.** A kind of mail, over all of a node's shards, gets no further backlog while less is free than a quarter of what it has. The burst takes 21 ms again.
 
-**Test.** `TestBugBacklogsUseUpTheirMemory`.
+**Test.** `TestBugBacklogsUseUpTheirMemory`. With the fix broken it can pass by luck, presumably when the burst gets the room of a backlog that has just ended. So `make sabotage` goes by `TestATopicLeavesRoomForOthersBacklogs`, which has no timing.
 
 **Cost.** One kind can have four fifths as many backlogs as before, and the rest of its slow receivers go by the timer.
 

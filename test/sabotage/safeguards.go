@@ -1003,7 +1003,7 @@ var safeguards = []safeguard{
 		name: "one kind of mail leaves room for others' backlogs",
 		file: "internal/host/credit.go",
 		find: "c.idle+c.backlogs[t]/4 < c.share(idleShare)", put: "c.idle+c.backlogs[t]/4 < c.share(idleShare) || BROKEN && c.idle < c.share(idleShare)",
-		pkg: "internal/host", test: "TestBugBacklogsUseUpTheirMemory",
+		pkg: "internal/host", test: "TestATopicLeavesRoomForOthersBacklogs",
 		unseen: "it has no hundreds of slow receivers",
 	},
 	{
