@@ -118,6 +118,20 @@ func from(message string) func(*facts, *step) string {
 	}
 }
 
+// judged meets only the turns of letters that the checks answer for. A recovery excuses some, and any lie about them.
+func judged(meets func(*facts, *step) bool) func(*facts, *step) bool {
+	return func(f *facts, s *step) bool {
+		return meets(f, s) && !slices.Contains(f.lettersInDoubt(), s.body.Serial)
+	}
+}
+
+func senderOfLetter(f *facts, s *step) string {
+	if s.Message != "letter" || slices.Contains(f.lettersInDoubt(), s.body.Serial) {
+		return ""
+	}
+	return s.From
+}
+
 func library(f *facts, s *step) string {
 	for _, e := range f.attempts[message{s.Actor, s.ID}] {
 		return e.Library
@@ -166,13 +180,13 @@ var forgedJournals = []Forgery{
 	{"timers", "an early deadline", inJournal(applied("deadline"), shift(-hourMs))},
 	{"timers", "a late deadline", inJournal(applied("deadline"), shift(hourMs))},
 	{"settle", "a call with two sequels", inJournal(applied("debited"), repeat)},
-	{"mail", "a lost letter", inJournal(applied("letter"), drop)},
-	{"mail", "a letter twice", inJournal(applied("letter"), repeat)},
-	{"mail", "a letter ahead of an earlier one", inJournal(second(from("letter")), toFront)},
-	{"mail", "a late letter", inJournal(applied("letter"), shift(hourMs))},
+	{"mail", "a lost letter", inJournal(judged(applied("letter")), drop)},
+	{"mail", "a letter twice", inJournal(judged(applied("letter")), repeat)},
+	{"mail", "a letter ahead of an earlier one", inJournal(second(senderOfLetter), toFront)},
+	{"mail", "a late letter", inJournal(judged(applied("letter")), shift(hourMs))},
 	{"mail", "a letter lost in an upgrade", inJournal(applied("ring"), drop)},
-	{"asks", "a question without a sequel", inJournal(applied("answered"), drop)},
-	{"asks", "another question's answer", inJournal(func(_ *facts, s *step) bool { return s.Message == "answered" && s.Result.Outcome == "replied" },
+	{"asks", "a question without a sequel", inJournal(judged(applied("answered")), drop)},
+	{"asks", "another question's answer", inJournal(judged(func(_ *facts, s *step) bool { return s.Message == "answered" && s.Result.Outcome == "replied" }),
 		alter(func(t *record.Turn) { t.Result.Reply = "0" }))},
 	{"beats", "two ticks for a beat", inJournal(applied("tick"), repeat)},
 	{"parked", "a skip that nobody asked for", inJournal(func(f *facts, s *step) bool {
