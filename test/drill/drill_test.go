@@ -167,3 +167,15 @@ func TestAnInterruptedDrillSaysThatItsHealFailed(t *testing.T) {
 		t.Errorf("it said only: %v", err)
 	}
 }
+
+func TestAnInterruptedGrowthAddsNoNodes(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	s := &stage{ctx: ctx, size: 4, local: &cluster.Cluster{Nodes: []*cluster.Node{{Name: "n1"}}}}
+	defer func() { // the cluster was never started, so it panics once it has listed a newcomer
+		if failure := recover(); failure != nil || len(s.local.Nodes) != 1 {
+			t.Errorf("it went on to %d nodes: %v", len(s.local.Nodes), failure)
+		}
+	}()
+	s.addNodes()
+}

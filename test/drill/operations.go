@@ -44,15 +44,20 @@ func join(s *stage) {
 func grow(s *stage) {
 	s.begin()
 	began := time.Now()
-	for len(s.local.Nodes) < s.size && s.err == nil {
+	s.addNodes()
+	s.note("grown after", time.Since(began))
+	s.judgeOperation()
+}
+
+// addNodes gives up after a doubling that failed or was interrupted.
+func (s *stage) addNodes() {
+	for len(s.local.Nodes) < s.size && s.err == nil && s.ctx.Err() == nil {
 		for range min(len(s.local.Nodes), s.size-len(s.local.Nodes)) {
 			_, err := s.local.Add()
 			s.try(err)
 		}
 		s.awaitRest(5*patience, s.employs(len(s.local.Nodes)))
 	}
-	s.note("grown after", time.Since(began))
-	s.judgeOperation()
 }
 
 // drain empties a node, removes it and stops it.
