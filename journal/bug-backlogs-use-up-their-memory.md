@@ -14,6 +14,7 @@ A burst of 2,000 messages of another kind, between sound actors, was not done af
 **Cost.** One kind can have four fifths as many backlogs as before, and the rest of its slow receivers go by the timer.
 
 **What is left.** Sound mail of the same kind shares both the backlogs and the credit of the slow. A burst of 2,000 took 4.3 s, and one of 10,000 over 16 s (`TestBugSlowReceiversDelayTheirKind`).
+The time depends on the order in which goroutines run, and lies near the test's 15 s: it showed the bug in 19 runs of 21. It was marked `always`, and failed a CI run by passing. It is now marked `sometimes`.
 Each further kind that is so slow takes four fifths of the remaining room, so about four at once would still use it up; we did not run that.
 
 **Considered, and not tried.** Looking at the deferred mail whenever a receiver has credit again. With no backlog to say where its mail is, that reads all of the slow receivers' routes for every few pieces.
