@@ -90,6 +90,8 @@ All with seed 1.
   It judged 2,613 and left out 159. None of those arrived twice; 17 never arrived and 4 had lost their sender's turn, as [a recovery allows](../docs/cluster.md#when-most-of-a-shards-disks-are-lost).
   The forgeries should pass over letters in doubt. That is not mended, so `recover` can fail so again wherever it is the first plan with mail.
 
+After the last change of the product (4f7ad88), seeds 208 and 31 and the 16 edges were run again, at 0d86800. They held.
+
 ## Not run
 
 - The recorder's seeds 1 to 4, 12, 14 and 36, and the audit's plans `two-zones` and `watchers`. So the fix for `watchers_take_all_connections` was not checked on real nodes here.

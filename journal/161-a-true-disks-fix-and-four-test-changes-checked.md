@@ -48,3 +48,14 @@ By someone who wrote neither them nor the two changes below.
 | --- | --- | --- |
 | 03b259d, `TestRollingUpgrade` | Yes. It killed a node for the state that it had written, without knowing that it had written any. | Yes. It adds a wait that can fail, and only reads; only the new program counts a ring. No assertion or limit changed. The node now has two minutes to get a shard, where chance gave it seconds, but that was never a limit that the test stated. It passed the one run that we made. |
 | 37ec737, `TestRecoverSomeShards` | Yes. It demanded that an admission retire a disk on the vote of a dead one. | Yes. The count is still exact. With the earlier rule for admissions it fails 5 times of 5, on that count, and with the present one it passes 20 of 20. |
+
+## Four later changes
+
+Each was checked by someone who had not written it, and accepted.
+
+| Change | What was wrong with the old test |
+| --- | --- |
+| 582294b, `TestBugMoveFillsADisk` | It looked for a word that every answer has. |
+| 9901275, the model of the page | It took a disk for old only if its number was lower, which was the bug. |
+| 0d86800, `TestDamagedTablesCostOnlyWhatThePlanNames` | It damaged a fixed fraction of a table, where the rows of turns no longer lay. |
+| 4c12670, the sabotage of a topic's backlogs | Its test could pass by luck with the safeguard broken. |
