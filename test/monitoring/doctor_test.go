@@ -33,7 +33,16 @@ func TestDoctorAndLogsTellAFailover(t *testing.T) {
 	}
 	n3.Kill()
 	doctorSays(1, "Down or cut off: n3", "A replica is missing for 120 of 120 shards", "Stop no other node")
-	logSays("nodes are down", "took over shards", "in_place_of=[n3]", "some lack a replica")
+	logSays("nodes are down", "took over shards", "some lack a replica")
+	eventually(t, func() error {
+		// Either survivor may win any of the elections. If n1 says that it won where n2 is
+		// preferred, it must go on to give those shards to n2, which shows that it was true.
+		story := read(t, n1.Log)[before:]
+		if last := story[strings.LastIndex(story, "took over shards"):]; strings.Contains(last, `in_place_of="[n2 n3]"`) {
+			return says(last, "gave up shards", "to=[n2]")
+		}
+		return says(story, "in_place_of=[n3]")
+	})
 	must.Do(t, n3.Start())
 	logSays("nodes are up", "gave up shards", "to=[n3]", "all its replicas again")
 	story := read(t, n1.Log)[before:]
