@@ -22,13 +22,13 @@ No node exited, one that was killed started again, and sends resumed when the di
 large turns. A handler runs again at each try of a turn that is held. A question whose answer is held may time out, as it may in a split.
 
 **What is left.** [Whoever fills the disks still stops the others' sends](bug-one-sender-uses-up-the-room.md). A compaction that is larger than the reserve can still
-fill a disk, and so can [the snapshot for a voter that has fallen behind](bug-snapshot-fills-a-disk.md). On a disk of 96 MiB, whose reserve is
+fill a disk, as [the snapshot for a voter that has fallen behind](bug-snapshot-fills-a-disk.md) could. On a disk of 96 MiB, whose reserve is
 only 24, the runaway came within 1 MiB of the end in one run of 30.
 
 **Attacked** by someone else. Two things broke, and are fixed.
 
 - A replica that was rebuilt onto a nearly full disk filled it to the last byte, at which a node exits. The copy for a new replica now stops when three quarters of the reserve are gone,
-  and is tried again after 30 s (`TestBugMoveFillsADisk`). A voter's is never refused, since its shard may need it. [The planner does not look at room](bug-rebuild-waits-at-a-full-disk.md), so such a move waits even if another node has some,
+  and is tried again after 30 s (`TestBugMoveFillsADisk`). [The planner now looks for another node](bug-rebuild-waits-at-a-full-disk.md). If there is none the move waits,
   and each try may hold back that disk's other shards for a moment.
 - The reserve may be a quarter of a disk, but `doctor` and the alert spoke only below a tenth. With 3 GiB free of 16 and a reserve of 4, large sends were refused and `doctor` found nothing.
   It now says what is free and what is needed (`disk_reserve`), as do the log and `keelhaul_disk_needed_bytes`. `TestEachAilmentHasItsFindingAndNoOther` has that case.

@@ -1,14 +1,21 @@
-# A lagging voter's snapshot can fill a disk that has room for its shard
+# A lagging voter's snapshot could fill a disk that had room for its shard
 
 `snapshot_fills_a_disk`
 
-**Open.** It gives no wrong answer and loses nothing, but a cut of a minute can cost a node until somebody makes room.
-
 **How it showed.** It was left over from [holding turns back](bug-one-token-fills-the-disk.md). A voter with a shard of 40 MiB, on a disk that was a quarter empty, was cut off until the log had moved on.
-After the heal its disk filled and it exited.
+After the heal its disk filled and it exited. Nothing was lost.
 
-**Cause.** A snapshot is staged beside the rows that it replaces, and `roomForCopy` never refuses a voter's, since its shard may need it.
+**Cause.** A snapshot is staged beside the rows that it replaces, and `roomForCopy` never refused a voter's, since its shard may need it.
 
-**Test.** `TestBugSnapshotFillsADisk`. It failed in each of four runs, but is marked "sometimes", since what a compaction frees meanwhile is luck.
+**Fix.** A voter's copy stops when an eighth of the reserve is left, and that shard's is not taken again for 30 s. It may go further than a new replica's, which stops at a quarter.
+One of up to 2 MiB, as the directory's usually is, is never stopped. The old rows are not dropped to make room: the voter would forget what it has acknowledged.
 
-**Not tried.** Refusing the snapshot would keep the node up for its other shards, and leave this replica behind for good. The replica would then have to be moved, and [the planner does not look at room](bug-rebuild-waits-at-a-full-disk.md).
+The node then stays up, and says that it is behind. While it exited, its replicas were rebuilt elsewhere, and that must not be lost. So the replicas of a node that has been
+both [nearly full](bug-rebuild-waits-at-a-full-disk.md) and behind for `--repair-after` move to nodes that have room. Gossip does not say which replica lags, so any may move, until the node has caught up.
+
+**Tests.** `TestBugSnapshotFillsADisk`, `TestAVoterWithoutRoomStaysBehindUntilThereIsSome` and `TestAVoterWithoutRoomIsReplaced`.
+
+**Cost.** No format changes. A copy that would just have fitted in the last eighth of the reserve (64 MiB of 512) now waits for room. If another voter is down too, its shard waits with it; on such
+a disk it would have served only reads and turns that delete. Where no other node is as safe a place, the shard is a replica short until somebody makes room, and each try fills the disk to that eighth for a moment.
+
+**What is left.** A compaction that runs at that moment may need more than the eighth, and the node then exits as before.

@@ -55,6 +55,7 @@ type governor struct {
 
 	wake         chan struct{}
 	lastAdmitted time.Time
+	cramps       cramps
 
 	inbox    sync.Mutex
 	reports  map[ident.Shard]placement.Report // the newest of each
@@ -143,7 +144,7 @@ func (g *governor) run(ctx context.Context) error {
 			if err := g.round(ctx, view, absent); err != nil {
 				return err
 			}
-			if len(absent) == 0 {
+			if len(absent) == 0 && len(g.cramps) == 0 {
 				next = idleRound
 			}
 		}
@@ -199,7 +200,9 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 			absent[m.ID] = 0 // admitted just now
 		}
 	}
-	write(placement.Plan(draft, placement.Outlook{Absent: absent, Grace: g.RepairAfter, Moves: movesPerNode}))
+	outlook := placement.Outlook{Absent: absent, Grace: g.RepairAfter, Moves: movesPerNode}
+	outlook.Cramped, outlook.Stuck = g.cramps.observe(draft, view, g.RepairAfter)
+	write(placement.Plan(draft, outlook))
 	if draft == old {
 		return nil
 	}

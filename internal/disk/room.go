@@ -38,6 +38,13 @@ func (d *Disk) AlmostFull() bool {
 	return err == nil && roomOf(usage, d.buffer, ident.RoomAmple) == ident.RoomGone
 }
 
+// Brimming measures the disk, and reports whether no more than an eighth of its reserve is left.
+// That is for the log and for a flush or two, without which the node stops.
+func (d *Disk) Brimming() bool {
+	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+	return err == nil && usage.AvailBytes < reserveOf(usage, d.buffer)/8
+}
+
 // roomOf judges a file system by the bytes that are free, and not by their share. It takes
 // a little more to leave a level than to enter it, since each change is gossiped.
 func roomOf(usage vfs.DiskUsage, buffer uint64, was ident.Room) ident.Room {

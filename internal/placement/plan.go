@@ -11,6 +11,10 @@ import (
 type Outlook struct {
 	// Absent has each member that is dead or unwilling, and for how long it has been.
 	Absent map[ident.Node]time.Duration
+	// Cramped has each member whose disk is nearly full, or lately was. It may refuse a replica.
+	Cramped map[ident.Node]bool
+	// Stuck has those of them that have long been behind. One of their replicas may have no room to catch up.
+	Stuck map[ident.Node]bool
 	// Grace is how long a member may be absent before its replicas are rebuilt.
 	Grace time.Duration
 	// Moves is how many replicas may be on their way to one node at a time.

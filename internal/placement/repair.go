@@ -41,6 +41,10 @@ func (p *planner) repair(s *Shard) {
 	for i, old := range goal {
 		if p.mustLeave(s, old) {
 			goal[i] = cmp.Or(p.replace(s, old, without(goal, i), size), old)
+		} else if p.lacksRoom(s, old) {
+			if next := p.recruit(s, without(goal, i), size); next != nil && !p.lacksRoom(s, next) {
+				goal[i] = next
+			}
 		}
 	}
 	for len(goal) < size {
@@ -61,6 +65,34 @@ func (p *planner) mustLeave(s *Shard, site *site) bool {
 	}
 	absence, absent := p.Absent[site.ID]
 	return site.State != Active || absent && absence >= patience
+}
+
+// lacksRoom reports whether a site may be unable to take a replica of the group, or to bring its own up to date.
+func (p *planner) lacksRoom(s *Shard, site *site) bool {
+	return p.Stuck[site.ID] || p.Cramped[site.ID] && !slices.Contains(s.Replicas, site.ID)
+}
+
+// short reports whether the group has lost a replica, and is not merely moving one.
+func (p *planner) short(s *Shard, size int) bool {
+	return count(p.lookup(s.Replicas), func(r *site) bool { return p.present(r.ID) || !p.mustLeave(s, r) }) < size
+}
+
+// roomiest is the safest sites for one more replica, without those that lack room unless all do.
+// A group that is short would rather have its replica in a less safe place than nowhere.
+func (p *planner) roomiest(s *Shard, set []*site, size int) []*site {
+	safest := p.safest(set, size)
+	if len(p.Cramped) == 0 {
+		return safest
+	}
+	lacksRoom := func(c *site) bool { return p.lacksRoom(s, c) }
+	roomy := slices.DeleteFunc(slices.Clone(safest), lacksRoom)
+	if len(roomy) == 0 && p.short(s, size) {
+		roomy = p.safestOf(slices.DeleteFunc(slices.Clone(p.eligible), lacksRoom), set, size)
+	}
+	if len(roomy) == 0 {
+		return safest
+	}
+	return roomy
 }
 
 // mostDispensable is the index of the replica that the set would miss least.
@@ -101,7 +133,7 @@ func (p *planner) replace(s *Shard, old *site, rest []*site, size int) *site {
 // recruit finds one more site for set, or nil for not yet. It would rather wait
 // for a safe site that is busy than take a less safe one that is free.
 func (p *planner) recruit(s *Shard, set []*site, size int) *site {
-	candidates := p.safest(set, size)
+	candidates := p.roomiest(s, set, size)
 	if i := slices.IndexFunc(candidates, func(c *site) bool { return slices.Contains(s.Replicas, c.ID) }); i >= 0 {
 		return candidates[i] // it was to leave, and still has the data
 	}
@@ -133,7 +165,7 @@ func (p *planner) respread() {
 		for _, old := range heaviestFirst(set) {
 			i := slices.Index(set, old)
 			rest := without(set, i)
-			if next := p.recruit(s, rest, size); next != nil && p.addedRisk(rest, next, size) < p.addedRisk(rest, old, size) {
+			if next := p.recruit(s, rest, size); next != nil && !p.lacksRoom(s, next) && p.addedRisk(rest, next, size) < p.addedRisk(rest, old, size) {
 				set[i] = next
 				p.aim(s, set)
 				break

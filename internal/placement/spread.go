@@ -147,9 +147,11 @@ func (l *layout) risk(set []*site) (risk int) {
 }
 
 // safest lists the eligible sites that would add the least risk to set.
-func (l *layout) safest(set []*site, size int) (best []*site) {
+func (l *layout) safest(set []*site, size int) []*site { return l.safestOf(l.eligible, set, size) }
+
+func (l *layout) safestOf(candidates, set []*site, size int) (best []*site) {
 	var least int
-	for _, c := range l.eligible {
+	for _, c := range candidates {
 		if slices.Contains(set, c) {
 			continue
 		}

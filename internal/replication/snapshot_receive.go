@@ -14,14 +14,16 @@ import (
 
 var errNeedless = errors.New("the replica has all that the snapshot holds")
 
-// A new replica is not worth a node. Its copy stops before the disk is full, and none is begun for
+var errCramped = errors.New("the disk is nearly full")
+
+// No replica is worth a node. Its copy stops before the disk is full, and is not begun again for
 // crampedFor after that, or the disk would be filled and emptied without a pause.
 const crampedFor = 30 * time.Second
 
-// roomForCopy says why a new replica's snapshot cannot go on. A voter's always may, since its shard may need it.
-func (s *Store) roomForCopy(d Descriptor) error {
+// roomForCopy says why a snapshot cannot go on, of which so many bytes have come.
+func (s *Store) roomForCopy(d Descriptor, bytes int) error {
 	if d.votes(s.self) {
-		return nil
+		return s.roomForVoter(d.Shard, bytes)
 	} else if since := s.cramped.Load(); since == nil || time.Since(*since) >= crampedFor {
 		if !s.Disk.AlmostFull() {
 			return nil
@@ -29,7 +31,21 @@ func (s *Store) roomForCopy(d Descriptor) error {
 		s.cramped.Store(new(time.Now()))
 		s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", d.Shard)
 	}
-	return errors.New("the disk is nearly full")
+	return errCramped
+}
+
+// roomForVoter is more lenient, since the shard may need its voter. The copy may take more
+// of the reserve, a small one is never stopped, and one that does not fit keeps no other out.
+func (s *Store) roomForVoter(shard ident.Shard, bytes int) error {
+	if since, ok := s.unfitting.Load(shard); ok && time.Since(since.(time.Time)) < crampedFor {
+		return errCramped
+	}
+	if bytes <= smallSnapshot || !s.Disk.Brimming() {
+		return nil
+	}
+	s.unfitting.Store(shard, time.Now())
+	s.Env.Log.Error("the disk has no room for a new copy of a shard beside the old one, so its replica stays behind; make room", "shard", shard, "copied_mib", bytes>>20)
+	return errCramped
 }
 
 func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
@@ -63,7 +79,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	if err := s.rebuild(func() error { return s.wants(rows, s.group(rows.desc.Shard)) }); err != nil {
 		return err
 	}
-	if err := s.roomForCopy(rows.desc); err != nil {
+	if err := s.roomForCopy(rows.desc, 0); err != nil {
 		return err
 	}
 	if err := st.write(new(pb.Verdict)); err != nil {
@@ -79,7 +95,7 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 			return err
 		}
 		s.metrics.snapshotBytes.Add(float64(chunk.SizeVT()))
-		if err := s.roomForCopy(rows.desc); err != nil {
+		if err := s.roomForCopy(rows.desc, stage.heldBytes); err != nil {
 			return err
 		}
 		last = chunk.Last

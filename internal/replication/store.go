@@ -80,7 +80,8 @@ type Store struct {
 	tasks  sync.WaitGroup
 
 	started   atomic.Bool
-	cramped   atomic.Pointer[time.Time] // when a snapshot last found the disk too full
+	cramped   atomic.Pointer[time.Time] // when a new replica's snapshot last found the disk too full
+	unfitting sync.Map                  // likewise for a voter's, by shard
 	vouched   atomic.Bool
 	fit       atomic.Bool  // the Advisor's word at the last tick
 	starved   atomic.Bool  // see starved.go
