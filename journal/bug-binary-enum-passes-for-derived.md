@@ -1,6 +1,6 @@
 # An enum in a binary form may pass for derived, and be read as another
 
-`binary_enum_passes_for_derived`. **Fixed for consecutive numbers; open for texts and other numbers.** It is a gap in [the digests of binary states](bug-retype-is-misread.md), found while fixing [their kin](bug-derived-interface-stops-actor.md).
+`binary_enum_passes_for_derived`. **Fixed for numbers up to 65,536; open for texts and larger numbers.** It is a gap in [the digests of binary states](bug-retype-is-misread.md), found while fixing [their kin](bug-derived-interface-stops-actor.md).
 
 **How it shows.** `MarshalBinary` writes a byte for the means of payment: 0 for card, 1 for cash, and 0 for anything else, as a `switch` with no default does.
 A release swaps the two. It reads a stored card as cash, without an error.
@@ -11,11 +11,27 @@ A release swaps the two. It reads a stored card as cash, without an error.
 
 **Cost.** None for a save, and no bytes. A read makes four more decodes and four more encodes for each derived integer that has changed. Not measured.
 
-**What is left.** An enum of texts, or of numbers that are not consecutive. `TestBugBinaryEnumPassesForDerived` is expected to fail.
+**Second fix.** The stored digest says which number the writer had. The reader goes through the numbers from -65,536 to 65,536 for one with that digest, calling none of the program's code,
+and tries that one too (`stepTo` in `internal/schema/digest.go`). If this release writes it differently, the field is stored and has been misread. That works for states that are stored already.
+`TestNoSparseEnumInABinaryFormPassesForDerived` fails without it. In a list the search ends sooner: at 2,097 for 1,000 elements.
+
+**Its cost.** None for a save, or for a read in which nothing differs. A derived integer that has changed, and is too large to be found, makes a read take 0.6 ms against 0.02, and 10 ms against 4 if it is the same in 1,000 elements.
+These are medians of three alternating runs.
+
+**What is left.** An enum of texts, or of larger numbers, or one that is no field by itself but lies in an array or behind a pointer. So too if the reader's release lacks the writer's number, and the neighbours of its own. `TestBugBinaryEnumPassesForDerived` is expected to fail.
 It touches only the value that is written as unknown ones are. Whoever changes the form has every other stored value refused, which shows the mistake.
 The writer cannot help by a test of its own: it has "card", and every change that it can think of is written alike.
 
 **The way out.** Have `MarshalBinary` return an error for a value that it does not know.
 
-**Rejected,** without being built. Storing the text itself, for the reader to try: that would put a field of an encrypted form on the disk in the clear.
-Changing bytes of the form to find the enum's other values: a changed length can make an unmarshaler allocate without limit.
+**Tried for texts.** Each of these made the open test pass.
+
+1. The reader flips a bit in each byte of the form, to learn the enum's other texts from the unmarshaler. A sound state with a derived label, whose form begins with the length of a list,
+   then asked for 17 GB. Under a limit of 4 GB the process ended, which no `recover` catches.
+2. No text is ever excused. Every state with a text from the clock then stops once that changes: `TestDerivedFieldOfAnyKindStopsNoBinaryState` and `TestOnlyTheDerivedPartsOfAFieldAreExcused` failed.
+
+**Why nothing else is enough.** Let one release have card and cash, and the next have wire and cash. Compare a type that always writes 0, and sets the text from the clock: "card" on one day, "wire" on the next.
+Their writers store the same, whatever they are made to add, and their readers answer alike for every text but "cash" and every form but 1. The reader must refuse the first and accept the second.
+So it must guess a text, or change the form.
+
+**Rejected,** without being built. Storing the text itself, for the reader to try. That would see two texts change places, but not the case above, and would put a field of an encrypted form on the disk in the clear.

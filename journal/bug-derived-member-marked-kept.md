@@ -13,9 +13,15 @@ Both tests pass at 8ebcda1, and failed with the marks.
 
 **Cost.** One more pass over the JSON for each try in a list that changes the value. Not measured.
 
-**What is left.** Where the writer cannot find the element, as in a map or in a list whose field has another name, the second cause remains, and the actor stops with an error.
-For the map it did so at 8ebcda1 too. For the renamed list it is new with the marks. `TestBugDerivedBalanceInMapStopsActor` and `TestBugDerivedBalanceInRenamedListStopsActor` are expected to fail,
-under [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md). No change to the reader was tried.
+That second rule let [a wrong value through](bug-reordered-list-loses-marks.md), and is now only a guess that must be proved.
+
+**A list whose field has another name.** There the writer cannot find the element. If changing all the namesakes has changed just one number of the value, it guesses that they follow the first or the last.
+It changes all but that one, and they go unmarked only if the value is then read as it is. `TestBugDerivedBalanceInRenamedListStopsActor` fails without that. It costs one or two more decodes, for such lists only.
+
+**What is left.** The actor still stops, with an error, if the stored member is in the middle of a renamed list, if there are several, or if a derived one is 1 less than it. So it does in a map, as at 8ebcda1:
+`TestBugDerivedBalanceInMapStopsActor` is expected to fail, under [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md).
+That test's unmarshaler decodes every balance into an integer, so a reader sees it object to other kinds, and refuses whatever the marks are.
+To excuse a number because another in its place is read alike would also excuse a code that is unknown, and taken for the default. That was not built.
 
 **Tried, and undone** (851ce20). The writer changed every second such number, and marked none of them if one that it had left alone was then written differently. That cured the renamed list.
 But a list that is sorted as it is written looks the same, so its members lost their marks, and an earlier release read two names of a lenient enum as the default, with no error.

@@ -39,6 +39,9 @@ A release that derives a member which an earlier one stored is now refused once 
 
 For the first, the stored bytes are those that a derived member would have left. For the second, the writer is as blind as the reader. No test of the type's methods can decide either.
 
+**Tried again,** in [three ways that call nothing](bug-save-probe-hangs.md). None cured the first test, whose bytes no new writer has touched. Only marking every member as kept cured the second, and that stops sound actors.
+Lists that are not written in their own order [had lost marks](bug-reordered-list-loses-marks.md), which is fixed.
+
 **The way out.** Have the unmarshaler return an error for a name that it does not know, or give the field the member's name.
 
 **Tried.** Nudging each number to its neighbour, and then to 22 likely others. That finds enums in tens, hundreds and powers of two, but no list is complete.

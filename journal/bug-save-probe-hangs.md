@@ -1,6 +1,6 @@
 # A save hangs if a marshaler loops on a value that the program never makes
 
-`save_probe_hangs`. **Fixed for an interval that is itself a number or a text with digits; open for the rest.** It came with [the writer's marks](bug-lenient-enum-passes-for-derived.md).
+`save_probe_hangs`. **Fixed for an interval that is a number, and for most unmarshalers that decode into typed fields; open for the rest.** It came with [the writer's marks](bug-lenient-enum-passes-for-derived.md).
 
 **How it shows.** An unmarshaler works out a schedule by adding an interval until it reaches the end. The member for the interval has another name than its field.
 A save takes the member away to see whether it matters, the interval is zero, and the loop never ends. If it appends, it also eats memory. So too for a marshaler that is given the zero value.
@@ -10,9 +10,42 @@ A save takes the member away to see whether it matters, the interval is zero, an
 
 **Cost.** A lenient enum that is written with digits, and has the unmarshaler's default, gets no mark.
 
-**What is left.** An interval that is a name, such as `"week"`, with an unmarshaler that takes an unknown name for zero. `TestBugSaveProbeHangs` is expected to fail.
-That is just the lenient enum that the marks are for, so it must be tried. A marshaler that loops on the zero value still hangs too, if its type has such a text.
-So does an unmarshaler that steps by the difference of two numbers, which the changed digits can make zero or less: 3 of 30 pairs of consecutive days. `TestBugSaveProbeHangsOnADifference` is expected to fail.
+That left an interval that is a name, such as `"week"`, with an unmarshaler that takes an unknown name for zero. It also left one that steps by the difference of two numbers,
+which the changed digits made zero or less for 3 of 30 pairs of consecutive days.
+
+**Second fix.** Most unmarshalers need not be given another value at all (`internal/schema/declared.go`). The member is first given three times: `"every":"week","every":true,"every":"week"`.
+`encoding/json` objects to the second if it decodes the member into a Go string or number, and still ends with the true value. Such a member is marked as kept, and no other try is made.
+A reader with that unmarshaler never took it for derived, so the mark stops no actor of that release. `TestSaveGivesNoOtherValueToAnUnmarshalerThatChecksKinds`
+
+Where digits are still changed in all the elements of a list, a 9 is now carried, so whole numbers keep their order. `TestBugSaveProbeHangsOnADifference`, `TestSaveKeepsNamesakesInOrder`
+
+A read had the same fault. When a member from the clock had changed, it gave the marshaler a 0 for each 1 in the value. It now tries 2, and 0 only if that shows in no other member. `TestReadGivesNoMarshalerAStepOfZero`
+
+All four tests fail without these. No format has changed.
+
+**Its cost.** The states of `BenchmarkSave` that have marshalers took from 1.0 to 1.4 times as long, by the medians of three alternating runs on a busy machine, where runs of one build differed by up to 1.8 times.
+Up to 32 namesakes in one value are asked about one by one, which reads it 33 times. Without that bound, a list of 250 took 29 ms to save against 1.3.
+A member that the unmarshaler decodes and then ignores is now marked as kept. A later release that stops decoding it, and writes something else there, is refused.
+
+**What is left.** The old tries are still made where the first shows nothing, or is not safe:
+
+- the unmarshaler decodes the member into an `any`, or hides the error, as in `TestBugSaveProbeHangs`, which is expected to fail;
+- the member is a text with digits, or neither a text nor a number, or each field of its struct has a member of its own besides;
+- its struct has an interface, or a part with an unmarshaler of its own, which might take the other kind for zero;
+- it has more than 32 namesakes in one value.
+
+A marshaler is still given the zero value if it writes a name that may be derived, and in a read, another text in each string.
+
+**No try is safe for every type.** Take two types that write the same JSON for the value at hand and read it alike. One keeps the member, and the other derives it.
+They differ only on some other input, so whoever tells them apart by calling them must give one, and either may loop on it. What remains is to call nothing, and three ways of that were built and run against this package's tests:
+
+1. No tries and no marks, but for members that have a field. Nothing hangs, but stored names are read as others: `TestAMemberThatItsWriterKeptIsNeverTakenForDerived` and three more tests of wrong values failed.
+2. No tries, and every member is marked as kept unless each field has a member of its own. Nothing hangs. But a struct with one renamed field and one member from the clock stops the next day, in the same release. Five tests of sound types failed.
+3. No tries, and a digest of the Go value is kept in their place (in a table, for the experiment). A reader whose value has another digest takes no member for derived. Nothing hangs, and the tests of lenient enums that pass today still do.
+   But three new cases, which all pass with the tries, failed. A release that puts a new name at the number 0, and moves its default to 1, had that name read as the old default, with no error: both values are 0.
+   A type that works out hours in its unmarshaler and shows them stopped the next day. So did one with a member from the clock, in a release that renumbered an enum. It would also need a new version of the format.
+
+The first and the third exchange a hang for a wrong value, and the second stops ordinary actors for certain.
 
 **The way out.** Return an error for a name that is unknown, or an interval of zero.
 

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package schema
 
 import (
@@ -7,7 +5,7 @@ import (
 	"testing"
 )
 
-// renamedBook is a runningBook under another name, so the writer cannot tell which line has written a member.
+// renamedBook is a runningBook under another name, so the writer cannot see which line has written a member.
 type renamedBook struct {
 	Owner string
 	lines runningBook

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package schema
 
 import (
@@ -7,7 +5,7 @@ import (
 	"testing"
 )
 
-// stopPlan steps by the difference of its first two days, which a save's altered digits can make zero or less.
+// stopPlan steps by the difference of its first two days, which a save's tries must not make zero or less.
 type stopPlan struct {
 	Owner string
 	days  []int

@@ -135,3 +135,39 @@ func TestNoEnumInABinaryFormPassesForDerived(t *testing.T) {
 	wantError(t, "upwards", readSwapped(t, 1, 2), `"Means"`)
 	wantError(t, "downwards", readSwapped[uint8](t, 1, 0), `"Means"`)
 }
+
+// payments is a list of those.
+type payments struct{ All []payment[int16] }
+
+func (p *payments) MarshalBinary() (form []byte, err error) {
+	for _, one := range p.All {
+		data, _ := one.MarshalBinary()
+		form = append(form, data...)
+	}
+	return form, nil
+}
+
+func (p *payments) UnmarshalBinary(data []byte) error {
+	p.All = make([]payment[int16], len(data))
+	for i := range data {
+		_ = p.All[i].UnmarshalBinary(data[i:])
+	}
+	return nil
+}
+
+func TestNoSparseEnumInABinaryFormPassesForDerived(t *testing.T) {
+	numbers := []int{0, 10, 20, -300, 4711, 65536}
+	for _, one := range numbers {
+		for _, other := range numbers {
+			if one != other {
+				wantError(t, [2]int{one, other}, readSwapped(t, one, other), `"Means"`)
+			}
+		}
+	}
+	wantError(t, "a byte", readSwapped[uint8](t, 200, 100), `"Means"`)
+
+	meansOfPayment = []any{int16(100), int16(200)}
+	data, err := EncodeState(&payments{slices.Repeat([]payment[int16]{{100}}, 1000)})
+	slices.Reverse(meansOfPayment)
+	wantError(t, "in a list", errors.Join(err, DecodeState(data, new(payments))), `"All.Means"`)
+}

@@ -76,6 +76,10 @@ type column struct {
 	within  map[uint32]*column // by the checksums of their names
 
 	integer bool
+	// If it is an integer, these are where it was found, and what it was there. They are kept only if [digester.numbers] is set.
+	places  []uint64
+	numbers []int64
+
 	dynamic bool // it is not nil, and takes an interface: see [takesInterface]
 	bare    bool // an interface in it holds a zero, whose type alone may be what the form keeps
 	vacancy bool // it is stored with [vacancyKey]
@@ -91,11 +95,13 @@ func (c *column) child(key uint32, name string) *column {
 	return c.within[key]
 }
 
-func (c *column) digest() uint32 {
-	if c.sum == 0 {
+func (c *column) digest() uint32 { return digestOfSum(c.sum) }
+
+func digestOfSum(sum uint64) uint32 {
+	if sum == 0 {
 		return 0
 	}
-	return uint32(mix(c.sum, 0)) | 1
+	return uint32(mix(sum, 0)) | 1
 }
 
 func (c *column) total() uint64 {
@@ -115,6 +121,46 @@ func (c *column) totalOf(id uint64) (sum uint64) {
 		sum += inner.totalOf(id)
 	}
 	return sum
+}
+
+// find returns the column that has an id, or nil.
+func (c *column) find(id uint64) *column {
+	if c.id == id {
+		return c
+	}
+	for _, inner := range c.within {
+		if found := inner.find(id); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+const (
+	maxEnum       = 1 << 16 // the numbers that [column.stepTo] goes through lie between this and its negative
+	stepToDigests = 1 << 22 // bounds its work on a long list
+)
+
+// stepTo returns what must be added to a column of equal integers for it to have a digest, or 0 if it finds nothing.
+// A column of unequal ones needs none: a form that keeps them is not the same once they are all disturbed.
+func (c *column) stepTo(digest uint32) int64 {
+	if c == nil || len(c.numbers) == 0 || slices.Min(c.numbers) != slices.Max(c.numbers) {
+		return 0
+	} else if digest == 0 {
+		return -c.numbers[0]
+	}
+	for size := int64(1); size <= min(maxEnum, int64(stepToDigests/2/len(c.places))); size++ {
+		for _, number := range [...]int64{size, -size} {
+			var sum uint64
+			for _, place := range c.places {
+				sum += mix(place, uint64(number))
+			}
+			if digestOfSum(sum) == digest {
+				return number - c.numbers[0]
+			}
+		}
+	}
+	return 0
 }
 
 // entries appends the stored form of a column, and of those within it.
@@ -138,7 +184,7 @@ func vacancyEntry(depth int) []byte {
 
 // noteVacancies finds the columns that are to have [vacancyKey], and reports whether there are any.
 func (c *column) noteVacancies(t reflect.Type, form []byte, index int) bool {
-	c.vacancy = c.dynamic && !c.bare && derivedIn([]*column{c}, t, form, index, true) != nil
+	c.vacancy = c.dynamic && !c.bare && derivedIn([]*column{c}, t, form, index, true, 0) != nil
 	some := c.vacancy
 	for _, inner := range c.within {
 		some = !c.vacancy && inner.noteVacancies(t, form, index) || some
@@ -201,8 +247,9 @@ type digester struct {
 	shared  bool // the walk is in something that the two share
 	// open has the structs that the walk is in. One within another of its type uses that one's columns, so a tree has few.
 	open    map[reflect.Type]*column
-	nonzero int // counts what has been added to digests
-	bare    int // counts the interfaces that hold a zero
+	nonzero int  // counts what has been added to digests
+	bare    int  // counts the interfaces that hold a zero
+	numbers bool // columns are to list their integers
 
 	target    *column // if not nil, the walk is to disturb each of its values
 	disturbed int     // how many of those it has
@@ -316,6 +363,9 @@ func (d *digester) field(p part, c *column, place uint64, depth int) {
 		d.walk(p.value, c, place, depth)
 		c.dynamic = c.dynamic || takesInterface(p.value.Type()) && !vacant(p.value)
 		c.bare, c.integer = c.bare || d.bare > bare, p.value.CanInt() || p.value.CanUint()
+		if c.integer && d.numbers {
+			c.places, c.numbers = append(c.places, place), append(c.numbers, p.value.Convert(reflect.TypeFor[int64]()).Int())
+		}
 	case d.vacancy && takesInterface(p.value.Type()) && vacant(p.value):
 		d.vacant++
 	case !d.shared && d.step != 0 && p.value.CanInt():
@@ -418,7 +468,11 @@ func checkDigests(state any, form, digests []byte) error {
 			continue
 		}
 		vacancy := c != nil && (want == 0 || bytes.HasPrefix(digests[digestEntry:], vacancyEntry(depth)))
-		if derived := derivedIn(chain, v.Type(), form, index, vacancy); derived != nil {
+		var toStored int64
+		if c != nil && c.integer {
+			toStored = (&digester{pkg: d.pkg, numbers: true}).of(parts[index], keys[index]).find(c.id).stepTo(want)
+		}
+		if derived := derivedIn(chain, v.Type(), form, index, vacancy, toStored); derived != nil {
 			derived.ignored = true
 		} else if c != nil {
 			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", c.name, v.Type())
@@ -431,13 +485,18 @@ func checkDigests(state any, form, digests []byte) error {
 
 // derivedIn returns the last of a chain of fields that can be disturbed, if it has no part in the form. UnmarshalBinary
 // has then worked it out, perhaps from the clock, and nothing is misread. The chain begins at the state's field of the given index.
-// If vacancy is set, the last one may be nil where it takes an interface.
-func derivedIn(chain []*column, t reflect.Type, form []byte, index int, vacancy bool) *column {
+// If vacancy is set, the last one may be nil where it takes an interface. If toStored is not 0, it is the last one's [column.stepTo] what was stored.
+func derivedIn(chain []*column, t reflect.Type, form []byte, index int, vacancy bool, toStored int64) *column {
 	defer func() { _ = recover() }() // MarshalBinary has stumbled on the field, and so uses it
 columns:
 	for depth, c := range slices.Backward(chain) {
-		// A form may write every number that an enum lacks as it does one that it has. Its neighbours then show that it is stored.
-		for _, step := range []int64{0, 1, -1} {
+		// A form may write every number that an enum lacks as it does one that it has. Its neighbours then show that it is stored,
+		// or else the number that its writer had.
+		steps := []int64{0, 1, -1}
+		if depth == len(chain)-1 && toStored != 0 && !slices.Contains(steps, toStored) {
+			steps = append(steps, toStored)
+		}
+		for _, step := range steps {
 			state, twin := reflect.New(t), reflect.New(t)
 			if unmarshalBinary(bytes.Clone(form), state.Interface()) != nil || unmarshalBinary(bytes.Clone(form), twin.Interface()) != nil {
 				return nil

@@ -23,6 +23,8 @@ const (
 	maxJudged      = 1 << 20
 	judgementBytes = 4 << 20
 	judgementTries = 64
+	// singlyBytes bounds [judgement.singly].
+	singlyBytes = 1 << 20
 )
 
 // judgement finds the marks of the members of some JSON that is about to be stored.
@@ -30,6 +32,8 @@ type judgement struct {
 	marks map[int]string // by the offset at which each goes
 	bytes int            // that unmarshalers have been given so far
 	limit int            // beyond which no member is tried, so that a large state is still saved within its turn
+	// singly counts the bytes given to try [namesakes] one at a time. It has a bound of its own, so that it costs no other member its try.
+	singly int
 }
 
 func (s *schema) marksOfMembers(data []byte) map[int]string {
@@ -48,8 +52,8 @@ func (f *fitting) judge(n *node) error {
 	return err
 }
 
-// add marks the members of one value, which lies at an offset. Each that the Go value has a field for is kept. The others
-// are taken away or [altered], in all the elements of a list at once. As those may be of different kinds, each is judged by what is then written for it.
+// add marks the members of one value, which lies at an offset. Each that the Go value has a field for is kept, and so is each that is [judgement.declared].
+// The others are taken away or [altered], in all the elements of a list at once. As those may be of different kinds, each is judged by what is then written for it.
 func (j *judgement) add(c coding, data []byte, offset int) {
 	defer func() { _ = recover() }() // a method Equal has stumbled on a value that lacks a member
 	mark := func(m member, mark string) {
@@ -81,38 +85,44 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 	slices.SortStableFunc(groups, func(a, b []member) int { return cmp.Compare(data[a[0].named+1], data[b[0].named+1]) })
 
 	var missed []member
-	// sift takes those of some members for missed that another value does not write alike, and returns the rest.
-	sift := func(group []member, other any) []member {
+	// sift takes those of some members for missed that hold a part of the value, and returns the rest. With all of them changed, another value was read.
+	sift := func(group []member, other any, textFor func(member) []byte) []member {
 		written, elements := writtenBy(c, other)
-		if written == nil || len(group) > 1 && elements != all.elements { // they may have changed places
+		var kept []member
+		if written != nil && (len(group) == 1 || elements == all.elements) { // or they may have changed places
+			kept = slices.DeleteFunc(slices.Clone(group), func(m member) bool { return !m.leaf || m.in(written, data) })
+		}
+		if len(group) > 1 {
+			n := namesakes{j, c, data, value, textFor}
+			kept = without(kept, n.followers(kept, other))
+			kept = append(kept, n.readAmong(without(group, kept))...)
+		}
+		if missed = append(missed, kept...); written == nil || len(group) > 1 && elements != all.elements {
 			return nil
 		}
-		owners := map[spot]reflect.Value{}
-		if len(group) > 1 {
-			for _, m := range list(data, reflect.ValueOf(other).Elem()).members {
-				owners[m.at] = m.owner
-			}
-		}
-		return slices.DeleteFunc(group, func(m member) bool {
-			differs := m.leaf && !m.in(written, data)
-			if differs && !sameOwner(m.owner, owners[m.at]) { // or it is derived from another of the group
-				missed = append(missed, m)
-			}
-			return differs
-		})
+		return without(group, kept)
 	}
 	for _, group := range groups[:min(len(groups), judgementTries, judgementBytes/len(data))] {
 		if j.bytes > j.limit {
 			break
 		}
-		switch other := j.read(c, replaced(data, group, func(m member) []byte { return m.altered(data) })); {
+		if j.declared(c, data, group) {
+			for _, m := range group {
+				mark(m, keptMark)
+			}
+			continue
+		}
+		carry := len(group) > 1
+		altered := func(m member) []byte { return m.altered(data, carry) }
+		switch other := j.read(c, replaced(data, group, altered)); {
 		case other == nil && len(group) == 1:
 			mark(group[0], keptMark)
 			continue
-		case other == nil: // there is no telling which of them it wants
+		case other == nil: // it wants some of them, and would object as a reader too, but may take the others for its default
+			missed = append(missed, namesakes{j, c, data, value, altered}.readAmong(slices.DeleteFunc(group, func(m member) bool { return !m.isName(data) }))...)
 			continue
 		case !identical(value, other):
-			group = sift(group, other)
+			group = sift(group, other, altered)
 		default:
 			group = slices.DeleteFunc(group, func(m member) bool {
 				if m.surplus {
@@ -123,15 +133,16 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		}
 		// Those that are left may be derived, or may have the unmarshaler's default. If that is not zero, it heeds what zero writes.
 		// Zero is no safer here than in [member.altered], so it is tried only for names.
-		group = slices.DeleteFunc(group, func(m member) bool { return data[m.named+1] != '"' || m.lastDigit(data) >= 0 })
+		group = slices.DeleteFunc(group, func(m member) bool { return !m.isName(data) })
 		if len(group) == 0 {
 			continue
 		}
 		zero := group[0].ofZero(data)
 		group = slices.DeleteFunc(group, func(m member) bool { return zero == nil || bytes.Equal(zero, data[m.start:m.end]) })
 		if len(group) > 0 {
-			if other := j.read(c, replaced(data, group, func(member) []byte { return zero })); other != nil && !identical(value, other) {
-				sift(group, other)
+			zeroed := func(member) []byte { return zero }
+			if other := j.read(c, replaced(data, group, zeroed)); other != nil && !identical(value, other) {
+				sift(group, other, zeroed)
 			}
 		}
 	}
@@ -186,13 +197,19 @@ func (m member) ofZero(data []byte) []byte {
 
 // altered returns a member with its last digit changed, or nil if it is to be taken away instead. A number
 // that is taken away is read as zero, and a loop that steps by that, such as a schedule's, would never end.
-func (m member) altered(data []byte) []byte {
+// Among namesakes a 9 is carried, so that whole numbers and dates keep their order, and none becomes equal to the next.
+func (m member) altered(data []byte, carry bool) []byte {
 	i := m.lastDigit(data)
 	if i < 0 || m.surplus {
 		return nil
 	}
 	text := bytes.Clone(data[m.start:m.end])
-	text[i-m.start] = "1234567898"[data[i]-'0']
+	for i -= m.start; carry && text[i] == '9'; i-- {
+		if text[i] = '0'; text[i-1] < '0' || text[i-1] > '9' {
+			return slices.Insert(text, i, '1')
+		}
+	}
+	text[i] = "1234567898"[text[i]-'0']
 	return text
 }
 
@@ -202,11 +219,6 @@ func (m member) lastDigit(data []byte) int {
 		return m.named + i
 	}
 	return -1
-}
-
-// sameOwner reports whether two parts of values are known to be equal.
-func sameOwner(a, b reflect.Value) bool {
-	return a.CanAddr() && b.CanAddr() && a.Type() == b.Type() && (&comparison{binary: true}).compare(exposed(a), exposed(b)) == nil
 }
 
 // replaced copies compact JSON with a text in the place of each of some members, or without

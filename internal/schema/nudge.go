@@ -163,7 +163,20 @@ func (n *nudging) each(parts []twins, try trial) bool {
 		heeded, _ = with(func(v reflect.Value) { v.SetString(nudgedText) })
 	case v.CanInt() || v.CanUint():
 		int64Type, elsewhere := reflect.TypeFor[int64](), false
-		heeded, elsewhere = with(func(v reflect.Value) { v.Set(reflect.ValueOf(v.Convert(int64Type).Int() ^ 1).Convert(v.Type())) })
+		flipped := func(one int64) func(reflect.Value) {
+			return func(v reflect.Value) {
+				number := v.Convert(int64Type).Int() ^ 1
+				if number == 0 {
+					number = one
+				}
+				v.Set(reflect.ValueOf(number).Convert(v.Type()))
+			}
+		}
+		// A 1 may be a step, and a loop would never end on 0. So it becomes that only if, as a 2, it shows nowhere else.
+		heeded, elsewhere = with(flipped(2))
+		if !heeded && !elsewhere && slices.ContainsFunc(parts, func(p twins) bool { return p.v.Convert(int64Type).Int() == 1 }) {
+			heeded, elsewhere = with(flipped(0))
+		}
 		for i := 0; i < len(enumNumbers) && !heeded && !elsewhere && n.spare > 0; i++ { // one that shows elsewhere is kept there
 			heeded, elsewhere = with(func(v reflect.Value) { v.Set(reflect.ValueOf(enumNumbers[i]).Convert(v.Type())) })
 			n.spare--
