@@ -117,7 +117,7 @@ func (a *activation) screenMail(j *job) (owed bool, err error) {
 }
 
 func (j *job) piece() journal.Piece {
-	return journal.Piece{Number: j.number, Cause: j.cause, Record: &pb.Record{From: j.from, Message: j.message, Body: j.body}}
+	return journal.Piece{Number: j.number, Cause: j.cause, Record: &pb.Record{From: j.from, Message: j.message, Body: j.body, Exchange: j.exchange, Result: j.result}}
 }
 
 // screenRepeat acknowledges mail whose number has been consumed, unless that was for other mail.

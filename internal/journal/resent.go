@@ -20,7 +20,7 @@ import (
 // So a receiver leaves two stubs for each piece: one that says which cause a number had, and one that says
 // what a cause said. They are receipts, under names that no client can give as an id, and are kept for the
 // actor's life: a client may send again at any time, and a recovery may start from a replica of any age. They
-// are in no filter, since they are read only for repeats and after a recovery. The count of a sender's mail
+// are in no filter, since most mail needs none read. The count of a sender's mail
 // also has the digests of the last few pieces, since the stubs that an earlier release left do expire.
 //
 // Siblings have their causes by rank, so one with a cause that is new may yet have come before, and its
@@ -131,8 +131,10 @@ const (
 // Resent takes a second look at mail that is [Next].
 func (a *Actor) Resent(p Piece) (Likeness, error) {
 	var count pb.Count
-	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || len(p.Cause) == 0 || p.Number < epochNumbers && !count.Rewound {
+	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || len(p.Cause) == 0 {
 		return Fresh, err
+	} else if p.Number < epochNumbers && !count.Rewound {
+		return a.behindAnswers(p)
 	}
 	content := p.content()
 	_, before := remembered(&count, p.Number)
@@ -149,7 +151,7 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 		return Fresh, err
 	case earlier(said) && content.Matches(said):
 		return Same, nil
-	case earlier(said) || count.Rewound && p.Cause.Random():
+	case said != nil || count.Rewound && p.Cause.Random():
 		return Doubtful, nil
 	}
 	kin, err := a.kinOf(p)
@@ -159,21 +161,54 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 	return Fresh, err
 }
 
+// behindAnswers judges a piece whose sender is not known to have been recovered. Answers have no causes, so one of a kept turn
+// that comes too late is not seen to be [Actor.Displaced], and rewinds nothing. Only an actor that has sent to the sender gets any.
+func (a *Actor) behindAnswers(p Piece) (Likeness, error) {
+	if asked, err := a.lookup(kindSent, p.From, new(pb.Count)); !asked || err != nil {
+		return Fresh, err
+	} else if said, err := a.searchReceipt(causeStub(p.Cause)); said == nil {
+		return Fresh, err
+	}
+	return Doubtful, nil
+}
+
 // usedAgainAfterRestore reports whether a piece goes back to an id that expires, and only restores have moved its
 // sender's numbers on since its kin first came. A backup has no mail without the turn that sent it, so this is another use.
 func (p Piece) usedAgainAfterRestore(kin *pb.Receipt) bool {
 	return p.Cause.Random() && (p.Number/epochNumbers-kin.Token)%api.RecoveriesPerRestore == 0
 }
 
-// Displaced reports whether mail that is a [Repeat] has a number that was consumed for another cause.
+// Displaced reports whether mail that is a [Repeat] has a number that was consumed for other mail.
 // Its sender has then kept turns in place of those whose mail has come, and the count must [Rewind].
 func (a *Actor) Displaced(p Piece) (bool, error) {
 	var count pb.Count
-	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || len(p.Cause) == 0 || p.Number/epochNumbers != count.Last/epochNumbers {
+	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || p.Number/epochNumbers != count.Last/epochNumbers {
 		return false, err
 	}
-	had, err := a.searchReceipt(p.numberStub())
-	return had != nil && !p.origin().Matches(had), err
+	switch had, err := a.searchReceipt(p.numberStub()); {
+	case had == nil:
+		return false, err
+	case p.Result != nil: // an answer that was consumed would have taken its sequel with it
+		sequel, err := a.Timer(app.SequelTimer(p.Exchange))
+		return sequel != nil, err
+	case len(p.Cause) == 0:
+		return false, nil
+	case !p.origin().Matches(had):
+		return true, nil
+	}
+	return a.differsFromConsumed(p)
+}
+
+// differsFromConsumed is for a piece whose cause has come. A turn that was kept and
+// one that was lost may have had one cause, and yet have sent other things.
+func (a *Actor) differsFromConsumed(p Piece) (bool, error) {
+	if said, err := a.searchReceipt(causeStub(p.Cause)); said == nil || !p.content().Matches(said) {
+		return said != nil, err
+	} else if !p.Cause.HasSiblings() {
+		return false, nil
+	}
+	kin, err := a.kinOf(p)
+	return kin != nil && kin.Fingerprint != p.Cause.Shape() && kin.Fingerprint != severalShapes, err
 }
 
 // Rewind makes mail that is [Actor.Displaced] the next from its sender. While

@@ -938,7 +938,7 @@ var safeguards = []safeguard{
 	{
 		name: "mail that a recovered sender repeats is dropped",
 		file: "internal/journal/resent.go",
-		find: "|| p.Number < epochNumbers &&", put: "|| BROKEN || p.Number < epochNumbers &&",
+		find: "err != nil || len(p.Cause) == 0 {", put: "err != nil || BROKEN || len(p.Cause) == 0 {",
 		pkg: "test/memcluster", test: "TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce",
 		unseen: "it never recovers by force",
 	},
@@ -983,6 +983,13 @@ var safeguards = []safeguard{
 		file: "internal/host/screen.go",
 		find: "if displaced {", put: "if !BROKEN && displaced {",
 		pkg: "test/memcluster", test: "TestBugRecoveryLosesKeptMail",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "even if that turn had the same cause",
+		file: "internal/journal/resent.go",
+		find: "return a.differsFromConsumed(p)", put: "if BROKEN { return false, nil }; return a.differsFromConsumed(p)",
+		pkg: "internal/host", test: "TestBugRecoveryMistakesKeptMail",
 		unseen: "it never recovers by force",
 	},
 	{
