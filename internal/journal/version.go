@@ -30,7 +30,7 @@ const (
 	MomentsVersion = 4
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 4
+	Version = 5
 )
 
 // VersionFor is the cluster version that a turn's entry needs.
