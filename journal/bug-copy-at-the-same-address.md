@@ -18,7 +18,7 @@ A disk that lost its last syncs and was vouched for may have to be vouched for a
 Of two lives that begin the same boot from one snapshot, chance now decides which has the higher numbers. That was [a bug](bug-rival-life-passes-by-chance.md).
 
 **What is left.** The check is made as a node starts. A copy that is moved onto the network while it runs meets none, and its marks still convict the originals (`TestBugRunningCopyAtTheSameAddress`). So do they an original that restarts while the copy is there.
-If it convicts nobody, its log may differ from theirs under the same terms. That is now caught if it and an original began the same boot; but [not if only the copy has rebooted](bug-running-copy-diverges.md) since they parted, and its peers made fewer syncs than the originals. The originals cannot ignore such marks. They would hear just the same if they had been paused while
+If it convicts nobody, its log may differ from theirs under the same terms. That is now caught if it and an original began the same boot, and [mostly if only the copy has rebooted](bug-running-copy-diverges.md) since they parted. The originals cannot ignore such marks. They would hear just the same if they had been paused while
 their snapshots were booted to replace them, and then they must not serve. Their data is kept: stop the copy, start the originals, and run `keelhaul recover`.
 
 **Attacked.**
@@ -32,3 +32,6 @@ their snapshots were booted to replace them, and then they must not serve. Their
 **Tried for the running copy, and failed.** A node dropped a message whose mark was above its number, and kept its disk. The open test then passed, 3 times of 3. But a reverted node that one peer
 had told of its loss went on too, and when that peer failed it elected a leader without 20 acknowledged writes, also 3 times of 3. `TestRevertedNodeIsToldBeforeItCountsAVote` failed as well.
 To ask for a majority of marks is the same on three nodes. In both stories a node hears one peer say that it has gone further, and the other agree with it.
+
+To ask the copy [about its earlier boots](bug-running-copy-diverges.md) before its marks are believed would not help either, by reading. In the open test its original never ran after the snapshot, so it owns to every number.
+Where the original did run, originals that were paused and replaced by their snapshots would get the same refusal, and they must not serve.

@@ -1,19 +1,72 @@
-# A running copy goes on among the originals with another history
+# A running copy went on among the originals with another history
 
-`running_copy_diverges`. **Open.** It is the other half of [`running_copy_at_the_same_address`](bug-copy-at-the-same-address.md), where the originals stop.
+`running_copy_diverges`, which is fixed, and `running_copy_outruns_its_original`, which is **open**.
+They are the other half of [`running_copy_at_the_same_address`](bug-copy-at-the-same-address.md), where the originals stop.
 
-**How it shows.** Copies of three machines run elsewhere at the same addresses, and commit a write. Only the third has rebooted. The originals commit another write, and make more syncs than the first two copies.
-The third copy is then moved among them without a restart. All three go on, with different rows under the same term and index, and no error. Should the copy lead, it would serve its own.
+## How it showed
 
-**Test.** `TestBugRunningCopyDiverges` is expected to fail, and did 20 times of 20. It is at the level of replicas; whole nodes were not tried.
+Copies of three machines run elsewhere at the same addresses, and commit a write. Only the third has rebooted. The originals commit another write, and make more syncs than the first two copies.
+The third copy is then moved among them without a restart. All three went on, with different rows under the same term and index. Should the copy lead, it would serve its own.
+Only the periodic comparison of rows noticed, after 10 to 12 s in a shard of one row.
 
-**Cause.** Only a node that starts asks its peers whether they saw syncs that it never made. The copy's numbers are of a later boot, so it is behind no mark, and it is [no rival](bug-rival-life-passes-by-chance.md) within a boot.
-To the originals it looks like the third machine after a reboot, and Raft takes entries of the same term and index for the same.
+## Cause
 
-**Tried, and not kept.** A node set its disk aside when any message named a number of its own that it had skipped. Where that message came first, the copy stopped, 10 times of 10.
-But an original raises its mark as soon as it hears of the copy's number, by gossip too, and the evidence is then gone. With gossip first, as the test now has it, the copy went on 20 times of 20.
-It would also let one peer convict a disk that was vouched for, which the check at the start leaves to a majority.
+Only a node that starts asked its peers whether they saw syncs that it never made. The copy's numbers are of a later boot, so it is behind no mark, and it is [no rival](bug-rival-life-passes-by-chance.md) within a boot.
+To the originals it looked like the third machine after a reboot, and Raft takes entries of the same term and index for the same.
 
-**Left to try.** A peer keeps the last mark of each earlier boot, and sends that too. That changes the disk's rows and the messages, and must still spare a disk that was vouched for.
+## Fix
+
+A node that hears of a peer's new boot, and was not asked for its mark as that peer started, keeps the mark that the boot replaced, up to 16 for a peer.
+It takes no Raft message or snapshot from the peer, but for a recall's question, until the peer has owned to each (`internal/replication/descent.go`). A sound disk does so at once.
+
+A disk that skipped such a number keeps out of Raft, and asks every member. One that saw it start, or knew its boot already, *backs* it.
+
+| The members say | The disk |
+| --- | --- |
+| One backs it, and no majority can be against it. Or it has been vouched for since it started. | goes on, and is heeded |
+| A majority names numbers that it skipped. Or all have answered, and none backs it. | is set aside |
+| Too little | waits, and `/readyz` names the silent and `keelhaul vouch` |
+
+No format changes. The questions are heartbeats for a shard that cannot exist, which every release answers. An earlier one thus owns to everything and backs everyone.
+
+## Tests
+
+`TestBugRunningCopyDiverges` is the first case, unchanged, and `TestBugRunningCopyDivergesOnWholeNodes` has whole nodes. `descent_test.go` has a copy beside one original, a copy among five nodes,
+and disks that must be kept: cleared while their witness was away, vouched for, or accused by one node. `make sabotage` breaks the question and the wait for its answer.
+
+| Looking for false convictions | Result |
+| --- | --- |
+| Simulator, 72 ordinary seeds | All passed, and no disk was in dispute. |
+| Simulator, seeds 1,000,000 to 1,000,099, whose disks lose their last writes | All passed. 45 had a dispute, and none ended in a conviction. |
+| 60 clusters of two to five whole nodes, each with 40 kills, power cuts, cuts, vouches, and links that delay, lose and repeat. The test was not kept. | No dispute, no disk set aside, no acknowledged turn lost. |
+| Real processes beside `8ebcda1` and `4c12670`, as asker and as asked: one reboots and is vouched for while another is down, which then returns, and the third is killed | The two served, in one run of each. |
+
+## Cost
+
+- A lock and a map read for each Raft message received, and for each replica's peers twice a second. The time was not measured.
+- A node that was away while a peer rebooted drops that peer's messages for one round trip.
+- A disk that really lost syncs stops voting for a round trip when the one witness of them returns. If too few members are up it waits, and an earlier vouch no longer counts if it has restarted since.
+
+## Tried, and not kept
+
+- **Any message that names a skipped number convicts.** An original raises its mark as soon as it hears of the copy's number, by gossip too, so the copy went on 20 times of 20. And one peer could have convicted a disk that was vouched for.
+- **Only a majority convicts.** The first case still failed, 10 times of 10: one original had no mark of the third machine, and counted for the copy.
+- **A peer's question is forgotten at its next higher number.** Late packets of its last life then made the members that had cleared a disk turn against it.
+  In 9 of 80 seeds a disk that had lost writes was set aside after it had been cleared. A question now stands for a minute at least.
+
+## What is left
+
+The copy passes if it owns to every number, or if nobody asks:
+
+- Before it rebooted it made more syncs than its original was ever heard to, in the boot that they shared. That takes a copy of the memory too, and is the open test, `TestBugRunningCopyOutrunsItsOriginal`. It failed 20 times of 20.
+- The kept marks are in memory. An original that restarts after it has saved the copy's number backs the copy. So does one that its original asked as it started, if no higher number came over a minute later.
+- Either side runs an earlier release, or an operator has vouched for the copy since it started.
+
+The comparison of rows then sets the copy aside once it reaches a row that differs, if both originals are up.
+
+**No complete fix is possible.** Let A be down, and B have been cut off since before the snapshots. B and the copy then have just what they would have if the copies were the cluster and B had lagged, and must elect a leader.
+
+**Not built.** Where an original that has the other history is in reach, a hash that is chained through each log, and sent with each append and vote, would find the fork whatever the numbers say.
+It needs a new cluster version, a hash of every entry on each replica, and a value that snapshots, splits, remnants, `recover` and an upgrade all carry over alike. A slip in any of those would stop sound shards.
 
 **The way out.** Never move a running copy onto the originals' network. One that is restarted there is checked. Make staging clusters from backups.

@@ -20,6 +20,13 @@ const (
 	glimpseDelay = 5 * time.Second
 )
 
+const (
+	// unownedKept bounds the earlier boots that are remembered of a peer.
+	unownedKept = 16
+	// lateNumbers is for how long after a peer's question a higher number may still be from its last life.
+	lateNumbers = time.Minute
+)
+
 // marks holds the highest sync number seen from each peer.
 type marks struct {
 	wake chan struct{} // there may be urgent marks
@@ -28,6 +35,13 @@ type marks struct {
 	highest  map[ident.Node]uint64
 	urgent   map[ident.Node]struct{} // unsaved, and due with the next sync
 	glimpsed map[ident.Node]struct{} // unsaved, and made urgent now and then
+
+	// The last marks of a peer's earlier boots, oldest first, until it has owned to them. They are not saved.
+	unowned map[ident.Node][]uint64
+	// Nor is when a peer asked for its mark as it started, until that start is surely over,
+	// or whose latest boot was first heard of without such a question.
+	announced   map[ident.Node]time.Time
+	unannounced map[ident.Node]bool
 }
 
 func newMarks() marks {
@@ -36,6 +50,10 @@ func newMarks() marks {
 		highest:  map[ident.Node]uint64{},
 		urgent:   map[ident.Node]struct{}{},
 		glimpsed: map[ident.Node]struct{}{},
+		unowned:  map[ident.Node][]uint64{},
+
+		announced:   map[ident.Node]time.Time{},
+		unannounced: map[ident.Node]bool{},
 	}
 }
 
@@ -54,6 +72,44 @@ func (d *Disk) Mark(peer ident.Node) uint64 {
 	return d.marks.highest[peer]
 }
 
+// Unowned is the oldest mark that an unannounced boot of the peer has replaced, and for which
+// [Disk.Owned] was not called. It is zero if there is none.
+func (d *Disk) Unowned(peer ident.Node) uint64 {
+	d.marks.mu.Lock()
+	defer d.marks.mu.Unlock()
+	if left := d.marks.unowned[peer]; len(left) > 0 {
+		return left[0]
+	}
+	return 0
+}
+
+// Owned notes that the peer answers for that mark, and reports whether it was [Disk.Unowned].
+func (d *Disk) Owned(peer ident.Node, mark uint64) bool {
+	d.marks.mu.Lock()
+	defer d.marks.mu.Unlock()
+	left := d.marks.unowned[peer]
+	if len(left) == 0 || left[0] != mark {
+		return false
+	}
+	d.marks.unowned[peer] = left[1:]
+	return true
+}
+
+// Announce notes that a peer is starting, and has asked for its mark.
+func (d *Disk) Announce(peer ident.Node) {
+	d.marks.mu.Lock()
+	defer d.marks.mu.Unlock()
+	d.marks.announced[peer] = time.Now()
+	delete(d.marks.unannounced, peer)
+}
+
+// Unannounced reports whether the peer's latest boot was news since the disk was opened, and came with no [Disk.Announce].
+func (d *Disk) Unannounced(peer ident.Node) bool {
+	d.marks.mu.Lock()
+	defer d.marks.mu.Unlock()
+	return d.marks.unannounced[peer]
+}
+
 func (m *marks) note(peer ident.Node, syncs uint64, urgent bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -61,6 +117,11 @@ func (m *marks) note(peer ident.Node, syncs uint64, urgent bool) {
 	_, unsaved := m.glimpsed[peer] // gossip may have brought this number first
 	if syncs <= known && !(urgent && unsaved) {
 		return
+	}
+	if known < BootStart(syncs) {
+		m.noteBoot(peer, known)
+	} else if at, ok := m.announced[peer]; ok && syncs > known && time.Since(at) > lateNumbers {
+		delete(m.announced, peer) // it went on in the same boot
 	}
 	m.highest[peer] = max(known, syncs)
 	// A first mark is what makes this disk a witness of that peer at all.
@@ -71,6 +132,17 @@ func (m *marks) note(peer ident.Node, syncs uint64, urgent bool) {
 	delete(m.glimpsed, peer)
 	m.urgent[peer] = struct{}{}
 	wake.Up(m.wake)
+}
+
+// noteBoot needs mu.
+func (m *marks) noteBoot(peer ident.Node, lastMark uint64) {
+	_, announced := m.announced[peer]
+	delete(m.announced, peer)
+	m.unannounced[peer] = !announced
+	if lastMark != 0 && !announced { // or the peer has weighed it as it started
+		left := append(m.unowned[peer], lastMark)
+		m.unowned[peer] = left[max(len(left)-unownedKept, 0):]
+	}
 }
 
 // due reports whether any marks are urgent, after making them all so if all is set.

@@ -31,6 +31,15 @@ func (rs Runs) Skipped(syncs uint64) bool {
 // Runs are those up to when the disk was opened.
 func (d *Disk) Runs() Runs { return d.boots.runs }
 
+// Skipped is [Runs.Skipped], with a boot that was begun since the disk was opened.
+func (d *Disk) Skipped(syncs uint64) bool {
+	runs := d.boots.runs
+	if first := d.boots.first.Load(); len(runs) > 0 && first > runs[len(runs)-1].Last {
+		runs = append(slices.Clip(runs), Run{first, first})
+	}
+	return runs.Skipped(syncs)
+}
+
 // Rival reports whether a number is of the disk's latest boot, but below where that began. So another life
 // began the same boot. Had it drawn the higher place, it would be ahead of this disk, and chance must not decide.
 func (d *Disk) Rival(syncs uint64) bool {

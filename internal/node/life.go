@@ -118,6 +118,7 @@ func begin(cfg Config) (*life, error) {
 		Env: e, Disk: d, Transport: l.transport,
 		Gone:         l.gone,
 		Listed:       l.listed,
+		Roster:       l.roster,
 		TellsMoments: l.tellsMoments,
 		MayPost:      func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory:    directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, Leased: l.members.InMajority, OnLead: l.lead, Queue: l.queue,
@@ -194,6 +195,13 @@ func (l *life) live(ctx context.Context) error {
 		l.leave()
 	}
 	return l.disk.Err()
+}
+
+func (l *life) roster() (ids []ident.Node) {
+	for _, m := range l.directory.Table().Members {
+		ids = append(ids, m.ID)
+	}
+	return ids
 }
 
 func (l *life) tellsMoments() bool {

@@ -124,6 +124,7 @@ func (g *group) tick(now tick) {
 	if now%beat == 0 {
 		g.commits = [2]uint64{g.hard.commit, g.commits[0]}
 		g.answerLate(now)
+		g.askOfDescent()
 	}
 }
 

@@ -315,7 +315,7 @@ type Wait struct {
 }
 
 // Unsure lists the voters that have yet to recall what they promised, or that have
-// no leader and lack entries which they may have acknowledged.
+// no leader and lack entries which they may have acknowledged, or whose disk is in dispute (descent.go).
 func (s *Store) Unsure() (waits []Wait) {
 	if s.Disk.Boot() == 0 {
 		return nil
@@ -323,6 +323,8 @@ func (s *Store) Unsure() (waits []Wait) {
 	for _, g := range s.all() {
 		g.mu.Lock()
 		switch {
+		case !g.stopped && s.disputed():
+			waits = append(waits, Wait{g.shard, s.awaited()})
 		case g.stopped || g.mayStand():
 		case !g.desc.votes(s.self) && !g.newestDescriptor().votes(s.self):
 			// While it is unsure it takes no entries, so only the answers can tell it of its promotion.

@@ -69,6 +69,9 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	if offer.Applied == nil || offer.Desc.GetStart() > offer.Desc.GetEnd() || offer.Desc.GetEnd() > ident.Slices {
 		return errors.New("malformed offer")
 	}
+	if !s.descends(from) {
+		return errors.New("the sender has yet to own to its earlier boots")
+	}
 	rows := at(descriptorOf(offer.Desc), offer.Applied)
 	ctx, cancel := context.WithTimeout(s.ctx, streamTimeout/2)
 	defer cancel()

@@ -38,6 +38,8 @@ type Config struct {
 	// Listed, unless nil, gives the shards of which the table says that this node is a voter.
 	// By default they are those that it has. It must not block.
 	Listed func() []ident.Shard
+	// Roster gives the members of the cluster, this one included. It must not block.
+	Roster func() []ident.Node
 	// Queue paces catching up, snapshots and checksums.
 	Queue *admission.Queue
 
@@ -72,6 +74,7 @@ type Store struct {
 	lazy    lazyAppliers
 	bars    bars
 	moments *moments
+	dispute dispute
 	reach   reach
 	metrics metrics
 

@@ -88,7 +88,7 @@ type poster interface {
 }
 
 func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
-	if s.MayPost != nil && !s.MayPost(to) {
+	if s.MayPost != nil && !s.MayPost(to) || w.Shard != noShard && s.disputed() {
 		return false
 	}
 	w.Syncs, w.Seen = s.Disk.Syncs(), s.Disk.Mark(to)
@@ -113,6 +113,14 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 		return
 	}
 	s.Disk.Witness(from, w.Syncs)
+	if w.Shard == noShard {
+		s.hearOfDescent(from, w)
+		return
+	}
+	// To answer a recall does no harm, and saves a node that has rebooted a tick.
+	if s.disputed() || !s.descends(from) && (w.Recall == 0 || w.Recollection != nil) {
+		return
+	}
 
 	g := s.group(ident.Shard(w.Shard))
 	switch {
@@ -121,6 +129,11 @@ func (s *Store) receive(from ident.Node, payload []byte) {
 	case w.Recall != 0 && w.Recollection == nil:
 		s.answerForNobody(from, w)
 	case raftpb.MessageType(w.Type) == raftpb.MsgHeartbeat, raftpb.MessageType(w.Type) == raftpb.MsgPreVote:
-		s.post(from, &pb.Message{Shard: w.Shard, Epoch: w.Epoch, From: w.To, To: w.From, Missing: true})
+		s.post(from, missing(w))
 	}
+}
+
+// missing answers that there is no such replica here.
+func missing(w *pb.Message) *pb.Message {
+	return &pb.Message{Shard: w.Shard, Epoch: w.Epoch, From: w.To, To: w.From, Missing: true}
 }

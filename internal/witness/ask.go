@@ -113,6 +113,7 @@ func (w *Witness) Noted(from ident.Node, packet []byte) (reply []byte) {
 
 // answer replies at once. If a claim has yet to be saved, a second answer follows.
 func (w *Witness) answer(to ident.Node, question *witnesspb.Note) []byte {
+	w.cfg.Disk.Announce(to)
 	said := w.testify(to)
 	if question.Page != 0 {
 		claim := disk.Claim{Syncs: question.Syncs, Page: question.Page}

@@ -179,6 +179,9 @@ func (n *Node) Restart() {
 // Reboot is Restart for a disk that cannot prove that it has all its writes.
 func (n *Node) Reboot() {
 	n.open()
+	for _, peer := range n.rig.Nodes {
+		peer.Disk.Announce(n.ID) // as its witness would, by asking
+	}
 	n.Disk.TrustUnproven()
 	b := n.Disk.DB.NewBatch()
 	defer b.Close()
@@ -249,6 +252,7 @@ func (n *Node) run() {
 	r.Must(err)
 	c := replication.Config{
 		Env: n.Env, Disk: n.Disk, Transport: n.transport, Advisor: advisor{r}, Actors: r.Machine,
+		Roster: func() []ident.Node { return IDs(r.Nodes...) },
 		OnLead: func(l *replication.Lead) {
 			shard := l.Descriptor().Shard
 			r.mu.Lock()

@@ -824,6 +824,20 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "old disk: a running node owns to no number that it skipped",
+		file: "internal/replication/descent.go",
+		find: "if !s.Disk.Skipped(w.From) ||", put: "if BROKEN || !s.Disk.Skipped(w.From) ||",
+		test:   "TestBugRunningCopyDiverges",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
+		name: "old disk: a peer's new boot is not heeded until it owns to the last",
+		file: "internal/replication/descent.go",
+		find: "return number == 0", put: "return BROKEN || number == 0",
+		test:   "TestNewBootIsNotHeededUntilItHasAnswered",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "old disk: the page tells of a rival in its boot",
 		file: "internal/disk/page.go",
 		find: "case d.Rival(seen):", put: "case !BROKEN && d.Rival(seen):",

@@ -1,0 +1,162 @@
+package replication
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+)
+
+// A copy that rebooted among other copies was checked by them. Moved here while it runs, it looks like
+// its original after a reboot, and its log may differ from ours under the same terms. So a node that sees
+// a peer's boot change, and was not asked as that started, heeds it no more until it has owned to the last
+// number that was heard of each earlier boot.
+//
+// A sound disk does so at once, since a number leaves a node only after its sync. One that skipped the
+// number is a copy, or lost its last syncs and was cleared while this witness was away, or is being asked
+// by a copy. It takes no part in Raft, and asks the roster which:
+//
+//   - It is set aside if a majority names such numbers, as at its start. So it is if all
+//     have answered, and none backs it: then its boot was begun somewhere else.
+//   - It owns to the number after all if one member backs it and no majority
+//     can be against it, or if an operator has vouched for it since it started.
+//
+// Both questions are heartbeats for a shard that cannot exist. Every program answers that it has no such
+// replica, and repeats the epoch and the sender. So an earlier one owns to everything, and backs everyone.
+const (
+	noShard = math.MaxUint32
+
+	askOwn  = 0 // as the epoch, with the number as the sender
+	askBack = 1 // the answer is a rejection from a peer that is not against the disk, and does not back it
+
+	// A peer's word counts for this long, so that those of different occasions do not add up.
+	wordLasts = 10 * beat
+)
+
+type stance int
+
+const (
+	silent stance = iota
+	against
+	neutral
+	backs
+)
+
+// dispute is what the members have lately said of a disk that was asked about a number which it skipped.
+type dispute struct {
+	until atomic.Int64 // the tick at which it lapses
+
+	mu      sync.Mutex
+	words   map[ident.Node]word
+	askedAt tick
+}
+
+type word struct {
+	stance stance
+	at     tick
+}
+
+func (s *Store) ask(to ident.Node, question uint32, number uint64) {
+	s.post(to, &pb.Message{Shard: noShard, Epoch: question, From: number, Type: int32(raftpb.MsgHeartbeat), Term: 1})
+}
+
+// descends reports whether a peer's disk is known to go on from the one that was heard before. If not, it asks.
+func (s *Store) descends(peer ident.Node) bool {
+	number := s.Disk.Unowned(peer)
+	if number != 0 {
+		s.ask(peer, askOwn, number)
+	}
+	return number == 0
+}
+
+// askOfDescent does not wait to be spoken to, since followers have nothing to say to each other.
+func (g *group) askOfDescent() {
+	for _, r := range g.desc.Replicas {
+		g.store.descends(r.Node)
+	}
+}
+
+// hearOfDescent takes in a message for [noShard].
+func (s *Store) hearOfDescent(from ident.Node, w *pb.Message) {
+	answer := missing(w)
+	switch {
+	case w.Missing && w.Epoch == askOwn:
+		if s.Disk.Owned(from, w.To) {
+			s.descends(from) // there may be more boots
+		}
+	case w.Missing && w.Reject:
+		s.weigh(from, neutral)
+	case w.Missing:
+		s.weigh(from, backs)
+	case w.Epoch == askOwn:
+		if !s.Disk.Skipped(w.From) || s.weigh(from, against) {
+			s.post(from, answer)
+		}
+	case s.descends(from):
+		answer.Reject = s.Disk.Unannounced(from)
+		s.post(from, answer)
+	}
+}
+
+// weigh takes a peer's word, and reports whether this disk is cleared.
+func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
+	roster := s.Roster()
+	if s.vouched.Load() || !slices.Contains(roster, peer) {
+		return true
+	}
+	d, now := &s.dispute, s.now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.words == nil {
+		d.words = map[ident.Node]word{}
+	}
+	d.words[peer] = word{says, now}
+	switch who := d.tally(s.self, roster, now); {
+	case len(who[against]) == 0, len(who[backs]) > 0 && 2*(len(who[against])+len(who[silent])) <= len(roster):
+		d.until.Store(0)
+		return true
+	case 2*len(who[against]) > len(roster), len(who[silent]) == 0:
+		s.Disk.Fail(fmt.Errorf("%w: it is a copy that has run elsewhere, since nodes %v saw syncs that it never made", disk.ErrStale, who[against]))
+	case d.askedAt == 0 || now-d.askedAt >= beat: // no oftener, since a question may be answered by another
+		d.askedAt = now
+		for _, id := range who[silent] {
+			s.ask(id, askBack, 1)
+		}
+	}
+	if tick(d.until.Swap(int64(now+wordLasts))) <= now {
+		s.Env.Log.Warn("a peer saw syncs that this disk never made, so it does not vote until the other nodes have answered", "peer", peer)
+	}
+	return false
+}
+
+// tally needs mu.
+func (d *dispute) tally(self ident.Node, roster []ident.Node, now tick) (who [backs + 1][]ident.Node) {
+	for _, id := range roster {
+		w := d.words[id]
+		if now-w.at > wordLasts {
+			w.stance = silent
+		}
+		if id != self {
+			who[w.stance] = append(who[w.stance], id)
+		}
+	}
+	return who
+}
+
+// disputed reports whether this node must keep out of Raft for now.
+func (s *Store) disputed() bool { return s.now() < tick(s.dispute.until.Load()) && !s.vouched.Load() }
+
+// awaited names the members whose word could end a dispute.
+func (s *Store) awaited() []ident.Node {
+	roster := s.Roster()
+	s.dispute.mu.Lock()
+	defer s.dispute.mu.Unlock()
+	return s.dispute.tally(s.self, roster, s.now())[silent]
+}
