@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,9 +26,10 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []out
 	var counted atomic.Int32
 	var connected atomic.Pointer[time.Time]
 	count := func(n int32) { connecting.Add(n - counted.Swap(n)) }
-	ctx := httptrace.WithClientTrace(c.ctx, &httptrace.ClientTrace{
-		GetConn: func(string) { count(1) },
-		GotConn: func(httptrace.GotConnInfo) { count(0); connected.Store(new(time.Now())) },
+	wanted := &need{handshake: n.handshake}
+	ctx := httptrace.WithClientTrace(context.WithValue(c.ctx, needKey{}, wanted), &httptrace.ClientTrace{
+		GetConn: func(string) { count(1); wanted.begin() },
+		GotConn: func(httptrace.GotConnInfo) { count(0); wanted.end(); connected.Store(new(time.Now())) },
 	})
 	body, cutOffs, attempt := encodeBatch(calls), 0, api.Attempt{Sender: c.name, Number: c.requests.Add(1)}
 	for _, k := range calls {
@@ -41,6 +43,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []out
 		answer, advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt)
 	}
 	count(0)
+	wanted.end()
 	// A node that has had all of a batch answers 200, whatever becomes of its sends.
 	if since := connected.Load(); err == nil {
 		cutOffs = 0

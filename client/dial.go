@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -40,15 +42,65 @@ func (c *Client) newTransport(config Config) *http.Transport {
 	}
 	return &http.Transport{
 		DialContext:         forTransport(d.plain),
-		DialTLSContext:      forTransport(d.secure),
+		DialTLSContext:      inTurn(forTransport(d.secure)),
 		MaxIdleConnsPerHost: 4 * maxRequests,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}
 }
 
+// dialFunc is what net/http opens connections with. The context has the values of the request that asked.
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// need is a batch's want of a connection, and is in its request's context under needKey.
+type need struct {
+	handshake chan struct{}                 // its node's
+	met       atomic.Pointer[chan struct{}] // nil unless it is waiting, and closed when it no longer is
+}
+
+type needKey struct{}
+
+// begin may come again after end, if the connection that the batch got was dead.
+func (n *need) begin() { n.met.Store(new(make(chan struct{}))) }
+
+func (n *need) end() {
+	if met := n.met.Swap(nil); met != nil {
+		close(*met)
+	}
+}
+
+// errUnwanted reaches no caller, since its request has a connection or is over.
+var errUnwanted = errors.New("the connection is no longer wanted")
+
+// inTurn has batches shake hands with a node one at a time, and only if they still need to.
+//
+// net/http dials for each request that finds no idle connection, and goes on with that though the request
+// gets another. When processors are short, answers are slow, so most requests find none. Their handshakes
+// cost both ends far more than the messages do, and would keep the answers slow.
+//
+// Reads and watches cannot share a request while they wait, and a probe must not wait behind a handshake that hangs.
+func inTurn(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		n, ok := ctx.Value(needKey{}).(*need)
+		if !ok {
+			return dial(ctx, network, address)
+		}
+		met := n.met.Load()
+		if met == nil {
+			return nil, errUnwanted
+		}
+		select {
+		case n.handshake <- struct{}{}:
+			defer func() { <-n.handshake }()
+			return dial(ctx, network, address)
+		case <-*met:
+			return nil, errUnwanted
+		}
+	}
+}
+
 // forTransport makes a dial function for net/http.
-func forTransport(open func(address string) (net.Conn, error)) func(context.Context, string, string) (net.Conn, error) {
+func forTransport(open func(address string) (net.Conn, error)) dialFunc {
 	return func(_ context.Context, _, address string) (net.Conn, error) {
 		conn, err := open(address)
 		if err != nil {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -82,7 +83,11 @@ func (c *Client) start(s *sender, b *batch) {
 // request makes one request, and takes in its outcomes.
 func (c *Client) request(s *sender, b *batch, n *node) {
 	left := time.Now()
-	outcomes, waited := c.post(n, b.calls, &s.connecting)
+	connecting := &s.connecting
+	if b.retry { // it may be trying a node that is gone, which is no reason to hold first attempts back
+		connecting = new(atomic.Int32)
+	}
+	outcomes, waited := c.post(n, b.calls, connecting)
 	took := time.Since(left)
 
 	out := make(results, 0, len(b.calls))

@@ -20,6 +20,8 @@ type node struct {
 	sender  *sender // for the shards that it hosts
 	latency delay   // of requests that succeeded, less their wait in its queues
 
+	handshake chan struct{} // full while one is under way for a batch; see [inTurn]
+
 	probing   bool
 	failures  int // probes in a row
 	nextProbe time.Time
@@ -32,7 +34,7 @@ const maxProbeGap = 2 * time.Second
 func (c *Client) node(url string) *node {
 	n := c.nodes[url]
 	if n == nil {
-		n = &node{url: url, sender: newSender()}
+		n = &node{url: url, sender: newSender(), handshake: make(chan struct{}, 1)}
 		c.nodes[url] = n
 	}
 	return n

@@ -63,7 +63,7 @@ type sender struct {
 	slow    *line // which had the latest batch to itself, and took long over it; see [sender.done]
 
 	requests, retryRequests int          // in flight
-	connecting              atomic.Int32 // of those, the ones without a connection yet
+	connecting              atomic.Int32 // of the first kind, those without a connection yet
 	lingering               time.Time    // since when, or zero
 	alarm                   time.Time    // for which the Client has set a timer
 }
@@ -190,14 +190,15 @@ func (s *sender) takeFresh(b *batch, room int, now time.Time) (again time.Time) 
 
 // linger says when another request is worth its cost, which may be a connection and a
 // handshake. Messages wait here for as long as they would wait at a busy host, or until
-// an answer comes: small requests are much of what keeps it busy.
+// an answer comes: small requests are much of what keeps it busy. While one request has no
+// connection, another could only wait behind it, and add a handshake.
 func (s *sender) linger(room int, now time.Time) (until time.Time) {
 	eager, linger := eagerRequests, max(minLinger, s.waited)
 	if s.waited > window.Target/2 {
 		eager = 1
 	}
-	dialling := int(s.connecting.Load()) >= eager
-	if s.requests < eager || !dialling && min(room, s.queued) >= batchSends {
+	dialling := s.connecting.Load() > 0
+	if !dialling && (s.requests < eager || min(room, s.queued) >= batchSends) {
 		return now
 	}
 	if s.lingering.IsZero() || dialling && now.Sub(s.lingering) >= linger {

@@ -526,8 +526,15 @@ var safeguards = []safeguard{
 	{
 		name: "few handshakes at a time",
 		file: "client/sender.go",
-		find: "int(s.connecting.Load()) >= eager", put: "!BROKEN && int(s.connecting.Load()) >= eager",
+		find: "s.connecting.Load() > 0", put: "!BROKEN && s.connecting.Load() > 0",
 		test:   "TestSlowHandshakesDoNotMultiply",
+		unseen: clientManners,
+	},
+	{
+		name: "batches take turns at handshakes",
+		file: "client/dial.go",
+		find: "if !ok {", put: "if BROKEN || !ok {",
+		test:   "TestBugHandshakesFeedAnOverload",
 		unseen: clientManners,
 	},
 	{
