@@ -2,6 +2,7 @@
 
 We ran `keelhaul drill pause storm split-directory --hold 100s --load 6000`, 300 processes, on fewer cores than that needs. It missed promise 5's 15 s, by more than the code of `4401034` did.
 This entry says what was measured, and how little some of it proves. The miss is the open bug [`overload_outlasts_heal`](bug-overload-outlasts-heal.md).
+That entry has the profile, which came later. It blames the clients' handshakes far more than their detours.
 
 ## 300 nodes
 
