@@ -18,6 +18,8 @@ That second rule let [a wrong value through](bug-reordered-list-loses-marks.md),
 **A list whose field has another name.** There the writer cannot find the element. If changing all the namesakes has changed just one number of the value, it guesses that they follow the first or the last.
 It changes all but that one, and they go unmarked only if the value is then read as it is. `TestBugDerivedBalanceInRenamedListStopsActor` fails without that. It costs one or two more decodes, for such lists only.
 
+**A balance that is kept beside its list** leaves every element unchanged, so the proof failed for all of them. The first, the last and then each by itself are now [left out of it](bug-namesake-tries-regress.md).
+
 **What is left.** The actor still stops, with an error, if the stored member is in the middle of a renamed list, if there are several, or if a derived one is 1 less than it. So it does in a map, as at 8ebcda1:
 `TestBugDerivedBalanceInMapStopsActor` is expected to fail, under [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md).
 That test's unmarshaler decodes every balance into an integer, so a reader sees it object to other kinds, and refuses whatever the marks are.

@@ -18,4 +18,6 @@ The same is asked of those that seemed not to matter. If the value then differs,
 
 **Cost.** One or two more decodes for each such group. The tries one at a time decode up to about 1 MiB more in a save. Not measured apart.
 
+**Attacked.** See [what broke and what held](bug-namesake-tries-regress.md).
+
 **What is left.** Beyond that bound, or where the unmarshaler objects to a changed digit, members still go unmarked. That belongs to the open `lenient_enum_passes_for_derived`.

@@ -1,6 +1,6 @@
 # A save hangs if a marshaler loops on a value that the program never makes
 
-`save_probe_hangs`. **Fixed for an interval that is a number, and for most unmarshalers that decode into typed fields; open for the rest.** It came with [the writer's marks](bug-lenient-enum-passes-for-derived.md).
+`save_probe_hangs`. **Fixed for an interval that is a number, and for most unmarshalers that decode into typed fields and stop at an error; open for the rest.** It came with [the writer's marks](bug-lenient-enum-passes-for-derived.md).
 
 **How it shows.** An unmarshaler works out a schedule by adding an interval until it reaches the end. The member for the interval has another name than its field.
 A save takes the member away to see whether it matters, the interval is zero, and the loop never ends. If it appends, it also eats memory. So too for a marshaler that is given the zero value.
@@ -19,20 +19,28 @@ A reader with that unmarshaler never took it for derived, so the mark stops no a
 
 Where digits are still changed in all the elements of a list, a 9 is now carried, so whole numbers keep their order. `TestBugSaveProbeHangsOnADifference`, `TestSaveKeepsNamesakesInOrder`
 
-A read had the same fault. When a member from the clock had changed, it gave the marshaler a 0 for each 1 in the value. It now tries 2, and 0 only if that shows in no other member. `TestReadGivesNoMarshalerAStepOfZero`
+A read had the same fault. When a member from the clock had changed, it gave the marshaler a 0 for each 1 in the value. It now tries 2, and 0 only if no other member then goes from 1 to 2. `TestReadGivesNoMarshalerAStepOfZero`
 
 All four tests fail without these. No format has changed.
 
-**Its cost.** The states of `BenchmarkSave` that have marshalers took from 1.0 to 1.4 times as long, by the medians of three alternating runs on a busy machine, where runs of one build differed by up to 1.8 times.
+**Attacked.** That fix [broke eight kinds of sound type](bug-namesake-tries-regress.md). So a member is now given three times only where the older try is the greater risk:
+a number that would be changed to another in the value, or a name, unless the value holds it as text and the JSON has digits too.
+`TestBugSaveProbeHangs` had been given another unmarshaler. Its first case is kept, with the same value and assertion, in `TestSaveGivesNoOtherValueToAnUnmarshalerThatChecksKinds`, which also checks the mark.
+
+**Its cost,** before it was narrowed. The states of `BenchmarkSave` that have marshalers took from 1.0 to 1.4 times as long, by the medians of three alternating runs on a busy machine, where runs of one build differed by up to 1.8 times.
 Up to 32 namesakes in one value are asked about one by one, which reads it 33 times. Without that bound, a list of 250 took 29 ms to save against 1.3.
-A member that the unmarshaler decodes and then ignores is now marked as kept. A later release that stops decoding it, and writes something else there, is refused.
+Such a member that the unmarshaler decodes and then ignores is now marked as kept. A later release that stops decoding it, and writes something else there, is refused: it must write that under another name, and declare the old one `actor.Dropped`.
 
 **What is left.** The old tries are still made where the first shows nothing, or is not safe:
 
 - the unmarshaler decodes the member into an `any`, or hides the error, as in `TestBugSaveProbeHangs`, which is expected to fail;
 - the member is a text with digits, or neither a text nor a number, or each field of its struct has a member of its own besides;
 - its struct has an interface, or a part with an unmarshaler of its own, which might take the other kind for zero;
-- it has more than 32 namesakes in one value.
+- it has more than 32 namesakes in one value;
+- it is a name that the value holds as text, beside a member with digits, or a number that would be changed to no other.
+
+Giving a member three times has a hang of its own, which 4c12670 did not have: an unmarshaler that goes on after an error, as to an earlier form, then steps by zero. `TestBugSaveProbeHangsInAnEarlierForm` is expected to fail.
+Undoing it would bring back the hang on an interval that is a name, which needs no second form. It was kept for that reason.
 
 A marshaler is still given the zero value if it writes a name that may be derived, and in a read, another text in each string.
 

@@ -6,3 +6,22 @@ import "testing"
 
 // An unmarshaler that decodes into an any objects to nothing, so only another value can show that it reads the member.
 func TestBugSaveProbeHangs(t *testing.T) { wantSaveToEnd(t, timetable[any]{7, []int{0, 7, 14}}) }
+
+// A name that the value holds as a number may be a step, so it is given as another kind. This unmarshaler then turns to its earlier form.
+func TestBugSaveProbeHangsInAnEarlierForm(t *testing.T) {
+	wantSaveToEnd(t, portForms{1, 7, []int{0, 7, 14}})
+}
+
+// portForms is a twoForms that holds its port as a number.
+type portForms twoForms[int]
+
+func (p portForms) MarshalJSON() ([]byte, error) {
+	return twoForms[string]{map[int]string{1: "Oslo"}[p.port], p.interval, p.days}.MarshalJSON()
+}
+
+func (p *portForms) UnmarshalJSON(data []byte) error {
+	var read twoForms[string]
+	err := read.UnmarshalJSON(data)
+	*p = portForms{map[string]int{"Oslo": 1}[read.port], read.interval, read.days}
+	return err
+}

@@ -33,6 +33,25 @@ func (j *judgement) declared(c coding, data []byte, group []member) bool {
 	return true
 }
 
+// mayBeStep reports whether the other tries might make a step of zero of some namesakes. Only then is [judgement.declared] the smaller risk: an
+// unmarshaler that goes on after an error, as to an earlier form, takes all its numbers for zero. It also marks a member that is decoded and ignored.
+// A number is at risk if it would be [altered] to another, and a name if the value holds something else for it, or if there is no number to lose.
+func mayBeStep(data []byte, group, all []member, held func() holdings) bool {
+	numbers, digits := map[string]bool{}, false
+	for _, m := range all {
+		if m.like != group[0].like && m.isNumber(data) {
+			numbers[string(data[m.named+1:m.end])] = true
+		}
+		digits = digits || m.leaf && m.lastDigit(data) >= 0
+	}
+	return slices.ContainsFunc(group, func(m member) bool {
+		if m.isName(data) {
+			return !digits || held()[holding{unquote(data[m.named+1 : m.end]), textMark}] == 0
+		}
+		return m.isNumber(data) && !m.surplus && numbers[string(m.altered(data, len(group) > 1)[m.named+1-m.start:])]
+	})
+}
+
 // mayBeRepeated is true of a number or a name, unless an inner unmarshaler might be handed the other kind and take it for zero.
 // A text with digits is often a time, whose error would end the decoding halfway. A surplus member may deserve [derivedMark].
 func (m member) mayBeRepeated(data []byte, outer reflect.Type) bool {
@@ -44,7 +63,7 @@ func (m member) mayBeRepeated(data []byte, outer reflect.Type) bool {
 
 func (m member) isNumber(data []byte) bool {
 	first := data[m.named+1]
-	return first == '-' || '0' <= first && first <= '9'
+	return first == '-' || isDigit(first)
 }
 
 func (m member) isName(data []byte) bool { return data[m.named+1] == '"' && m.lastDigit(data) < 0 }
@@ -59,8 +78,8 @@ func objectsToKind(c coding, data []byte, members []member) bool {
 		own := data[m.start:m.end]
 		return bytes.Join([][]byte{own, slices.Concat(data[m.start:m.named+1], other), own}, []byte(","))
 	}))
-	// This goes by the text, since the error may have been wrapped with %v. A decoder that objects to any repeated name says something else.
-	return err != nil && strings.Contains(err.Error(), "json: cannot unmarshal ")
+	// This goes by the text, since the error may have been wrapped with %v. One that objects to any repeated name says something else, even if it then tries another form.
+	return err != nil && (strings.Contains(err.Error(), "json: cannot unmarshal bool ") || strings.Contains(err.Error(), "json: cannot unmarshal string "))
 }
 
 var innerUnmarshalers sync.Map // of bool, by reflect.Type

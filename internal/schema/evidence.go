@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A reader that writes a member differently cannot always tell whether that is derived, or a name of an enum that
@@ -84,6 +85,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 	// Texts go first, in case the tries run out, since most enums are written as those.
 	slices.SortStableFunc(groups, func(a, b []member) int { return cmp.Compare(data[a[0].named+1], data[b[0].named+1]) })
 
+	held := sync.OnceValue(func() holdings { return holdingsOf(reflect.ValueOf(value).Elem()) })
 	var missed []member
 	// sift takes those of some members for missed that hold a part of the value, and returns the rest. With all of them changed, another value was read.
 	sift := func(group []member, other any, textFor func(member) []byte) []member {
@@ -106,7 +108,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		if j.bytes > j.limit {
 			break
 		}
-		if j.declared(c, data, group) {
+		if mayBeStep(data, group, all.members, held) && j.declared(c, data, group) {
 			for _, m := range group {
 				mark(m, keptMark)
 			}
@@ -114,7 +116,12 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		}
 		carry := len(group) > 1
 		altered := func(m member) []byte { return m.altered(data, carry) }
-		switch other := j.read(c, replaced(data, group, altered)); {
+		other := j.read(c, replaced(data, group, altered))
+		if other == nil && carry && slices.ContainsFunc(group, func(m member) bool { return !bytes.Equal(m.altered(data, false), altered(m)) }) {
+			carry = false // that may have taken one out of its range
+			other = j.read(c, replaced(data, group, altered))
+		}
+		switch {
 		case other == nil && len(group) == 1:
 			mark(group[0], keptMark)
 			continue
@@ -197,7 +204,7 @@ func (m member) ofZero(data []byte) []byte {
 
 // altered returns a member with its last digit changed, or nil if it is to be taken away instead. A number
 // that is taken away is read as zero, and a loop that steps by that, such as a schedule's, would never end.
-// Among namesakes a 9 is carried, so that whole numbers and dates keep their order, and none becomes equal to the next.
+// Among namesakes a 9 is carried, so that numbers and dates keep their order, and none becomes equal to the next.
 func (m member) altered(data []byte, carry bool) []byte {
 	i := m.lastDigit(data)
 	if i < 0 || m.surplus {
@@ -205,13 +212,17 @@ func (m member) altered(data []byte, carry bool) []byte {
 	}
 	text := bytes.Clone(data[m.start:m.end])
 	for i -= m.start; carry && text[i] == '9'; i-- {
-		if text[i] = '0'; text[i-1] < '0' || text[i-1] > '9' {
+		if text[i] = '0'; text[i-1] == '.' && isDigit(text[i-2]) {
+			i--
+		} else if !isDigit(text[i-1]) {
 			return slices.Insert(text, i, '1')
 		}
 	}
 	text[i] = "1234567898"[text[i]-'0']
 	return text
 }
+
+func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
 // lastDigit returns the offset of that in the member's value, or -1.
 func (m member) lastDigit(data []byte) int {

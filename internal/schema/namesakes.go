@@ -19,6 +19,7 @@ type namesakes struct {
 // try reads the JSON with some members changed. That costs no other member its own try.
 func (n namesakes) try(members []member) (other any, same bool) {
 	defer func(bytes int) { n.judgement.bytes = bytes }(n.judgement.bytes)
+	defer func() { _ = recover() }() // a method Equal has stumbled, so the value is another
 	other = n.judgement.read(n.coding, replaced(n.data, members, n.textFor))
 	return other, other != nil && identical(n.value, other)
 }
@@ -30,32 +31,46 @@ func (n namesakes) followers(members []member, other any) []member {
 	for _, m := range list(n.data, reflect.ValueOf(other).Elem()).members {
 		owners[m.at] = m.owner
 	}
-	guesses := [][]member{slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !sameOwner(m.owner, owners[m.at]) })}
-	// A running total follows from its first or its last. Then one number of the value has changed, and no more.
-	if len(members) > 1 && members[0].isNumber(n.data) && changesIn(reflect.ValueOf(n.value).Elem(), reflect.ValueOf(other).Elem(), maxDisturbDepth) == 1 {
-		last := len(members) - 1
-		if !n.meets(members[1:], members[:1]) {
-			guesses = append(guesses, members[1:])
-		}
-		if !n.meets(members[:last], members[last:]) {
-			guesses = append(guesses, members[:last])
+	unchanged := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !sameOwner(m.owner, owners[m.at]) })
+	if len(unchanged) > 0 {
+		if _, same := n.try(unchanged); same {
+			return unchanged
 		}
 	}
-	for _, guess := range guesses {
-		if len(guess) > 0 {
-			if _, same := n.try(guess); same {
-				return guess
+	// A running total follows from its first or its last. In a list that cannot be found, one number of the value has then changed, and no more.
+	if len(members) > 1 && members[0].isNumber(n.data) && changesIn(reflect.ValueOf(n.value).Elem(), reflect.ValueOf(other).Elem(), maxDisturbDepth) == 1 {
+		if guess := n.firstUnread(members, members[1:], members[:len(members)-1]); guess != nil {
+			return guess
+		}
+	}
+	// What they follow may be kept beside the list, so that its element is unchanged too.
+	if len(unchanged) < 2 {
+		return nil
+	} else if guess := n.firstUnread(members, unchanged[1:], unchanged[:len(unchanged)-1]); guess != nil {
+		return guess
+	} else if read := n.readAmong(slices.Clone(unchanged)); len(read) > 0 {
+		return n.firstUnread(members, without(unchanged, read))
+	}
+	return nil
+}
+
+// firstUnread returns the first of some parts of a group that can be changed without changing the value, or nil.
+func (n namesakes) firstUnread(group []member, parts ...[]member) []member {
+	for _, part := range parts {
+		if len(part) > 0 && !n.meets(part, without(group, part)) {
+			if _, same := n.try(part); same {
+				return part
 			}
 		}
 	}
 	return nil
 }
 
-// meets reports whether one of some members would be changed to the number that another has. Their difference may be the step of a loop.
+// meets reports whether one of some members would be changed to the number or the date that another has. Their difference may be the step of a loop.
 func (n namesakes) meets(changed, others []member) bool {
 	texts := map[string]bool{}
 	for _, m := range others {
-		texts[string(n.data[m.start:m.end])] = m.isNumber(n.data)
+		texts[string(n.data[m.start:m.end])] = m.isNumber(n.data) || n.data[m.named+1] == '"' && isDigit(n.data[m.named+2])
 	}
 	return slices.ContainsFunc(changed, func(m member) bool { return texts[string(n.textFor(m))] })
 }

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"encoding/json"
 	"reflect"
 	"slices"
 	"strings"
@@ -64,6 +65,7 @@ func (p *probe) heedsItsOwn(members []path, together bool) bool {
 	}()
 	first, _ := p.marshal(value)
 	before := tree(first)
+	var latest any // that a nudged value has written
 	heeds := func(written any) bool {
 		for i, member := range members {
 			if set(member, given[i]); member.find(written) != nil {
@@ -74,6 +76,7 @@ func (p *probe) heedsItsOwn(members []path, together bool) bool {
 		return ok && !identical(baseline, other)
 	}
 	n := nudging{left: 2 * fewMembers, together: together, spare: probeBytes / 16 / size}
+	n.showsAsTwo = func() bool { return becameTwo(likes, len(members[0]), before, latest) }
 	return heeds(before) || n.each([]twins{{reflect.ValueOf(value).Elem(), reflect.ValueOf(baseline).Elem()}}, func() (heeded, elsewhere bool) {
 		defer func() { _ = recover() }() // the marshaler objects
 		data, err := p.marshal(value)
@@ -81,6 +84,7 @@ func (p *probe) heedsItsOwn(members []path, together bool) bool {
 			return false, false
 		}
 		written := tree(data)
+		latest = written
 		shows, elsewhere := showsIn(keys, likes, len(members[0]), before, written)
 		if shows && !elsewhere {
 			return true, false
@@ -105,6 +109,15 @@ func showsIn(members, likes map[string]bool, depth int, before, after any) (show
 	return shows, false
 }
 
+// becameTwo reports whether a 1 has become a 2, outside some members and their likes.
+func becameTwo(likes map[string]bool, depth int, before, after any) bool {
+	var found divergences
+	found.find(before, after, nil)
+	return slices.ContainsFunc(found, func(d divergence) bool {
+		return d.how == changed && (len(d.at) < depth || !likes[d.at[:depth].like()]) && d.value == json.Number("1") && d.written == json.Number("2")
+	})
+}
+
 // like is [path.key] without the indexes.
 func (p path) like() string { return slices.DeleteFunc(slices.Clone(p), isIndex).key() }
 
@@ -113,6 +126,8 @@ type nudging struct {
 	left     int  // how many more parts it may visit
 	spare    int  // how many more times it may try [enumNumbers]
 	together bool // it changes a part in all the elements of a list or a map at once
+	// showsAsTwo is asked after a trial that has shown elsewhere: see [becameTwo].
+	showsAsTwo func() bool
 }
 
 const nudgedText = "nudged"
@@ -172,9 +187,10 @@ func (n *nudging) each(parts []twins, try trial) bool {
 				v.Set(reflect.ValueOf(number).Convert(v.Type()))
 			}
 		}
-		// A 1 may be a step, and a loop would never end on 0. So it becomes that only if, as a 2, it shows nowhere else.
+		// A 1 may be a step, and a loop would never end on 0. So it is spared that if another member has the number itself.
+		// Any other change there proves nothing, since that member may be worked out from an enum.
 		heeded, elsewhere = with(flipped(2))
-		if !heeded && !elsewhere && slices.ContainsFunc(parts, func(p twins) bool { return p.v.Convert(int64Type).Int() == 1 }) {
+		if !heeded && !(elsewhere && n.showsAsTwo()) && slices.ContainsFunc(parts, func(p twins) bool { return p.v.Convert(int64Type).Int() == 1 }) {
 			heeded, elsewhere = with(flipped(0))
 		}
 		for i := 0; i < len(enumNumbers) && !heeded && !elsewhere && n.spare > 0; i++ { // one that shows elsewhere is kept there
