@@ -46,3 +46,7 @@ A typed unmarshaler whose interval is a name, kept as text beside a number, is a
 - 6 and 7 remain for a name that the value does not hold as text or that has no digits beside it, and for a number that is next to another. They belong to [`save_probe_hangs`](bug-save-probe-hangs.md).
 - 4 remains if a derived balance is 1 less than the stored one, or if the stored one is in the middle of a list and the 1 MiB of tries ends before it. The actor stops with an error.
   To leave those unmarked without proof is what let a reordered list be misread.
+
+**A fault of the round-trip test.** Of 154,000 generated seeds, 16 failed `TestGeneratedValuesComeBack`, none among the 4,000 that CI runs. The same 16 fail at 8ebcda1 and at 4c12670.
+Each has a struct tagged `omitzero` that holds only zeros and an empty map tagged `omitempty`. The map comes back as nil, which is equal, so the struct is zero and is left out the second time. Nothing is lost.
+The test now expects just the JSON of the value with those maps nil, and is unchanged for every other value. All 154,000 seeds pass. `TestStructWithOnlyAnEmptyMapComesBack`

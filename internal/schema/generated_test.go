@@ -3,11 +3,13 @@ package schema
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -136,21 +138,74 @@ func eachSaved(t *testing.T, check func(value any, data []byte, next reflect.Typ
 }
 
 func TestGeneratedValuesComeBack(t *testing.T) {
-	eachSaved(t, func(value any, data []byte, _ reflect.Type) error {
-		for _, decode := range []func([]byte, any) error{Decode, DecodeResponse, DecodeRequest} {
-			back, lent := reflect.New(reflect.TypeOf(value).Elem()).Interface(), bytes.Clone(data)
-			if err := decode(lent, back); err != nil {
-				return err
-			} else if !bytes.Equal(lent, data) {
-				return fmt.Errorf("decoding changed the bytes to %s", lent)
-			}
-			clear(lent) // which the value must not notice
-			if again, err := Encode(back); !Equal(value, back) || !sameLeaves(data, again) {
-				return fmt.Errorf("it comes back as %s, %v", again, err)
+	eachSaved(t, func(value any, data []byte, _ reflect.Type) error { return comesBack(value, data) })
+}
+
+func comesBack(value any, data []byte) error {
+	want, err := json.Marshal(withoutOmittedMaps(reflect.ValueOf(value)).Interface())
+	if err != nil {
+		return err
+	} else if whole, _ := json.Marshal(value); bytes.Equal(whole, want) {
+		want = data
+	}
+	for _, decode := range []func([]byte, any) error{Decode, DecodeResponse, DecodeRequest} {
+		back, lent := reflect.New(reflect.TypeOf(value).Elem()).Interface(), bytes.Clone(data)
+		if err := decode(lent, back); err != nil {
+			return err
+		} else if !bytes.Equal(lent, data) {
+			return fmt.Errorf("decoding changed the bytes to %s", lent)
+		}
+		clear(lent) // which the value must not notice
+		if again, err := Encode(back); !Equal(value, back) || !sameLeaves(want, again) {
+			return fmt.Errorf("it comes back as %s, %v", again, err)
+		}
+	}
+	return nil
+}
+
+// withoutOmittedMaps copies a generated value, with nil for each empty map that omitempty leaves out, as it is
+// read back. The two are equal, but the struct around it may then be zero, and be left out by omitzero.
+func withoutOmittedMaps(v reflect.Value) reflect.Value {
+	copied := reflect.New(v.Type()).Elem()
+	copied.Set(v)
+	switch kind := v.Kind(); {
+	case v.Type().PkgPath() != "" || v.IsZero():
+	case kind == reflect.Pointer:
+		copied.Set(withoutOmittedMaps(v.Elem()).Addr())
+	case kind == reflect.Slice:
+		copied.Set(reflect.MakeSlice(v.Type(), v.Len(), v.Len()))
+		fallthrough
+	case kind == reflect.Array:
+		for i := range v.Len() {
+			copied.Index(i).Set(withoutOmittedMaps(v.Index(i)))
+		}
+	case kind == reflect.Map:
+		copied.Set(reflect.MakeMap(v.Type()))
+		for key, element := range v.Seq2() {
+			copied.SetMapIndex(key, withoutOmittedMaps(element))
+		}
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			if f := v.Field(i); f.Kind() == reflect.Map && f.Len() == 0 && strings.HasSuffix(v.Type().Field(i).Tag.Get("json"), ",omitempty") {
+				copied.Field(i).SetZero()
+			} else {
+				copied.Field(i).Set(withoutOmittedMaps(f))
 			}
 		}
-		return nil
-	})
+	}
+	return copied
+}
+
+func TestStructWithOnlyAnEmptyMapComesBack(t *testing.T) {
+	var value struct {
+		Dues struct {
+			Cents int
+			Fees  map[string]int `json:",omitempty"`
+		} `json:",omitzero"`
+	}
+	value.Dues.Fees = map[string]int{}
+	data, err := Encode(&value)
+	wantError(t, string(data), errors.Join(err, comesBack(&value, data)), "")
 }
 
 // leaves lists the scalars of some JSON by their paths, but for null.
