@@ -45,14 +45,17 @@ var (
 func (m margin) slower(a, b Health) bool { return m.worse(a, b) && !m.worse(b, a) }
 
 func (m margin) worse(a, b Health) bool {
-	crowded := a.Waiting > m.slowness*b.Waiting+m.waiting
 	slowDisk := b.Sync > 0 && a.Sync > time.Duration(m.slowness*float64(b.Sync))+m.sync
 	// The last two say little by themselves: near saturation, one shard more makes all the
 	// difference. They count only against a node that does as much work, or far more.
-	cramped := a.Idle != nil && b.Idle != nil && min(*b.Idle, ampleIdle) > m.slowness*(*a.Idle)+m.idle && b.Turns >= 0.75*a.Turns
+	// But a few turns more are no excuse if its threads wait longer too, since no shard would move for those.
+	excused := b.Turns < 0.75*a.Turns && (a.Turns > b.Turns+fewTurns || !narrow.crowded(a, b))
+	cramped := a.Idle != nil && b.Idle != nil && min(*b.Idle, ampleIdle) > m.slowness*(*a.Idle)+m.idle && !excused
 	outrun := a.Overloaded && !b.Overloaded && b.Turns > m.slowness*a.Turns+fewTurns
-	return crowded || slowDisk || cramped || outrun
+	return m.crowded(a, b) || slowDisk || cramped || outrun
 }
+
+func (m margin) crowded(a, b Health) bool { return a.Waiting > m.slowness*b.Waiting+m.waiting }
 
 // busier reports whether a load stands out from the mean of its fellows', itself included.
 func (m margin) busier(load, mean float64) bool { return load > m.load*mean && load > mean+fewTurns }
