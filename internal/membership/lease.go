@@ -33,6 +33,15 @@ const (
 // reads the clock itself, so it is right in the first instant after a pause.
 func (m *Membership) InMajority() bool { return m.clock.now() < instant(m.leaseEnd.Load()) }
 
+// LeaseAge is how long ago the contact with a majority was, on which the lease rests.
+func (m *Membership) LeaseAge() time.Duration {
+	return m.clock.now().since(instant(m.leaseEnd.Load()).add(-leaseTerm))
+}
+
+// LeaseEnding reports whether the lease has less than a beat left. One that is never further
+// from its end than that does not last from one renewal to the next.
+func (m *Membership) LeaseEnding() bool { return m.LeaseAge() > leaseTerm-beatInterval }
+
 // SetRoster gives the admitted nodes, indexed by seat number. A lease gained
 // under the last roster runs its term, which leaves time to reach the new seats.
 func (m *Membership) SetRoster(seats []Seat) {

@@ -121,7 +121,8 @@ func begin(cfg Config) (*life, error) {
 		Roster:       l.roster,
 		TellsMoments: l.tellsMoments,
 		MayPost:      func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
-		Directory:    directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, Leased: l.members.InMajority, OnLead: l.lead, Queue: l.queue,
+		Directory:    directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
+		Leased: l.members.InMajority, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
 		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
 	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})

@@ -58,6 +58,7 @@ type election struct {
 
 	commits   [2]uint64 // the commit index at the last beat, and at the one before
 	heirReady int       // beats for which the preferred replica has kept up
+	mute      bool      // it was heirless at the last tick
 }
 
 // fit reports whether this replica may lead.
@@ -92,7 +93,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
 	g.resetGait(now)
-	g.role, g.leader, g.heirReady, g.roleSince = role, leader, 0, now
+	g.role, g.leader, g.heirReady, g.mute, g.roleSince = role, leader, 0, false, now
 }
 
 // awaitBallot leaves a real election time to finish, and more after each that
@@ -198,7 +199,8 @@ func (g *group) tickLeader(now tick) {
 	waiting := g.handingOver() || g.hard.commit < g.entries.last || g.lead != nil && g.lead.barriers.asked != nil
 	// Not on a slow network, though: Raft counts beats, and would give up before an answer could come.
 	hurries := (waiting || !g.inTouch(g.desc, now)) && g.store.slack() == 0
-	if !g.heirless() && !g.standsBack(now) && (hurries || now%beat == 0) {
+	resumes := g.endsSilence()
+	if !g.mute && !g.standsBack(now) && (hurries || resumes || now%beat == 0) {
 		if g.lead != nil {
 			g.lead.barriers.askAgain(now)
 		}
@@ -228,6 +230,20 @@ func (g *group) tickLeader(now tick) {
 		g.yieldToPreferred(now)
 	}
 	g.reviewLead()
+}
+
+// endsSilence reports whether a leader that was heirless is so no longer. The last replies that it has are old only
+// because it has not asked since. Told of those, its followers would take it for stale, and depose it just as it
+// began to serve again. So it forgets them, and must beat before it sends anything else.
+func (g *group) endsSilence() bool {
+	was := g.mute
+	if g.mute = g.heirless(); !was || g.mute {
+		return false
+	}
+	for _, p := range g.peers {
+		p.reply = reply{}
+	}
+	return true
 }
 
 // announce has a leader beat now, when followers should not wait to hear of a commit.
@@ -270,9 +286,17 @@ func (g *group) yieldToPreferred(now tick) {
 	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].starved || g.store.reach.lacks(heir.Node) {
 		g.heirReady = 0
 	}
-	if g.heirReady >= 2 {
+	if g.heirReady >= 2 && g.majoritySinceElected(now) {
 		g.handOver(heir)
 	}
+}
+
+// majoritySinceElected reports whether the node has been in touch with a majority of all nodes since this
+// replica became the leader. If not, it may have been elected on the smaller side of a cut. Its heir's
+// lease would then be about to lapse like its own, and the heal would undo the hand-over.
+func (g *group) majoritySinceElected(now tick) bool {
+	age := g.store.LeaseAge
+	return age == nil || age() < time.Duration(now-g.roleSince)*tickEvery
 }
 
 // replaying reports whether a new leader has yet to apply what was committed a beat ago. It can

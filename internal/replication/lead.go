@@ -48,7 +48,8 @@ func (g *group) reviewLead() {
 	may := !g.stopped && g.role == raft.StateLeader && g.applied.Term == g.hard.term && g.fit() && !g.handingOver() && g.confirmed()
 	if !may {
 		g.endLead()
-	} else if g.lead == nil {
+	} else if g.lead == nil && (s.LeaseEnding == nil || !s.LeaseEnding()) {
+		// Leases on the smaller side of a cut lapse moments apart, and the first to go hands its shards to the next.
 		l := &Lead{g: g}
 		l.barriers.lead = l
 		l.ctx, l.cancel = context.WithCancel(context.Background())

@@ -28,6 +28,10 @@ type Config struct {
 	// Leased, unless nil, reports whether the node holds the majority lease at this instant.
 	// See [group.checkLease].
 	Leased func() bool
+	// LeaseAge, unless nil, is how long ago the node was last known to be in touch with a majority of all nodes.
+	LeaseAge func() time.Duration
+	// LeaseEnding, unless nil, reports whether the lease has only a moment left, unless it is renewed.
+	LeaseEnding func() bool
 	// MayPost, unless nil, is asked before each Raft message to a peer, and must not block.
 	// A message that it refuses is lost, as if that peer were down.
 	MayPost func(ident.Node) bool
