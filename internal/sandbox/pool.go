@@ -87,7 +87,7 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Retu
 		case alone && wasKilled(err):
 			return p.runWatched(ctx, call, timeout)
 		case alone:
-			return r, cmp.Or(p.checkSound(), err)
+			return r, cmp.Or(p.checkSound(context.Background()), err)
 		}
 		from = &g.split
 	}
@@ -128,7 +128,7 @@ func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration
 		case !spared && wasKilled(err):
 			strikes = 0
 		case !wasKilled(err), strikes == maxKills-1:
-			return r, cmp.Or(p.checkSound(), err)
+			return r, cmp.Or(p.checkSound(context.Background()), err)
 		default:
 			strikes++
 		}
@@ -146,20 +146,24 @@ func (p *Pool) Settles(ctx context.Context) bool {
 	}
 	settled := time.After(settleTime)
 	// A later crash must be reported at once, since the node that tries the call follows a moment after it.
-	_ = p.checkSound()
+	_ = p.checkSound(ctx)
 	select {
 	case <-s.ended:
 	case <-settled:
 	case <-ctx.Done():
 		return false
 	}
-	return !closed(s.ended) || s.exit.Killed
+	return ctx.Err() == nil && (!closed(s.ended) || s.exit.Killed)
 }
 
 // checkSound fails if a child ends with no call in it, as it does when the program's set-up
 // goes on in the background to open a port that the node has.
-func (p *Pool) checkSound() error {
-	p.testing <- struct{}{}
+func (p *Pool) checkSound(ctx context.Context) error {
+	select {
+	case p.testing <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	defer func() { <-p.testing }()
 	if p.sound {
 		return nil
@@ -172,6 +176,8 @@ func (p *Pool) checkSound() error {
 	select {
 	case <-idle.ready:
 	case <-idle.ended:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 	select {
 	case <-time.After(settleTime):
@@ -179,6 +185,8 @@ func (p *Pool) checkSound() error {
 		return nil
 	case <-idle.ended:
 		return fmt.Errorf("%w: with no call in it, %s", ErrUnavailable, idle.exit.Text)
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -206,7 +214,7 @@ func (p *Pool) watch(s *sharedChild) {
 	p.mu.Lock()
 	killed, ran := s.killed, slices.Collect(maps.Keys(s.ran))
 	p.mu.Unlock()
-	if !killed && p.Crashed != nil && closed(s.ready) && p.checkSound() == nil {
+	if !killed && p.Crashed != nil && closed(s.ready) && p.checkSound(context.Background()) == nil {
 		p.Crashed(ran, s.exit)
 	}
 }
