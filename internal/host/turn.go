@@ -186,8 +186,11 @@ func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
 		return err
 	}
 	a.shard.workspace.settle(&j.work, &a.working, draft.Size()+len(a.journal.State().Data))
+	bytes := int64(draft.Weight())
+	a.shard.noteUnsaved(j.client, bytes)
 	f := a.takeOff("")
 	draft.Append(func(err error) {
+		a.shard.noteUnsaved(j.client, -bytes)
 		if err != nil {
 			a.shard.answer(j, api.Ack{}, ErrLost)
 		} else {
