@@ -25,7 +25,7 @@ A row of 8 MiB is still too large for a small node's cache, so every read beside
 
 ## Strict again, and expected to fail
 
-**A stranded shard may change its host three times in the split drills,** and not four. It [sometimes takes four](bug-split-changes-host-four-times.md), which is now an open bug.
+**A stranded shard may change its host three times in the split drills,** and not four. It [sometimes took four](bug-split-changes-host-four-times.md), which was a bug.
 
 **Those drills may have no late answer,** as the floods may not. They used only to note them. We have not run them since; [`late_answers`](../test/bugs/real/late_answers.sh) is an open bug.
 

@@ -35,4 +35,4 @@ The kernel's own kill for memory was not provoked.
 From reading: a call is repeated without end only while the idle child is killed too, which a handler can cause only by killing other processes.
 
 Those two fixes were read by a third person, and not run against anything new. The idle children's places and the repeats' cannot wait for each other in a circle.
-`Settles` now waits for the test of an idle child and cannot be cancelled meanwhile. Where children do end by themselves, failing calls take that test one by one, for up to a second each, as crashed calls did already.
+`Settles` now waits for the test of an idle child, and [at first could not be cancelled meanwhile](bug-settles-outlasts-its-caller.md). Where children do end by themselves, failing calls take that test one by one, for up to a second each, as crashed calls did already.

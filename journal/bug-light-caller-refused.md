@@ -53,7 +53,7 @@ A turn that leaves its state as it was, such as a refusal, adds little to the lo
 Eight refusals by actors of 600 KiB put a shard behind, and nobody answered for it. Both now count `Draft.Weight`; `TestCallerAnswersForTheLargeStatesThatItsTurnsKeep` fails without that.
 So a caller with one unsaved turn of a state of over 64 KiB is no longer light, whether the turn changes it or not.
 
-By reading: the sums cannot drift, since each addition is undone by the same amount. Asides, such as dropped mail, are in the backlog and still in no account.
+By reading: the sums cannot drift, since each addition is undone by the same amount. Asides, such as dropped mail, were in the backlog and in no account; [now they are in one](bug-asides-in-no-account.md).
 
 ## Cost
 

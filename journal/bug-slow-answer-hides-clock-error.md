@@ -20,7 +20,7 @@ Turns get their time as before, a timer's too: one that lagged would shorten the
 **Cost.** Between sound clocks, a timer is late by the time that an answer takes on its way back: 1 ms over links of 1 ms, 40 ms over links of 40 (`TestWhatSlowAnswersCostSoundClocks`), and at most the 4 s after which
 an answer is ignored. On one machine it is nothing. A node that starts while all other machines are down holds its timers for 4.5 s. A turn sorts up to seven numbers once more; that is not measured. No format changes.
 
-**What is left.** A node that hears no other machine in those 4.5 s has one clock, and goes by it. And a turn's time can still be off by as much as answers are slow, which moves a delay that is counted from it.
+**What is left.** A node that hears no other machine in those 4.5 s has one clock, and goes by it. And a turn's time [can still be off](bug-slow-answers-move-now.md) by as much as answers are slow, which moves a delay that is counted from it.
 The timer does not fire before the time that it was set for.
 
 **Attacked.** Clusters of one to five nodes with sound clocks, some sharing a machine, met random kills, restarts and links of up to 4.2 s. No timer was early, and none was more than 4 s late,

@@ -1,19 +1,28 @@
-# Beside busy peers, a slow node sheds no hosting
+# Beside busy peers, a slow node shed no hosting
 
-`slow_host_sheds_nothing`
-
-**Open.** It costs only speed. It breaks P49.
+`slow_host_sheds_nothing`. It cost only speed, and broke P49.
 
 **How it showed.** The audit's plan `slow-host` confines a node to one processor beside two busy loops, and gives it a minute to shed hosting.
-[slow_host_sheds_nothing.sh](../test/bugs/real/slow_host_sheds_nothing.sh) plays it. These are all the runs of [the check](157-the-promises-checked-with-several-faults-at-once.md), with seed 1, on a busy machine.
+In [the check](157-the-promises-checked-with-several-faults-at-once.md) it shed nothing in one run on two cores and one on three, and took 15 to 45 s in three others.
 
-| Commit | Cores | The first shard was shed after |
-| --- | --- | --- |
-| `8ebcda1` | 2 | not within the minute |
-| `8ebcda1` | 3 | not within the minute |
-| `8ebcda1` | 3 | about 45 s; the run was then stopped |
-| `8ebcda1` | 5 | about 15 s; a hang-up from the shell later ended a paused node, and with it the run |
-| 4401034 | 3 | about 15 s; the plan held |
+**Cause.** We logged the samples that the directory's leader takes. On two cores with nothing else to do, for a minute in which nothing was shed:
 
-**Cause.** Not known. A node sheds if for 12 s it has waited twice as long for a processor as the other replicas. With few cores they wait too, so it may not stand out for long enough,
-and then the plan asks too much of such a machine. But the one run of 4401034 shed at once on three cores, so it may be a regression. No fix was tried.
+| | Threads waiting | Processors idle | Turns a second |
+| --- | --- | --- | --- |
+| The confined node | 1.5 to 2.2 | 0 | 180 to 230 |
+| The busier of its peers | 0.9 to 1.7 | 0.24 to 0.41 | 110 to 150 |
+
+It fell between the rules. It did not wait twice as long. Its lack of idle time was excused, because it hosted over a third more turns. But it was not relieved of those either,
+since a difference of under 100 a second is not worth a move. The rules were the same at 4401034, so it was no regression. On three cores it waited 2.4 to 3.9 times as long, and shed after 12 s.
+
+**Fix** (`internal/placement/health.go`). Up to 100 more turns a second no longer excuse a lack of idle time, if the node's threads also wait a quarter longer.
+
+**Test.** `TestHostBalancer/cramped` has those figures, and a node that waits no longer and keeps its shards.
+
+**The first case again,** once, on two cores with seed 1: the first shards were shed 15 s after the cluster was ready. That run failed another check: of 35,906 answers, one came 27 ms after its time-out,
+on a new connection just after all nodes were killed. That looks like [`late_answers`](bug-late-answers.md), and was not traced.
+
+**Cost.** A node with few but costly turns, no time to spare and waiting threads now loses shards where it kept them. They come back after the usual probation.
+
+**What is left.** The plan's peers may use the confined node's processor too. With a compiler on the same two cores, all three waited alike (1.3 to 2.3) and had next to no idle time.
+Nothing should move then, and nothing does, so the plan still fails on cores that are busy with other work.

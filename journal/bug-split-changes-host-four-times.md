@@ -1,14 +1,31 @@
-# A stranded shard changes its host four times
+# A stranded shard changed its host four times
 
-`split_changes_host_four_times`. **Open.** It gives no wrong answer, and no promise names a number. The split drills aim at three.
+`split_changes_host_four_times`. It gave no wrong answer, and no promise names a number. The split drills aim at three.
 
-**How it shows.** `TestBugSplitChangesHostFourTimes` cuts three of seven nodes off for 20 s, in memory and with no load, and heals them. It does so eight times.
-In 6 of 96 such cuts some shard changed its host four times, and in 2 of 160 on earlier code. So the test fails only sometimes, and overload is not the cause.
+**How it showed.** `TestBugSplitChangesHostFourTimes` cuts three of seven nodes off for 20 s, in memory and with no load, and heals them. In 6 of 96 such cuts some shard changed its host four times.
+Three changes are due: the side that has most of the shard's replicas takes it over until its leases lapse, the heal brings a host, and then the preferred one.
 
-**Cause.** As the drills found it, and not traced again here: the side that has most of the shard's replicas takes it over, and one of those nodes passes it to the other
-as its own lease lapses. The heal then brings a host, and later the preferred one. The second change is in vain, since the other node's lease is about to lapse too.
+**Causes.** We traced every election and hand-over, and found three ways to a fourth. The test's nodes tick at the same instants, which hides the last two.
+So we also cut clusters whose nodes were started at random offsets, over links of up to 20 ms.
 
-**Why it is not fixed.** A node whose lease lapses cannot tell whether it alone is cut off from most nodes, and then the handover is what gets the shard served again.
-To put that off would trade time that is promised for a change of host that is not. We did not attempt it.
+| The change too many | Fix | Test, in `internal/replication` |
+| --- | --- | --- |
+| On the smaller side the second in line won the election, and a second later yielded to the first, whose lease was running out too. | A leader yields to a preferred replica only once its node has been in touch with a majority since its election. | `TestLeaderElectedAfterACutYieldsOnlyOnceItHasMetAMajority` |
+| A host whose lease lapsed handed over to a node whose own lasted some milliseconds longer. | The hand-over is made as before, but a node does not begin to host with under 250 ms of its lease left. | `TestHeirDoesNotHostForTheLastMomentOfItsLease` |
+| A leader with no lease stops beating. After the heal it hosted again, and its first beat told the followers that their last reply was 16 s old. They took it for stale, and deposed it. | When it resumes it forgets those replies, and beats at once. | `TestLeaderThatResumesAfterAHealIsNotTakenForStale` |
 
-**The drills** had come to allow four. They allow three again, and so may miss that aim.
+The third also cost a change of host to many shards that had not been taken over.
+
+| Cuts in which some shard changed its host four times | Nodes in step | At random offsets |
+| --- | --- | --- |
+| Before | 6 of 152 | not run |
+| With the first fix | 0 of 384 | 7 of 160 |
+| With all three, but no beat at once | not run | 2 of 256 |
+| With all three | 0 of 336 | 0 of 320 |
+
+Only those runs show the need for the beat at once: the third test passes without it. The split drills were not run again.
+
+**Cost.** A new leader keeps a shard from the preferred replica for as long as news of a majority takes, which is under a lease, and on a sound network less than it waited anyway.
+A node whose lease is renewed only in its last 250 ms begins to host that much later. No message or format changed.
+
+**What is left.** Over links so slow that two neighbours' leases end over 250 ms apart, the second way is still open.

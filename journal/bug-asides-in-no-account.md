@@ -1,0 +1,12 @@
+# Asides put a shard behind, and no caller answered for it
+
+`asides_in_no_account`. It was left by [`light_caller_refused`](bug-light-caller-refused.md).
+
+**How it showed.** By reading, and then in `TestBugAsidesInNoAccount`. A caller's sends to actors of 600 KiB fail and are settled. Each takes an aside, for which the replicas write the state again.
+The shard fell behind, but the caller was told of no delay, so it was not held back.
+
+**Cause.** An aside's memory was in the workspace, and its weight in the shard's backlog. But only turns were added to a caller's unsaved bytes.
+
+**Fix.** An aside is counted as a turn is: for its caller, or if it comes of mail or a timer, in the sum for which all callers answer.
+
+**Cost.** While over 512 KiB of asides for mail and timers are unsaved, as when much mail is parked, light callers are held back by the shard's delay too.
