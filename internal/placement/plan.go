@@ -101,7 +101,7 @@ func (p *planner) account(s *Shard, n int) {
 	goal := p.lookup(s.Goal())
 	tally(goal, n)
 	goal[0].hosts += n
-	if s.Target == nil || !s.Quorate(p.present) {
+	if s.Target == nil || !s.Quorate(func(n ident.Node) bool { return p.present(n) && !p.Stuck[n] }) {
 		return // a move that cannot advance must not hold up those that can
 	}
 	for _, site := range goal {

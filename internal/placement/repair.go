@@ -42,7 +42,8 @@ func (p *planner) repair(s *Shard) {
 		if p.mustLeave(s, old) {
 			goal[i] = cmp.Or(p.replace(s, old, without(goal, i), size), old)
 		} else if p.lacksRoom(s, old) {
-			if next := p.recruit(s, without(goal, i), size); next != nil && !p.lacksRoom(s, next) {
+			next := p.recruit(s, without(goal, i), size)
+			if next != nil && (!p.lacksRoom(s, next) || slices.Contains(s.Replicas, next.ID) && !slices.Contains(s.Replicas, old.ID)) {
 				goal[i] = next
 			}
 		}
@@ -72,13 +73,14 @@ func (p *planner) lacksRoom(s *Shard, site *site) bool {
 	return p.Stuck[site.ID] || p.Cramped[site.ID] && !slices.Contains(s.Replicas, site.ID)
 }
 
-// short reports whether the group has lost a replica, and is not merely moving one.
-func (p *planner) short(s *Shard, size int) bool {
-	return count(p.lookup(s.Replicas), func(r *site) bool { return p.present(r.ID) || !p.mustLeave(s, r) }) < size
+// remaining lists the group's replicas that are not lost. Some may be on their way out.
+func (p *planner) remaining(s *Shard) []*site {
+	return slices.DeleteFunc(p.lookup(s.Replicas), func(r *site) bool { return !p.present(r.ID) && p.mustLeave(s, r) })
 }
 
 // roomiest is the safest sites for one more replica, without those that lack room unless all do.
-// A group that is short would rather have its replica in a less safe place than nowhere.
+// A group that has lost a replica would rather have it in a less safe place than nowhere. But first
+// it keeps those that were to leave, or they would all follow to that place.
 func (p *planner) roomiest(s *Shard, set []*site, size int) []*site {
 	safest := p.safest(set, size)
 	if len(p.Cramped) == 0 {
@@ -86,7 +88,10 @@ func (p *planner) roomiest(s *Shard, set []*site, size int) []*site {
 	}
 	lacksRoom := func(c *site) bool { return p.lacksRoom(s, c) }
 	roomy := slices.DeleteFunc(slices.Clone(safest), lacksRoom)
-	if len(roomy) == 0 && p.short(s, size) {
+	if remaining := p.remaining(s); len(roomy) == 0 && len(remaining) < max(size, len(s.Replicas)) {
+		if leavers := slices.DeleteFunc(remaining, func(r *site) bool { return slices.Contains(set, r) }); len(leavers) > 0 {
+			return leavers
+		}
 		roomy = p.safestOf(slices.DeleteFunc(slices.Clone(p.eligible), lacksRoom), set, size)
 	}
 	if len(roomy) == 0 {

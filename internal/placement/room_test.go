@@ -91,3 +91,92 @@ func TestPlannerComesToRestWhateverDisksAreFull(t *testing.T) {
 		checkSpread(t, w.table)
 	}
 }
+
+// crowded has a shard on nodes 1, 2 and 3, and two spare nodes on the machine of the first.
+// Node 6 is beside node 2, and node 7 beside node 3.
+func crowded(t *testing.T) *world {
+	w := newWorld(t, nodes(3, 1), Charter{Shards: 1})
+	for _, beside := range []int{1, 1, 2, 3} {
+		m := node(w.next)
+		m.Zone, m.Machine = w.table.Member(1).Zone, node(beside).Machine
+		w.next++
+		w.commit(w.table.Admit(m, w.up))
+	}
+	return w
+}
+
+// Only the replica that is lost may go to a less safe place. Another that would like to move must wait.
+func TestAShortGroupGivesUpNoMoreSafetyThanItMust(t *testing.T) {
+	for _, drains := range []bool{false, true} {
+		for _, pair := range [][2]ident.Node{{2, 3}, {3, 2}} {
+			w, dead, leaver := crowded(t), pair[0], pair[1]
+			w.absent[dead] = testGrace
+			w.cramped = map[ident.Node]bool{6: true, 7: true}
+			if drains {
+				w.commit(w.table.SetState(leaver, Draining, w.up))
+			} else {
+				w.cramped[leaver], w.stuck = true, map[ident.Node]bool{leaver: true}
+			}
+			w.settle()
+			if kept := w.table.Shards[0].Replicas; !slices.Contains(kept, leaver) || slices.Contains(kept, dead) || len(kept) != 3 {
+				t.Errorf("node %d is dead and node %d would leave (by a drain: %v), and the shard ends on %v", dead, leaver, drains, kept)
+			}
+		}
+	}
+}
+
+// A group that needs the vote of a replica which cannot catch up cannot move either.
+func TestGroupsThatWaitForAFullDiskHoldUpNoRepair(t *testing.T) {
+	w := newWorld(t, nodes(5, 1), Charter{Shards: 120})
+	const full, dead = 1, 2
+	w.absent[dead] = testGrace
+	w.cramped = map[ident.Node]bool{full: true}
+	w.stuck = w.cramped
+	for id, g := range w.groups {
+		if id != ident.Directory && containsAll(g.Voters, []ident.Node{full, dead}) {
+			g.halted = true
+		}
+	}
+	w.settle()
+	if left := count(w.table.Shards, func(s Shard) bool {
+		return !w.groups[s.ID].halted && (slices.Contains(s.Replicas, dead) || slices.Contains(s.Replicas, full))
+	}); left > 0 {
+		t.Errorf("%d shards that have a majority are not repaired", left)
+	}
+}
+
+// A dead voter that stays raises the quorum, so a move that waits for room must not keep it in.
+func TestNoGroupKeepsADeadVoterWhileAnyDiskHasRoom(t *testing.T) {
+	for seed := range uint64(300) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		members, machines := nodes(5+r.IntN(8), 1), 3+r.IntN(3)
+		for i := range members {
+			members[i].Machine = node(1 + i%machines).Machine
+		}
+		w := newWorld(t, members, Charter{Shards: 1 + r.IntN(20)})
+		w.cramped, w.stuck = make(map[ident.Node]bool), make(map[ident.Node]bool)
+		const dead = 1
+		for step, dies := 0, r.IntN(5); step < 5; step++ {
+			switch n := ident.Node(2 + r.IntN(len(members)-1)); {
+			case step == dies:
+				w.absent[dead] = testGrace
+			case r.IntN(4) == 0:
+				rows, _ := w.table.SetState(n, Draining, w.up)
+				w.commit(rows, nil)
+			default:
+				w.cramped[n], w.stuck[n] = true, r.IntN(2) == 0
+			}
+			w.plan()
+			w.advance()
+		}
+		w.settle()
+		for s := range w.table.Groups {
+			couldTake := func(m Member) bool {
+				return m.State == Active && !w.cramped[m.ID] && !slices.Contains(s.Replicas, m.ID)
+			}
+			if slices.Contains(s.Replicas, dead) && slices.ContainsFunc(w.table.Members, couldTake) {
+				t.Fatalf("seed %d: %v stays on %v, and waits for %v", seed, s, s.Replicas, s.Target)
+			}
+		}
+	}
+}

@@ -33,6 +33,7 @@ type world struct {
 type group struct {
 	Report
 	learner ident.Node
+	halted  bool // it can commit nothing, though a majority is present
 }
 
 func newWorld(t rapid.TB, members []Member, c Charter) *world {
@@ -110,7 +111,7 @@ func (w *world) advance() (stepped bool) {
 	var rows Rows
 	for _, id := range slices.Sorted(maps.Keys(w.groups)) {
 		g := w.groups[id]
-		if 2*count(g.Voters, w.up) <= len(g.Voters) {
+		if g.halted || 2*count(g.Voters, w.up) <= len(g.Voters) {
 			continue
 		}
 		if row := w.table.Shard(id); row != nil && row.Range == g.Range && w.step(g, row) {
