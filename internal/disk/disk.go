@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -70,6 +71,8 @@ type Disk struct {
 	checkpoints checkpointer
 	compactions *scheduler
 	growing     atomic.Bool // see [Disk.growBuffers]
+
+	alarmed atomic.Pointer[time.Time] // see [Disk.alarmIf]
 
 	name    string
 	node    ident.Node

@@ -17,6 +17,9 @@ const (
 	leastReserve, buffersInReserve = 512 << 20, 16
 
 	measureEvery = 250 * time.Millisecond
+	// alarmTime is how long a disk is said to be short after a copy found it so. That copy is thrown
+	// away, perhaps before the next measurement, and gossip needs a while to reach the planner.
+	alarmTime = 2 * time.Second
 	// reclaimEvery is how often a disk that is short flushes. What has expired or was deleted
 	// gives no space back before that, and few writes come to cause it.
 	reclaimEvery = time.Minute
@@ -35,14 +38,22 @@ func ampleFrom(usage vfs.DiskUsage, buffer uint64) uint64 {
 // AlmostFull measures the disk, and reports whether three quarters of its reserve are gone.
 func (d *Disk) AlmostFull() bool {
 	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
-	return err == nil && roomOf(usage, d.buffer, ident.RoomAmple) == ident.RoomGone
+	return d.alarmIf(err == nil && roomOf(usage, d.buffer, ident.RoomAmple) == ident.RoomGone)
 }
 
 // Brimming measures the disk, and reports whether no more than an eighth of its reserve is left.
 // That is for the log and for a flush or two, without which the node stops.
 func (d *Disk) Brimming() bool {
 	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
-	return err == nil && usage.AvailBytes < reserveOf(usage, d.buffer)/8
+	return d.alarmIf(err == nil && usage.AvailBytes < reserveOf(usage, d.buffer)/8)
+}
+
+// alarmIf makes sure that [Disk.WatchRoom] tells of a shortage, however brief it was.
+func (d *Disk) alarmIf(short bool) bool {
+	if short {
+		d.alarmed.Store(new(time.Now()))
+	}
+	return short
 }
 
 // roomOf judges a file system by the bytes that are free, and not by their share. It takes
@@ -82,7 +93,11 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 			} else if room < was && room == ident.RoomAmple {
 				d.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
 			}
-			tell(room)
+			if at := d.alarmed.Load(); at != nil && time.Since(*at) < alarmTime {
+				tell(max(room, ident.RoomSpent))
+			} else {
+				tell(room)
+			}
 			if room != ident.RoomAmple && usage.AvailBytes > d.buffer && time.Since(reclaimed) >= reclaimEvery {
 				reclaimed = time.Now()
 				_, err := d.db.AsyncFlush()
