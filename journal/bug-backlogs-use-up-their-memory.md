@@ -23,3 +23,6 @@ Each further kind that is so slow takes four fifths of the remaining room, so ab
 so the bound on memory stands, and refused mail takes the timer that it took before.
 
 **Left out of `make race`,** and checked by someone else. Under the race detector the test had not ended after eight minutes on a busy machine. It still runs in `make test`, and the tests of `backlog_test.go` run under the detector.
+
+**The mark `sometimes`,** checked by someone else. The old mark was wrong: the unchanged test passed in 4 runs of 23. The change touches neither the test nor its limit, and the bug is still listed as open.
+A failure for another reason still fails `make bugs`. All that is lost is that `make bugs` would not notice a fix by itself, so whoever tries one must run the test many times.

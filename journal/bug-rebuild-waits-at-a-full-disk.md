@@ -18,4 +18,24 @@ for one large shard would seem to have room between tries. The planner then
 
 **Cost.** No format changes: room was gossiped already. Balancing onto a node resumes five minutes after it has got room. A new leader of the directory has to see the disk fill once more.
 
-**What is left.** Room is measured four times a second. A copy that takes a quarter of the reserve faster than that can be refused unseen, and the move then waits for a try that is seen.
+## Attacked by someone else
+
+Three faults of this fix and of [the voter's](bug-snapshot-fills-a-disk.md) were found and mended. Each test fails without its mend.
+
+**A refusal could go unseen.** Room is measured four times a second, and a copy can fill a small disk and be thrown away in between. On a tmpfs of 103 MiB a real voter refused
+five copies in 140 s and was never replaced, though a node was empty. A disk that has refused a copy now says for 2 s that half of its reserve is gone. The same voter was replaced
+after one refusal. `TestBugBriefRefusalGoesUnseen` shows it for a rebuild. The cost: a shard that needs that disk for its majority holds back turns for those 2 s.
+
+**A group that had lost one replica could give up the safety of all.** Every replica that wished to move took the less safe place, not only the lost one. With one node dead and another
+draining or full, all three copies ended on one machine (`TestAShortGroupGivesUpNoMoreSafetyThanItMust`). And a group could keep its dead voter, as one of four, while another of its moves
+waited for room (`TestNoGroupKeepsADeadVoterWhileAnyDiskHasRoom`). Such a group now keeps the replicas that were to leave, until the lost one is replaced. A drain may wait for that.
+
+**Moves that could not advance held up those that could.** A shard with one voter dead and one behind on a full disk commits nothing. Its move still took the slots of the nodes with room,
+since the full node now stays up. In the planner's model 63 sound shards of 120 were never repaired (`TestGroupsThatWaitForAFullDiskHoldUpNoRepair`). A node that has long been full
+and behind no longer counts for that majority. The moves of its other shards with a dead voter are then paced only by replication.
+
+**What held.** The planner came to rest, and spread its replicas again once there was room, in 6,000 more clusters with shared machines, zones, and three or five replicas. Five real nodes on tmpfs,
+with one dead and one full and behind, repaired all 48 shards with no help, and kept all 650 values. The audit's `disks` plan passed, and so did the recorder with `-disks` (48 faults, 85,220 messages).
+
+**What is left,** by reading. The one replica that is rebuilt in a less safe place may share a machine with another, as it would if the safe node were dead. A turn can then be on that machine alone.
+A copy that would fit, but only in the second half of the reserve, is turned towards another node if there is one, and so wasted.

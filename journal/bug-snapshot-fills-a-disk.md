@@ -19,3 +19,12 @@ both [nearly full](bug-rebuild-waits-at-a-full-disk.md) and behind for `--repair
 a disk it would have served only reads and turns that delete. Where no other node is as safe a place, the shard is a replica short until somebody makes room, and each try fills the disk to that eighth for a moment.
 
 **What is left.** A compaction that runs at that moment may need more than the eighth, and the node then exits as before.
+
+**Attacked by someone else.** No data was lost, and no real node exited. A voter's refusal could go unseen, and a shard that waited for a full disk held up other repairs:
+see [the planner's file](bug-rebuild-waits-at-a-full-disk.md). By reading, a full voter is not replaced while the cluster is below version 4, or while the directory's leader is of a build without this fix.
+It stays up and behind until there is room or the upgrade ends. A nearly full node that is behind for another reason loses replicas too, which costs copies and no safety.
+
+**Chance.** The four cluster tests of the two fixes passed 80 runs each at `-cpu` 1 and 2, and 39 more at 4 and 8 with the mends. In `TestBugSnapshotFillsADisk` at least 3.2 MiB always stayed free.
+
+**Left out of `make race`,** and judged acceptable by someone else. `TestBugSnapshotFillsADisk` and `TestBugRebuildWaitsAtAFullDisk` pass under the detector, and show no race. They take 72 s and 38 s there, less than
+the other bulky tests. But they reach no new shared state that the two voter tests and `TestBugBriefRefusalGoesUnseen` do not, and those do run under it.
