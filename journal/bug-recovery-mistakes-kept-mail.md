@@ -1,8 +1,8 @@
 # Mail of a kept turn passed for the mail of a lost one
 
-`recovery_mistakes_kept_mail` (fixed), `late_answer_hides_kept_mail` (open)
+`recovery_mistakes_kept_mail`, `late_answer_hides_kept_mail`
 
-Both were found by review, and shown by tests that play the sender's relay to a real host. Neither has been seen in a running cluster.
+Both were found by review, and shown by tests that play the sender's relay to a real host. The second has since been shown in a whole cluster, under virtual time.
 Both need a forced recovery that [keeps a cut-off host's turns](bug-recovery-loses-kept-mail.md), whose mail has numbers that the lost turns' mail had too.
 
 **How it showed.**
@@ -21,15 +21,35 @@ not by body. In the second there was none to compare: an answer has no cause.
 - If the question has timed out, the answer shows nothing. So an actor that has ever sent to the sender, as only such a one gets answers, looks up the cause of
   each new piece. One whose cause has come before is parked. It is not dropped, so that without a recovery no mail can be lost to a fault in causes.
 
-**What is left.** Behind such a late answer, mail with a cause that is new to the receiver is applied. It may yet repeat the lost mail, if its turn now sends more or other
-messages of that name, or goes back to a message with `ForgetID`. Every kept piece up to the last lost number must be a late answer or an exact repeat for that.
+**The late answer.** That left a gap. Behind such an answer, mail with a cause that was new to the receiver was applied. It could yet repeat the lost mail, if its turn now sent more or other
+messages of that name, or went back to a message with `ForgetID`. In a cluster of seven the orders y and x were carried out as y, y in the first case, with an operator's skip, and as y, y, x in the second.
 
-**Tried.**
+From cluster version 5 a number's stub says that it was no answer's (`Receipt.no_answer`). An answer that comes under such a number rewinds the count, whether or not anybody waits for it.
+An answer under the number of another answer still shows nothing, and need not: the kept mail then meets each other lost piece at its own number.
 
-- To look at the siblings' shape for each new piece. Shapes differ without any recovery too, where two sibling turns send different things, so sound mail would be parked.
-- To have a number's stub say that it was no answer's. That closes the gap: with three lines for it, the open test passes. But it adds to a sealed format, and so it waits for the next cluster version.
+No host writes the field until the version has risen, so no node of version 3 or 4 meets it, in a log or in a backup.
 
-**Tests.** `TestBugRecoveryMistakesKeptMail`, `TestBugRecoveryLosesKeptAnswer`, `TestBugKeptAnswersHideARepeat`. Open: `TestBugLateAnswerHidesKeptMail`.
+**What is left.** The gap stays for lost mail that was consumed before the version rose to 5. Its stub has a digest of a cause, as that of an answer has, and nothing else tells them apart.
+That is part of [`recovery_repeats_untraced_mail`](bug-recovery-repeats-late-mail.md#what-is-left). The look-up of causes stays for those stubs.
+
+**Tried.** To look at the siblings' shape for each new piece. Shapes differ without any recovery too, where two sibling turns send different things, so sound mail would be parked.
+
+**Tests.** `TestBugRecoveryMistakesKeptMail`, `TestBugRecoveryLosesKeptAnswer`, `TestBugKeptAnswersHideARepeat`. For the late answer: `TestBugLateAnswerHidesKeptMail`, `TestBugAnswerHidesKeptMailInACluster`,
+`TestStubsTellAnswersFromOtherMailOnceTheVersionHasRisen`, `TestKeptAnswersHideNoRepeatFromStubsOfVersion4`.
 
 **Cost.** Up to three more look-ups for a piece that a relay repeats. Up to two for each new piece, of which the second is only between actors that write to each other. That was not timed.
 After a recovery, kept mail whose body differs from the lost mail's now waits for an operator, where it was dropped.
+The field is two bytes in a stub that is kept for good, and a cluster version.
+
+## Attacked
+
+The first fix, by someone who did not write it. The question was whether it parks or drops sound mail where there was no recovery. **It broke once:** [in the middle of an upgrade from version 3](bug-upgrade-parks-sound-mail.md). That is fixed.
+
+| Attack | Result |
+| --- | --- |
+| Three actors write to each other and to themselves: equal siblings four deep, questions with time-outs of 1 ms and 1 s, sequels that send, a repeating timer, and a `ForgetID` id used six times. Five power cuts of all nodes and a restore come while mail is under way (`TestSoundMailIsNeverInDoubt`). | Exact counts and nothing parked, in 30 runs. |
+| A forced recovery in a cluster of seven keeps an answer that is still awaited, under a lost order's number | The answer and each order were applied once, with and without `ForgetID`. |
+| Two sound pieces with one cause (read, not run) | None found. A client's id is applied once, or its cause is random. Each effect hashes its turn's cause, its labels and its rank. Each beat derives from the last. A sequel has one turn. A topic is no part of a cause or a stub. |
+| A sound answer that is repeated while its sequel waits (read) | None: to apply, refuse or skip it removes the sequel, and an exchange's id is random. |
+| What `4401034` wrote (read) | Its mail has no cause and left no stubs, so it is neither displaced nor doubted. The turns for it get causes from a number, a position or an exchange, which do not repeat. |
+| Stubs of version 3 (read) | Their digests are computed as now. Erasure rewrites no stub. |

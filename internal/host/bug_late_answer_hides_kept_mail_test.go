@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package host_test
 
 import (
@@ -18,6 +16,18 @@ func TestBugLateAnswerHidesKeptMail(t *testing.T) {
 		w.keepAnswersBefore(lost, kept, 1)
 		if n := strings.Count(w.ordersDone(), "y"); n != 1 {
 			t.Errorf("one order was carried out %d times", n)
+		}
+	})
+}
+
+// Stubs of version 4 do not say that they were no answer's. Mail whose cause has come is still not applied again.
+func TestKeptAnswersHideNoRepeatFromStubsOfVersion4(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.version = 4
+		orders := func(first uint64) []*pb.Mail { return w.orders(first, "x", "y") }
+		w.keepAnswersBefore(orders, orders, 1)
+		if done := w.ordersDone(); done != "xy" {
+			t.Errorf("the orders %q were carried out", done)
 		}
 	})
 }

@@ -93,6 +93,7 @@ type world struct {
 	memory    int64         // for messages; zero for the default
 	workspace int64         // likewise
 	retention time.Duration // the next host's; zero for an hour
+	version   uint32        // of the cluster, as the next host sees it; zero for the newest
 	closeHost func()
 	providers []actor.Provider
 	moreTypes []actor.Definition
@@ -136,10 +137,10 @@ func (w *world) moveTo(n *rig.Node) {
 	if w.memory > 0 {
 		memory = admission.NewBudget(w.memory)
 	}
-	retention := cmp.Or(w.retention, time.Hour)
+	retention, version := cmp.Or(w.retention, time.Hour), w.version
 	h := host.New(host.Config{
 		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory, Workspace: w.workspace,
-		ClusterVersion: func() uint32 { return journal.Version },
+		ClusterVersion: func() uint32 { return cmp.Or(version, journal.Version) },
 		Retention:      func() time.Duration { return retention },
 		Deliver: func(d *host.Delivery, done func(host.Receipt)) {
 			if intercept := w.intercept.Load(); intercept != nil {

@@ -64,7 +64,9 @@ func (d *Draft) leaveStubs(p Piece) ([]byte, error) {
 	put := func(name string, r *pb.Receipt) {
 		d.show(d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false))
 	}
-	put(p.numberStub(), p.origin().stub())
+	number, version := p.origin().stub(), d.actor.s.ClusterVersion
+	number.NoAnswer = p.Result == nil && (version == nil || version() >= answersVersion)
+	put(p.numberStub(), number)
 	if len(p.Cause) == 0 {
 		return nil, nil
 	}
@@ -162,7 +164,8 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 }
 
 // behindAnswers judges a piece whose sender is not known to have been recovered. Answers have no causes, so one of a kept turn
-// that comes too late is not seen to be [Actor.Displaced], and rewinds nothing. Only an actor that has sent to the sender gets any.
+// that comes too late is not seen to be [Actor.Displaced] by a stub from before [answersVersion], and rewinds nothing.
+// Only an actor that has sent to the sender gets any.
 func (a *Actor) behindAnswers(p Piece) (Likeness, error) {
 	if asked, err := a.lookup(kindSent, p.From, new(pb.Count)); !asked || err != nil {
 		return Fresh, err
@@ -190,7 +193,7 @@ func (a *Actor) Displaced(p Piece) (bool, error) {
 		return false, err
 	case p.Result != nil: // an answer that was consumed would have taken its sequel with it
 		sequel, err := a.Timer(app.SequelTimer(p.Exchange))
-		return sequel != nil, err
+		return sequel != nil || had.NoAnswer, err
 	case len(p.Cause) == 0:
 		return false, nil
 	case !p.origin().Matches(had):
@@ -207,8 +210,29 @@ func (a *Actor) differsFromConsumed(p Piece) (bool, error) {
 	} else if !p.Cause.HasSiblings() {
 		return false, nil
 	}
-	kin, err := a.kinOf(p)
-	return kin != nil && kin.Fingerprint != p.Cause.Shape() && kin.Fingerprint != severalShapes, err
+	if kin, err := a.kinOf(p); kin == nil || kin.Fingerprint == p.Cause.Shape() || kin.Fingerprint == severalShapes {
+		return false, err
+	}
+	hides, err := a.hidesExpiring(kinStub(p.Cause))
+	return !hides && err == nil, err
+}
+
+// hidesExpiring reports whether a stub is there both for good and to expire. During an upgrade a host of
+// version 3 may come after a newer one. What it writes is then never found, so the stub may be out of date.
+func (a *Actor) hidesExpiring(stub string) (bool, error) {
+	has := func(k kind) (bool, error) {
+		found, err := a.s.get(a.key(k, nil, []byte(stub)), new(pb.Receipt))
+		return found, a.s.checked(err)
+	}
+	if kept, err := has(kindReceipt); !kept || err != nil {
+		return false, err
+	}
+	for _, k := range receiptRing.live(a.s.proposedEras().current) {
+		if found, err := has(k); found || err != nil {
+			return found, err
+		}
+	}
+	return false, nil
 }
 
 // Rewind makes mail that is [Actor.Displaced] the next from its sender. While

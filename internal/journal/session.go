@@ -45,6 +45,8 @@ type Config struct {
 	Reads chan struct{}
 	// FilterBudget is the bytes that the filter of busy actors' ids may take just now; 1 MiB if nil.
 	FilterBudget func() int64
+	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.
+	ClusterVersion func() uint32
 }
 
 // Session is one host's hold on a shard, from its fence to the first doubt.

@@ -29,6 +29,9 @@ const (
 	// MomentsVersion has Raft's messages say how far their sender's process has come.
 	MomentsVersion = 4
 
+	// answersVersion has the stub of a number of mail say that it was no answer's.
+	answersVersion = 5
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 5
 )

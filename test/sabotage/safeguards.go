@@ -1014,6 +1014,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "or the kept mail begins with a late answer",
+		file: "internal/journal/resent.go",
+		find: "|| had.NoAnswer,", put: "|| !BROKEN && had.NoAnswer,",
+		pkg: "internal/host", test: "TestBugLateAnswerHidesKeptMail",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "a recovery orders again a split that is in a log",
 		file: "internal/placement/salvage.go",
 		find: "f.SplitTo != 0 && row != nil", put: "!BROKEN && f.SplitTo != 0 && row != nil",

@@ -1289,6 +1289,7 @@ type Receipt struct {
 	Refused         bool                   `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"`
 	Reply           []byte                 `protobuf:"bytes,7,opt,name=reply,proto3" json:"reply,omitempty"`                                              // or the reason for refusing
 	FingerprintRest uint64                 `protobuf:"fixed64,8,opt,name=fingerprint_rest,json=fingerprintRest,proto3" json:"fingerprint_rest,omitempty"` // zero in a receipt of cluster version 2 or less
+	NoAnswer        bool                   `protobuf:"varint,9,opt,name=no_answer,json=noAnswer,proto3" json:"no_answer,omitempty"`                       // in the stub of a number of mail, from cluster version 5: it was not an answer's
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1370,6 +1371,13 @@ func (x *Receipt) GetFingerprintRest() uint64 {
 		return x.FingerprintRest
 	}
 	return 0
+}
+
+func (x *Receipt) GetNoAnswer() bool {
+	if x != nil {
+		return x.NoAnswer
+	}
+	return false
 }
 
 // Count is the number of the last message from one actor to another.
@@ -1913,7 +1921,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x06erased\x18\x0f \x01(\bR\x06erased\"4\n" +
 	"\x06Result\x12\x16\n" +
 	"\x06ending\x18\x01 \x01(\rR\x06ending\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xd2\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xef\x01\n" +
 	"\aReceipt\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12 \n" +
@@ -1921,7 +1929,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\x05 \x01(\x06R\arequest\x12\x18\n" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
-	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\"\xba\x01\n" +
+	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
+	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\xba\x01\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
