@@ -30,7 +30,7 @@ An answer under the number of another answer still shows nothing, and need not: 
 No host writes the field until the version has risen, so no node of version 3 or 4 meets it, in a log or in a backup.
 
 **What is left.** The gap stays for lost mail that was consumed before the version rose to 5. Its stub has a digest of a cause, as that of an answer has, and nothing else tells them apart.
-That is part of [`recovery_repeats_untraced_mail`](bug-recovery-repeats-late-mail.md#what-is-left). The look-up of causes stays for those stubs.
+That is part of [`recovery_repeats_untraced_mail`](bug-recovery-repeats-late-mail.md#what-is-left). `TestBugLateAnswerHidesKeptMailOfVersion4` shows it. The look-up of causes stays for those stubs.
 
 **Tried.** To look at the siblings' shape for each new piece. Shapes differ without any recovery too, where two sibling turns send different things, so sound mail would be parked.
 
