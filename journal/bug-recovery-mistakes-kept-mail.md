@@ -28,6 +28,7 @@ From cluster version 5 a number's stub says that it was no answer's (`Receipt.no
 An answer under the number of another answer still shows nothing, and need not: the kept mail then meets each other lost piece at its own number.
 
 No host writes the field until the version has risen, so no node of version 3 or 4 meets it, in a log or in a backup.
+It would do them no harm: `8ebcda1` and `4c12670` apply the golden entries of version 5, which have it, and come to the same rows.
 
 **What is left.** The gap stays for lost mail that was consumed before the version rose to 5. Its stub has a digest of a cause, as that of an answer has, and nothing else tells them apart.
 That is part of [`recovery_repeats_untraced_mail`](bug-recovery-repeats-late-mail.md#what-is-left). `TestBugLateAnswerHidesKeptMailOfVersion4` shows it. The look-up of causes stays for those stubs.
