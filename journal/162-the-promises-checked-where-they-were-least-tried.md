@@ -52,7 +52,7 @@ Seed 14 is the first case of `heal_with_backlog`, and held. That bug shows only 
   The three in `backup` were up to 1.3 s late, just after all nodes were killed, and each had waited over half a second for its connection.
 - **`timers` in seed 609.** Four clocks of seven were put an hour ahead for 5 s, twice. The cluster took their time, and fired timers early, each once. Its time was right again within a second of theirs.
   Promise 4 covers one wrong clock, and [the guarantees](../docs/guarantees.md) say that most wrong clocks move timers. We do not count it as a bug, since most clocks that step forward look just like most clocks that are being set right.
-  But P21 has no such words, so its row now names this run. The three of `resume` are waits of an hour in a run of two minutes: the recorder reckoned them from those turns' times.
+  But P21 has no such words, so its row now names this run, and it was afterwards [opened as a bug](bug-most-clocks-ahead-fire-early.md). The three of `resume` are waits of an hour in a run of two minutes: the recorder reckoned them from those turns' times.
 - **`watch` in `watchers`.** The plan wants 8,192 seats, which take more than this machine's 20,000 open files. The node seated 4,214, said 429 to the rest and took a send, [as its fix intends](bug-watchers-take-all-connections.md).
   The watcher that was to stall got no seat, so none was freed. **The default limit is still not shown.**
 
