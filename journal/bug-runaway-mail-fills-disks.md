@@ -23,3 +23,6 @@ It used to allow 256 MiB of mail on a disk without a size, which only a quota co
 The old one never ran under the race detector either, and `TestAShardHoldsTurnsBackWhileMostOfItsDisksAreNearlyFull` takes the same code there. It passed 59 runs of 59 on loaded cores, each with one change of level, and fails after 71 s when nothing is held.
 
 Its second half is weak: the restart finds more than the reserve free, so the backlog drains with nothing held. With 200 MiB left before the restart (one run) it drained too, and gave back 11 MiB.
+
+**One failure is unexplained.** `TestBugRunawayMailFillsDisks` once failed among 63 runs, and the output was lost. It has since passed 271 runs of 271 on loaded cores, with 1, 2, 4 and 32 threads, and two under the race detector.
+In about 225 of them the margins were measured. The least free space was 502 to 511 MiB, where 400 to 544 pass. At the end 528 to 551 MiB were free, where 512 pass, and no route waited later than 30 s after the restart. No limit is near, so nothing was changed.
