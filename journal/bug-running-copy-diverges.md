@@ -25,9 +25,9 @@ A disk that skipped such a number keeps out of Raft, and asks every member. One 
 | --- | --- |
 | One backs it, and no majority can be against it. Or it has been vouched for since it started. | goes on, and is heeded |
 | A majority names numbers that it skipped. Or all have answered, and none backs it. | is set aside |
-| Too little | waits, and `/readyz` names the silent and `keelhaul vouch` |
+| Too little. Or its only peer names such a number, but has seen it start since. | waits, and `/readyz` names the accusers, the silent and `keelhaul vouch` |
 
-No format changes. The questions are heartbeats for a shard that cannot exist, which every release answers. An earlier one thus owns to everything and backs everyone.
+The questions belong to cluster version 5, but do not wait for it. They are heartbeats for a shard that cannot exist, which every release of wire version 2 answers. An earlier one thus owns to everything and backs everyone.
 
 ## Tests
 
@@ -41,11 +41,34 @@ and disks that must be kept: cleared while their witness was away, vouched for, 
 | 60 clusters of two to five whole nodes, each with 40 kills, power cuts, cuts, vouches, and links that delay, lose and repeat. The test was not kept. | No dispute, no disk set aside, no acknowledged turn lost. |
 | Real processes beside `8ebcda1` and `4c12670`, as asker and as asked: one reboots and is vouched for while another is down, which then returns, and the third is killed | The two served, in one run of each. |
 
+## Attacked
+
+By someone who did not write the fix. It had one new bug, which is fixed: [a disk that was vouched for was convicted by its only peer](bug-vouched-disk-is-convicted.md).
+
+No way was found to bring a disk that has lost nothing into dispute, short of a running copy as its accuser. A number leaves a node only after its sync, and what a disk no longer remembers, it owns to.
+By reading, a wrong guess by `lateNumbers`, and the bound of 16, can let a copy pass, or cost a disk that did lose syncs one backer. Neither makes a number skipped.
+
+| Tried | Result |
+| --- | --- |
+| 70 reboots behind a cut, which is more than either side remembers. `TestSoundDiskOwnsToManyBoots` keeps 17 of them. | Both disks are kept, and each node leads. |
+| 160 clusters of two to five whole nodes, each with 50 steps: kills, power cuts, five reboots in a row, cuts, links that delay by up to 2.3 s, vouches, empty disks, newcomers, and in half of them old disks. The test was not kept. | The question was put in 127. No dispute, and none was still being put 40 s after the faults. |
+| 100 more, in which an old disk is vouched for behind a cut, and restarted while one peer is away | 12 had a dispute. None was of a sound disk, ended in a conviction, or outlasted the faults. |
+| Five real processes on `8ebcda1`, one upgraded. It is down while two others reboot, and returns. Then it reboots while an old one is down. Then all are upgraded. | The old program answered the question. Each time two more nodes were killed, and the three served within 0.5 s. Every payment was read back. |
+| The same on `4401034` | It speaks wire version 1, so the two refuse each other and no question passes. |
+| The recorder from `4401034`: `-seed 415 -disks -nodes 5 -shards 20 -hold 4 -seconds 100 -faults upgrade:1,tempest,tempest,power-all,tempest,tempest` | 95 faults, 110,279 messages, no violation. 73 questions arrived, none about a skipped number. |
+
+`recover` and a restore from a backup were not tried.
+
+**`rig.Reboot` tells every peer that the node is starting.** That loosens no test: it keeps the question out of those that were written before it, so they run as they did. Without it three of them fail
+(`TestBugRevertedAfterItWasHeard`, `TestReplicaThatWasLostFromADiskComesBackUnsure`, `TestUnsureReplicaAsksTheVotersThatItHasForgotten`), since their old disks come into dispute, which hides the recall that they are about.
+If it tells only the peers that are up and in reach, all tests of `internal/replication` pass too. `rig.RebootUnseen` tells none.
+
 ## Cost
 
 - A lock and a map read for each Raft message received, and for each replica's peers twice a second. The time was not measured.
 - A node that was away while a peer rebooted drops that peer's messages for one round trip.
 - A disk that really lost syncs stops voting for a round trip when the one witness of them returns. If too few members are up it waits, and an earlier vouch no longer counts if it has restarted since.
+  If every other member joined after its last start, none backs it, and it is set aside and refilled. That is by reading.
 
 ## Tried, and not kept
 

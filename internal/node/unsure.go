@@ -67,7 +67,9 @@ func (s *supervisor) watchUnsure(t *placement.Table) bool {
 		return false
 	}
 	why := fmt.Sprintf("after a reboot its disk could be an old copy, so in %d of its shards it does not vote until it has heard from the other replicas", shards)
-	if len(names) > 0 {
+	if accusers := s.store.Accusers(); len(accusers) > 0 {
+		why = s.dispute(t, accusers, names)
+	} else if len(names) > 0 {
 		why += ", and it waits for " + witness.List(names) +
 			"; start those nodes, or if their disks are gone for good and this one is no old copy, run `keelhaul vouch` against this node"
 	}
@@ -78,6 +80,19 @@ func (s *supervisor) watchUnsure(t *placement.Table) bool {
 		s.cfg.Env.Log.Warn("this node is not ready: " + why)
 	}
 	return true
+}
+
+// dispute says why a disk that skipped a peer's number does not vote.
+func (s *supervisor) dispute(t *placement.Table, accusers []ident.Node, silent []string) string {
+	var names []string
+	for _, id := range accusers {
+		names = append(names, s.awaited(t, id))
+	}
+	why := witness.List(names) + " saw syncs that its disk never made, so it may be a copy that has run elsewhere, and does not vote; "
+	if len(silent) > 0 {
+		why += "start " + witness.List(silent) + ", or "
+	}
+	return why + "if this is the disk that the cluster should go on with, run `keelhaul vouch` against this node"
 }
 
 // tellVoteless has gossip say which of a fit node's replicas wait, so that no node counts their votes.

@@ -24,16 +24,17 @@ import (
 // by a copy. It takes no part in Raft, and asks the roster which:
 //
 //   - It is set aside if a majority names such numbers, as at its start. So it is if all
-//     have answered, and none backs it: then its boot was begun somewhere else.
+//     have answered, and none backs it: then its boot was begun somewhere else. But if its only
+//     peer has seen it start since, it waits for an operator, as it would have at that start.
 //   - It owns to the number after all if one member backs it and no majority
 //     can be against it, or if an operator has vouched for it since it started.
 //
-// Both questions are heartbeats for a shard that cannot exist. Every program answers that it has no such
-// replica, and repeats the epoch and the sender. So an earlier one owns to everything, and backs everyone.
+// Both questions are heartbeats for a shard that cannot exist. A program before cluster version 5 answers that it
+// has no such replica, and repeats the epoch and the sender. So it owns to everything, and backs everyone.
 const (
 	noShard = math.MaxUint32
 
-	askOwn  = 0 // as the epoch, with the number as the sender
+	askOwn  = 0 // as the epoch, with the number as the sender; a rejection if the asker has seen the disk start since
 	askBack = 1 // the answer is a rejection from a peer that is not against the disk, and does not back it
 
 	// A peer's word counts for this long, so that those of different occasions do not add up.
@@ -45,6 +46,7 @@ type stance int
 const (
 	silent stance = iota
 	against
+	wary // against it, but has seen it start since
 	neutral
 	backs
 )
@@ -64,7 +66,10 @@ type word struct {
 }
 
 func (s *Store) ask(to ident.Node, question uint32, number uint64) {
-	s.post(to, &pb.Message{Shard: noShard, Epoch: question, From: number, Type: int32(raftpb.MsgHeartbeat), Term: 1})
+	s.post(to, &pb.Message{
+		Shard: noShard, Epoch: question, From: number, Type: int32(raftpb.MsgHeartbeat), Term: 1,
+		Reject: question == askOwn && !s.Disk.Unannounced(to),
+	})
 }
 
 // descends reports whether a peer's disk is known to go on from the one that was heard before. If not, it asks.
@@ -96,7 +101,11 @@ func (s *Store) hearOfDescent(from ident.Node, w *pb.Message) {
 	case w.Missing:
 		s.weigh(from, backs)
 	case w.Epoch == askOwn:
-		if !s.Disk.Skipped(w.From) || s.weigh(from, against) {
+		says := against
+		if w.Reject {
+			says = wary
+		}
+		if !s.Disk.Skipped(w.From) || s.weigh(from, says) {
 			s.post(from, answer)
 		}
 	case s.descends(from):
@@ -111,6 +120,10 @@ func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 	if s.vouched.Load() || !slices.Contains(roster, peer) {
 		return true
 	}
+	spared := says == wary && len(roster) == 2
+	if says == wary {
+		says = against
+	}
 	d, now := &s.dispute, s.now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -122,7 +135,7 @@ func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 	case len(who[against]) == 0, len(who[backs]) > 0 && 2*(len(who[against])+len(who[silent])) <= len(roster):
 		d.until.Store(0)
 		return true
-	case 2*len(who[against]) > len(roster), len(who[silent]) == 0:
+	case 2*len(who[against]) > len(roster), len(who[silent]) == 0 && !spared:
 		s.Disk.Fail(fmt.Errorf("%w: it is a copy that has run elsewhere, since nodes %v saw syncs that it never made", disk.ErrStale, who[against]))
 	case d.askedAt == 0 || now-d.askedAt >= beat: // no oftener, since a question may be answered by another
 		d.askedAt = now
@@ -153,10 +166,17 @@ func (d *dispute) tally(self ident.Node, roster []ident.Node, now tick) (who [ba
 // disputed reports whether this node must keep out of Raft for now.
 func (s *Store) disputed() bool { return s.now() < tick(s.dispute.until.Load()) && !s.vouched.Load() }
 
-// awaited names the members whose word could end a dispute.
-func (s *Store) awaited() []ident.Node {
+// Accusers names the members that saw syncs which this disk skipped, while that keeps it out of Raft.
+func (s *Store) Accusers() []ident.Node {
+	if !s.disputed() {
+		return nil
+	}
+	return s.whoIs(against)
+}
+
+func (s *Store) whoIs(stance stance) []ident.Node {
 	roster := s.Roster()
 	s.dispute.mu.Lock()
 	defer s.dispute.mu.Unlock()
-	return s.dispute.tally(s.self, roster, s.now())[silent]
+	return s.dispute.tally(s.self, roster, s.now())[stance]
 }

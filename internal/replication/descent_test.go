@@ -243,3 +243,33 @@ func TestNewBootIsNotHeededUntilItHasAnswered(t *testing.T) {
 		}
 	})
 }
+
+// A sound disk reboots more often than its peer remembers, which hears of that only by gossip.
+func TestSoundDiskOwnsToManyBoots(t *testing.T) {
+	inWorld(t, rig.Config{Nodes: 2, Replicas: 2}, func(t *testing.T, w *world) {
+		a, b := w.Nodes[0], w.Nodes[1]
+		w.set(w.Prefer(a, rig.Shard), 0, []byte("before"))
+		w.gossip()
+		w.Isolate(b)
+		for range 17 {
+			b.Crash()
+			b.RebootUnseen()
+			a.Disk.Glimpse(b.ID, b.Disk.Syncs())
+		}
+		if a.Disk.Unowned(b.ID) == 0 {
+			t.Fatal("the story failed: the peer has nothing to ask")
+		}
+		w.Net.Heal()
+		w.goesOn()
+	})
+}
+
+// Only a peer that has seen it start spares a disk on two nodes. To wait would let a copy pass once the original restarts.
+func TestRunningCopyIsConvictedByItsOnlyPeer(t *testing.T) {
+	inWorld(t, rig.Config{Nodes: 2, Replicas: 2}, func(t *testing.T, w *world) {
+		w.staging(0, func(*rig.Node) {})
+		w.each((*rig.Node).Restart)
+		w.isSetAside(w.Nodes[1])
+		w.areSound(w.Nodes[0])
+	})
+}

@@ -324,7 +324,7 @@ func (s *Store) Unsure() (waits []Wait) {
 		g.mu.Lock()
 		switch {
 		case !g.stopped && s.disputed():
-			waits = append(waits, Wait{g.shard, s.awaited()})
+			waits = append(waits, Wait{g.shard, s.whoIs(silent)})
 		case g.stopped || g.mayStand():
 		case !g.desc.votes(s.self) && !g.newestDescriptor().votes(s.self):
 			// While it is unsure it takes no entries, so only the answers can tell it of its promotion.

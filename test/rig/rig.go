@@ -178,10 +178,15 @@ func (n *Node) Restart() {
 
 // Reboot is Restart for a disk that cannot prove that it has all its writes.
 func (n *Node) Reboot() {
-	n.open()
 	for _, peer := range n.rig.Nodes {
 		peer.Disk.Announce(n.ID) // as its witness would, by asking
 	}
+	n.RebootUnseen()
+}
+
+// RebootUnseen is Reboot, but no peer is asked as the node starts.
+func (n *Node) RebootUnseen() {
+	n.open()
 	n.Disk.TrustUnproven()
 	b := n.Disk.DB.NewBatch()
 	defer b.Close()

@@ -845,6 +845,13 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "old disk: an only peer that has cleared a disk does not convict it",
+		file: "internal/replication/descent.go",
+		find: "spared := says == wary", put: "spared := !BROKEN && says == wary",
+		pkg: "test/memcluster", test: "TestBugVouchedDiskIsConvictedByItsOnlyPeer",
+		unseen: "it takes a cluster of two, and a restart between two vouches",
+	},
+	{
 		name: "old disk: the page tells of a rival in its boot",
 		file: "internal/disk/page.go",
 		find: "case d.Rival(seen):", put: "case !BROKEN && d.Rival(seen):",
