@@ -18,7 +18,7 @@ and tries that one too (`stepTo` in `internal/schema/digest.go`). If this releas
 **Its cost.** None for a save, or for a read in which nothing differs. A derived integer that has changed, and is too large to be found, makes a read take 0.6 ms against 0.02, and 10 ms against 4 if it is the same in 1,000 elements.
 These are medians of three alternating runs.
 
-**Reviewed,** by reading only. The stored number is one more try beside the others, so it cannot excuse a field that was refused before. It refuses only if the form changes with the field, and its search is bounded. Nothing was found.
+**Reviewed,** by reading and [with generated states](bug-namesake-tries-regress.md#a-second-attack). The stored number is one more try beside the others, so it cannot excuse a field that was refused before. It refuses only if the form changes with the field, and its search is bounded. Nothing was found.
 
 **What is left.** An enum of texts, or of larger numbers, or one that is no field by itself but lies in an array or behind a pointer. So too if the reader's release lacks the writer's number, and the neighbours of its own. `TestBugBinaryEnumPassesForDerived` is expected to fail.
 It touches only the value that is written as unknown ones are. Whoever changes the form has every other stored value refused, which shows the mistake.

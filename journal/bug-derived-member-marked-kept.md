@@ -15,12 +15,12 @@ Both tests pass at 8ebcda1, and failed with the marks.
 
 That second rule let [a wrong value through](bug-reordered-list-loses-marks.md), and is now only a guess that must be proved.
 
-**A list whose field has another name.** There the writer cannot find the element. If changing all the namesakes has changed just one number of the value, it guesses that they follow the first or the last.
-It changes all but that one, and they go unmarked only if the value is then read as it is. `TestBugDerivedBalanceInRenamedListStopsActor` fails without that. It costs one or two more decodes, for such lists only.
+**A list whose field has another name.** There the writer cannot find the element. If changing all the namesakes has changed just one number of the value, it guesses that they follow one of them.
+It now searches for that one by halves, wherever it is, and the rest go unmarked only if the value is read as it is with those changed. `TestBugDerivedBalanceInRenamedListStopsActor` fails without that.
 
-**A balance that is kept beside its list** leaves every element unchanged, so the proof failed for all of them. The first, the last and then each by itself are now [left out of it](bug-namesake-tries-regress.md).
+**A balance that is kept beside its list** leaves every element unchanged, so the proof failed for all of them. The stored one is now found, and [left out of it](bug-namesake-tries-regress.md).
 
-**What is left.** The actor still stops, with an error, if the stored member is in the middle of a renamed list, if there are several, or if a derived one is 1 less than it. So it does in a map, as at 8ebcda1:
+**What is left.** The actor still stops, with an error, if there are several stored members in a renamed or very long list, or if a derived one is 1 less than one that is not held as a number. So it does in a map, as at 8ebcda1:
 `TestBugDerivedBalanceInMapStopsActor` is expected to fail, under [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md).
 That test's unmarshaler decodes every balance into an integer, so a reader sees it object to other kinds, and refuses whatever the marks are.
 To excuse a number because another in its place is read alike would also excuse a code that is unknown, and taken for the default. That was not built.

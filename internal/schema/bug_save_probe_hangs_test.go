@@ -2,7 +2,10 @@
 
 package schema
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // An unmarshaler that decodes into an any objects to nothing, so only another value can show that it reads the member.
 func TestBugSaveProbeHangs(t *testing.T) { wantSaveToEnd(t, timetable[any]{7, []int{0, 7, 14}}) }
@@ -24,4 +27,15 @@ func (p *portForms) UnmarshalJSON(data []byte) error {
 	err := read.UnmarshalJSON(data)
 	*p = portForms{map[string]int{"Oslo": 1}[read.port], read.interval, read.days}
 	return err
+}
+
+// Texts that begin with a letter may be the names of an enum, so one is changed by itself, even to the next.
+func TestBugSaveProbeHangsOnNumberedNames(t *testing.T) {
+	countdownDay = func(week int) any { return fmt.Sprint("W", week) }
+	wantSaveToEnd(t, countdown{[]struct{ day int }{{15}, {}}, 1})
+}
+
+// A carry makes 1.0 of 0.9, while 0.96 becomes 0.97.
+func TestBugSaveProbeHangsOnUnevenFractions(t *testing.T) {
+	wantSaveToEnd(t, bands{"acme", []float64{0.9, 0.96}})
 }

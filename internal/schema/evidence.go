@@ -35,6 +35,8 @@ type judgement struct {
 	limit int            // beyond which no member is tried, so that a large state is still saved within its turn
 	// singly counts the bytes given to try [namesakes] one at a time. It has a bound of its own, so that it costs no other member its try.
 	singly int
+	// halving counts those that [namesakes.turningPoints] has used besides. [probeBytes] bounds it.
+	halving int
 }
 
 func (s *schema) marksOfMembers(data []byte) map[int]string {
@@ -95,7 +97,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 			kept = slices.DeleteFunc(slices.Clone(group), func(m member) bool { return !m.leaf || m.in(written, data) })
 		}
 		if len(group) > 1 {
-			n := namesakes{j, c, data, value, textFor}
+			n := namesakes{j, c, data, value, group, textFor}
 			kept = without(kept, n.followers(kept, other))
 			kept = append(kept, n.readAmong(without(group, kept))...)
 		}
@@ -126,7 +128,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 			mark(group[0], keptMark)
 			continue
 		case other == nil: // it wants some of them, and would object as a reader too, but may take the others for its default
-			missed = append(missed, namesakes{j, c, data, value, altered}.readAmong(slices.DeleteFunc(group, func(m member) bool { return !m.isName(data) }))...)
+			missed = append(missed, namesakes{j, c, data, value, group, altered}.readAmong(slices.DeleteFunc(slices.Clone(group), func(m member) bool { return !m.isName(data) }))...)
 			continue
 		case !identical(value, other):
 			group = sift(group, other, altered)

@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"bytes"
+	"cmp"
+	"math/bits"
 	"reflect"
 	"slices"
 )
@@ -13,66 +16,113 @@ type namesakes struct {
 	coding
 	data    []byte
 	value   any // that is read from data
+	group   []member
 	textFor func(member) []byte
 }
 
-// try reads the JSON with some members changed. That costs no other member its own try.
+// try reads the JSON with some members changed, unless one of them [namesakes.meets] another. That costs no other member its own try.
 func (n namesakes) try(members []member) (other any, same bool) {
+	if n.meets(members) {
+		return nil, false
+	}
 	defer func(bytes int) { n.judgement.bytes = bytes }(n.judgement.bytes)
-	defer func() { _ = recover() }() // a method Equal has stumbled, so the value is another
 	other = n.judgement.read(n.coding, replaced(n.data, members, n.textFor))
-	return other, other != nil && identical(n.value, other)
+	return other, alike(n.value, other)
+}
+
+// alike is [identical] for what tries have read, which may be nil.
+func alike(a, b any) bool {
+	defer func() { _ = recover() }() // a method Equal has stumbled, so the value is another
+	return a != nil && b != nil && identical(a, b)
 }
 
 // followers returns those of some members that hold nothing of the value, though they are written differently by
-// the other value that was read with all of them changed.
+// the other value that was read with all the group changed.
 func (n namesakes) followers(members []member, other any) []member {
 	owners := map[spot]reflect.Value{}
 	for _, m := range list(n.data, reflect.ValueOf(other).Elem()).members {
 		owners[m.at] = m.owner
 	}
-	unchanged := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !sameOwner(m.owner, owners[m.at]) })
-	if len(unchanged) > 0 {
-		if _, same := n.try(unchanged); same {
-			return unchanged
-		}
-	}
-	// A running total follows from its first or its last. In a list that cannot be found, one number of the value has then changed, and no more.
-	if len(members) > 1 && members[0].isNumber(n.data) && changesIn(reflect.ValueOf(n.value).Elem(), reflect.ValueOf(other).Elem(), maxDisturbDepth) == 1 {
-		if guess := n.firstUnread(members, members[1:], members[:len(members)-1]); guess != nil {
+	guess := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !sameOwner(m.owner, owners[m.at]) })
+	if len(guess) > 0 {
+		if _, same := n.try(guess); same {
 			return guess
 		}
 	}
-	// What they follow may be kept beside the list, so that its element is unchanged too.
-	if len(unchanged) < 2 {
+	// What they follow may be kept beside the list, so that its element is unchanged too. In a list that
+	// cannot be found, one number of the value has then changed, and no more.
+	changes := changesIn(reflect.ValueOf(n.value).Elem(), reflect.ValueOf(other).Elem(), maxDisturbDepth)
+	if changes == 1 && len(members) > 1 && members[0].isNumber(n.data) {
+		guess = members
+	}
+	if len(guess) == 0 {
 		return nil
-	} else if guess := n.firstUnread(members, unchanged[1:], unchanged[:len(unchanged)-1]); guess != nil {
+	}
+	read := n.turningPoints(guess, other, changes <= 2)
+	if guess = without(guess, read); len(guess) == 0 {
+		return nil
+	}
+	// Where that proof cannot be tried, it is enough that each of the others accounts for one number that has changed.
+	if _, same := n.try(guess); same || n.meets(guess) && changes == len(read) {
 		return guess
-	} else if read := n.readAmong(slices.Clone(unchanged)); len(read) > 0 {
-		return n.firstUnread(members, without(unchanged, read))
 	}
 	return nil
 }
 
-// firstUnread returns the first of some parts of a group that can be changed without changing the value, or nil.
-func (n namesakes) firstUnread(group []member, parts ...[]member) []member {
-	for _, part := range parts {
-		if len(part) > 0 && !n.meets(part, without(group, part)) {
-			if _, same := n.try(part); same {
-				return part
-			}
+// turningPoints goes from the value to the other, by changing more and more of the group, and returns the members at which what is read may change.
+// The largest go first, so that none meets the next. It searches by halves, and only those that have one of the suspects.
+func (n namesakes) turningPoints(suspects []member, other any, few bool) (read []member) {
+	order := slices.Clone(n.group)
+	slices.SortStableFunc(order, func(a, b member) int {
+		x, y := n.data[a.named:a.end], n.data[b.named:b.end]
+		wholeX, _, _ := bytes.Cut(x, []byte("."))
+		wholeY, _, _ := bytes.Cut(y, []byte("."))
+		return cmp.Or(len(wholeY)-len(wholeX), bytes.Compare(y, x))
+	})
+	spare := 0 // tries besides those that [singlyBytes] allows, which are enough to find one or two in a long list
+	if few {
+		spare = min(2*bits.Len(uint(len(order))), (probeBytes-n.judgement.halving)/len(n.data))
+	}
+	var search func(from, to int, before, after any)
+	search = func(from, to int, before, after any) {
+		if alike(before, after) {
+			return
+		} else if to-from == 1 || spare <= 0 && n.judgement.singly > singlyBytes || len(without(order[from:to], suspects)) == to-from {
+			read = append(read, order[from:to]...)
+			return
+		}
+		if spare--; spare < 0 {
+			n.judgement.singly += len(n.data)
+		} else {
+			n.judgement.halving += len(n.data)
+		}
+		middle := (from + to) / 2
+		between, _ := n.try(without(n.group, order[middle:]))
+		search(from, middle, before, between)
+		search(middle, to, between, after)
+	}
+	search(0, len(order), n.value, other)
+	return read
+}
+
+// meets reports whether one of some members would be changed to the number or the date that another of the group has. Their difference may be the step of a loop.
+func (n namesakes) meets(changed []member) bool {
+	texts := map[string]bool{}
+	for _, m := range without(n.group, changed) {
+		if m.isNumber(n.data) || n.data[m.named+1] == '"' && isDigit(n.data[m.named+2]) {
+			texts[withoutLastZeros(n.data[m.start:m.end])] = true
 		}
 	}
-	return nil
+	return len(texts) > 0 && slices.ContainsFunc(changed, func(m member) bool { return texts[withoutLastZeros(n.textFor(m))] })
 }
 
-// meets reports whether one of some members would be changed to the number or the date that another has. Their difference may be the step of a loop.
-func (n namesakes) meets(changed, others []member) bool {
-	texts := map[string]bool{}
-	for _, m := range others {
-		texts[string(n.data[m.start:m.end])] = m.isNumber(n.data) || n.data[m.named+1] == '"' && isDigit(n.data[m.named+2])
+// withoutLastZeros spells 1.0, which a carry makes of 0.9, as 1.
+func withoutLastZeros(member []byte) string {
+	member = bytes.TrimSuffix(member, []byte(`"`))
+	if bytes.HasSuffix(bytes.TrimRight(member, "0123456789"), []byte(".")) {
+		member = bytes.TrimSuffix(bytes.TrimRight(member, "0"), []byte("."))
 	}
-	return slices.ContainsFunc(changed, func(m member) bool { return texts[string(n.textFor(m))] })
+	return string(member)
 }
 
 // readAmong returns those of some members that change the value, each by itself, as far as [singlyBytes] allows.
@@ -84,9 +134,7 @@ func (n namesakes) readAmong(members []member) (read []member) {
 	}
 	for i := 0; i < len(members) && n.judgement.singly <= singlyBytes; i++ {
 		n.judgement.singly += len(n.data)
-		if n.meets(members[i:i+1], members) {
-			continue
-		} else if other, same := n.try(members[i : i+1]); other != nil && !same {
+		if other, same := n.try(members[i : i+1]); other != nil && !same {
 			read = append(read, members[i])
 		}
 	}
