@@ -37,6 +37,9 @@ type Cluster struct {
 	URLs []string
 	HTTP *http.Client // with an admin's credentials
 
+	// id is that of the first cluster to serve a request. All later ones name it, since
+	// the routes have the addresses of dead nodes too, and those may have passed to strangers.
+	id     atomic.Pointer[string]
 	routes atomic.Pointer[api.Routes]
 	next   atomic.Int64 // which of the URLs anyNode asks; each failure moves it on
 }
@@ -62,6 +65,9 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 	}
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set(api.HeaderTimeout, fmt.Sprint(requestTimeout.Milliseconds()))
+	if id := c.id.Load(); id != nil {
+		request.Header.Set(api.HeaderCluster, *id)
+	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return err
@@ -72,10 +78,15 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 		return err
 	}
 	if response.StatusCode != http.StatusOK {
-		if problem := api.DecodeError(answer); problem != nil {
+		if problem := api.DecodeError(answer); problem != nil && problem.Code == api.CodeWrongCluster {
+			return fmt.Errorf("%s is a node of another cluster", url) // which is not final: only the address is at fault
+		} else if problem != nil {
 			return problem
 		}
 		return fmt.Errorf("%s answered %q", url, response.Status)
+	}
+	if id := response.Header.Get(api.HeaderCluster); id != "" {
+		c.id.CompareAndSwap(nil, &id)
 	}
 	if rows, ok := out.(*api.Rows); ok {
 		*rows = answer

@@ -32,7 +32,8 @@ func (g *Gateway) batch(x *exchange) error {
 	order := g.chainsOf(sends)
 	held := requestCost
 	for i, s := range sends {
-		if s == nil {
+		if results[i].Err != nil {
+			sends[i] = nil
 			continue
 		}
 		if err = g.checkEnvelope(x, s); err == nil {
@@ -54,7 +55,8 @@ func (g *Gateway) batch(x *exchange) error {
 	return nil
 }
 
-// parseBatch returns a send for each entry, or nil and an error in its result.
+// parseBatch returns a send for each entry. One with an error in its result is only what
+// could be read of it, or nil: its id and order still bind the sends that come after it.
 // It fails as a whole only if the entries cannot be told apart, or are too many.
 //
 // It reads token by token rather than into an [api.Batch]. That way one entry of
@@ -116,9 +118,6 @@ func (p *batchParser) list() error {
 		s, flaw, err := p.entry()
 		if err != nil {
 			return err
-		}
-		if flaw != nil {
-			s = nil
 		}
 		p.sends, p.results = append(p.sends, s), append(p.results, api.Result{Err: flaw})
 	}
