@@ -1,11 +1,23 @@
-# With over 64 shards, the status counts too many as unavailable
+# With many shards, the status counted too many as unavailable
 
-`status_overcounts_unavailable`. **Open.** It loses nothing, and errs only towards caution.
+`status_overcounts_unavailable`. **Fixed up to about 2,000 shards, and open beyond.** It loses nothing, and errs only towards caution.
 
-**How it shows.** [With 200 shards on 7 nodes](bug-true-disk-waits-for-retired-disk.md), two of them down and one waiting after a reboot, the status counted 63 shards as unavailable where 56 were.
-The admission of an empty disk asks the same question, so it can be put off for a shard that has its majority. Both end when the replica stops waiting. `TestBugStatusOvercountsUnavailable` shows the cause.
+**How it showed.** [With 200 shards on 7 nodes](bug-true-disk-waits-for-retired-disk.md), two of them down and one waiting after a reboot, the status counted 63 shards as unavailable where 56 were.
+The admission of an empty disk asks the same question, so it could be put off for a shard that has its majority. Both end when the replica stops waiting.
 
-**Cause.** A node gossips the shards in which its replicas wait as 64 bits, by the shard's id modulo 64. So a replica that waits takes the vote of others on its node with it.
+**Cause.** A node gossiped the shards in which its replicas wait as 64 bits, by the shard's id modulo 64. So a replica that waited took the vote of others on its node with it.
 
-**Why it is not fixed.** A node's whole profile must fit in 512 bytes, with its names and addresses, so an exact set of any number of shards does not. To number only the node's own replicas would reach further,
-but a reader with another version of the table would then count a waiting replica as a vote, and that error can retire a disk that is needed. An exact answer takes a call to each waiting node, and a new cluster version. None of these was built.
+**Fix.** From cluster version 5 on, the profile also has the exact set: a bit for each id or the gaps between the ids, whichever is shorter. The 64 bits are still sent.
+A reader goes by them alone if the set is missing or unreadable, as a build of version 4 does. A node leaves the set out if its profile could pass 512 bytes with it.
+So no reader ever takes a waiting replica for a vote.
+
+**Tests.** `TestUnavailableShardsAreCountedExactlyAmongMany` has 100 shards on five nodes. It counts 50 of 50, and 54 while one node speaks only version 4. `internal/membership/shards_test.go`
+checks sizes, with names of up to 460 bytes, and that no waiting replica is ever missed.
+
+**Cost.** A field in gossip, held back until version 5. While replicas wait, it takes 4 or 5 bytes and then about one for each of them, or one for eight shards if that is less. The profile now also changes
+when a replica stops waiting whose bit another still sets, but no more than once a second, as before.
+
+**What is left.** If names and addresses take 200 bytes, the set is exact for any number of waiting replicas among 2,048 shards, and for 150 on one node among all 16,384. With more of both it may not fit,
+and the count errs as before until enough have stopped waiting (`TestBugStatusOvercountsUnavailable`). No encoding fits every such set in a profile. To number only the node's own replicas would reach further,
+but a reader with another version of the table would then count a waiting replica as a vote, and that error can retire a disk that is needed. A call to each waiting node would be exact,
+but would make the status depend on calls during an outage. Neither was built.

@@ -35,7 +35,7 @@ Also `TestPageOutlastsADiskThatNeverEnrols`. `TestPageOfAnEarlierIdentityIsGone`
 - A field in gossip, held back until the cluster is at version 4. Until then the status errs as before, and so does admission after a reboot. It takes 9 of the 512 bytes that a node's name and addresses share,
   and after a reboot one or two more changes of the node's profile. When 100 simulated nodes all rebooted, gossip sent 4% more in the first 30 s.
 - The set has 64 bits. With more shards, one that already lacks a replica can count as unavailable because another with the same bit waits.
-  With 200 shards on 7 nodes, two of them down and one waiting, it counted 63 for 56. That is [an open bug](bug-status-overcounts-unavailable.md).
+  With 200 shards on 7 nodes, two of them down and one waiting, it counted 63 for 56. [Version 5 mends that](bug-status-overcounts-unavailable.md), except with thousands of shards.
 - A node with an empty disk is admitted only once its shards' other nodes vote. Where those need `vouch`, it waits for that too.
 
 ## What is left

@@ -22,6 +22,8 @@ const (
 
 	// VotelessVersion has nodes gossip in which shards their replicas wait.
 	VotelessVersion = 4
+	// ExactVotelessVersion has them tell apart shards whose ids are the same modulo 64.
+	ExactVotelessVersion = 5
 
 	// MarksVersion has stored values say which of their members and interfaces are derived.
 	MarksVersion = 4

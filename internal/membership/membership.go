@@ -243,7 +243,7 @@ func (m *Membership) SetBehind(behind bool) { m.edit(func(p *profile) { p.Behind
 func (m *Membership) SetStalled(shards int) { m.edit(func(p *profile) { p.Stalled = uint32(shards) }) }
 
 // SetVoteless tells every node in which shards this one's replicas wait.
-func (m *Membership) SetVoteless(shards Shards) { m.edit(func(p *profile) { p.Voteless = shards }) }
+func (m *Membership) SetVoteless(shards Shards) { m.edit(func(p *profile) { p.setVoteless(shards) }) }
 
 // SetRoom tells every node how short of space this one's disk is.
 func (m *Membership) SetRoom(room ident.Room) { m.edit(func(p *profile) { p.Room = room }) }

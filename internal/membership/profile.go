@@ -51,7 +51,8 @@ func (p profile) encode() []byte {
 	return codec.Encode(&membershippb.Profile{
 		Name: p.Name, Addr: p.Addr, Url: p.URL, Machine: p.Machine, Zone: p.Zone,
 		Cluster: uint64(p.Cluster), Willing: p.Willing, Behind: p.Behind, Stalled: p.Stalled, Version: p.Version, Starting: p.starting, Left: p.left,
-		SetAside: p.SetAside, Room: uint32(p.Room), Voteless: uint64(p.Voteless), Moves: p.moves.encode(),
+		SetAside: p.SetAside, Room: uint32(p.Room), Moves: p.moves.encode(),
+		Voteless: p.Voteless.folded, VotelessExact: []byte(p.Voteless.exact),
 	})
 }
 
@@ -59,7 +60,7 @@ func (p profile) encode() []byte {
 // memberlist panics at one that does not.
 func (p profile) checkSize() error {
 	p.Cluster, p.Willing, p.Behind, p.starting, p.left = 1, true, true, true, true
-	p.Stalled, p.Voteless = ident.Slices+1, 1
+	p.Stalled, p.Voteless.folded = ident.Slices+1, 1
 	p.Room = ident.RoomGone
 	if excess := len(p.encode()) - memberlist.MetaMaxSize; excess > 0 {
 		return fmt.Errorf("the node's name, addresses, machine and zone are together %d bytes too long to gossip: shorten them", excess)
@@ -83,7 +84,7 @@ func decodeProfile(n *memberlist.Node) (gossipName, profile, error) {
 	return name, profile{starting: pb.Starting, left: pb.Left, moves: decodeMoves(pb.Moves), Member: Member{
 		ID: name.id, Name: pb.Name, Addr: pb.Addr, URL: pb.Url, Machine: pb.Machine, Zone: pb.Zone,
 		Cluster: ident.Cluster(pb.Cluster), Willing: pb.Willing, Behind: pb.Behind, Stalled: pb.Stalled, Version: pb.Version,
-		SetAside: pb.SetAside, Room: min(ident.Room(pb.Room), ident.RoomGone), Voteless: Shards(pb.Voteless),
+		SetAside: pb.SetAside, Room: min(ident.Room(pb.Room), ident.RoomGone), Voteless: Shards{pb.Voteless, string(pb.VotelessExact)},
 	}}, nil
 }
 
@@ -120,5 +121,12 @@ func (p *profile) setMoves(list []ident.Move) {
 		if copy(p.moves[:], list) == 0 || p.checkSize() == nil {
 			return
 		}
+	}
+}
+
+// setVoteless takes the set as it is if that fits, and otherwise folded.
+func (p *profile) setVoteless(shards Shards) {
+	if p.Voteless = shards; shards.exact != "" && p.checkSize() != nil {
+		p.Voteless = shards.Folded()
 	}
 }

@@ -32,12 +32,6 @@ type Member struct {
 	Voteless Shards
 }
 
-// Shards is a set that is small enough to gossip. With each shard it has those whose ids are the same modulo 64.
-type Shards uint64
-
-// With returns the set with one more shard.
-func (s Shards) With(shard ident.Shard) Shards { return s | 1<<(shard%64) }
-
 // Enrolled reports whether the node's disk belongs to a cluster, and so has a table.
 func (m Member) Enrolled() bool { return m.Cluster != 0 && !m.SetAside }
 
@@ -77,7 +71,7 @@ func (v *View) Willing(id ident.Node) bool {
 // Votes reports whether the node is willing, and does not say that its replica of the shard waits.
 func (v *View) Votes(id ident.Node, shard ident.Shard) bool {
 	m, _ := v.Member(id)
-	return m.Willing && m.Voteless.With(shard) != m.Voteless
+	return m.Willing && !m.Voteless.has(shard)
 }
 
 // Behind reports whether the node is alive and has yet to catch up.

@@ -31,8 +31,8 @@ type unsureWatch struct {
 	since  time.Time // zero if none does
 	logged time.Time
 
-	shards membership.Shards // of the wait that /readyz tells of
-	toldAt time.Time         // when gossip was last given a set that is not empty
+	shards []ident.Shard // of the wait that /readyz tells of
+	toldAt time.Time     // when gossip was last given a set that is not empty
 }
 
 // watchUnsure keeps the reason for /readyz, and reports whether any replica waits.
@@ -41,13 +41,13 @@ func (s *supervisor) watchUnsure(t *placement.Table) bool {
 		return false
 	}
 	w := &s.unsureWatch
-	w.shards = 0
-	shards, set, names := 0, membership.Shards(0), []string{}
+	w.shards = nil
+	shards, set, names := 0, []ident.Shard{}, []string{}
 	for _, wait := range s.store.Unsure() {
 		if row := t.Shard(wait.Shard); row != nil && !row.Involves(s.self.ID) {
 			continue // the shard has gone on without it
 		}
-		shards, set = shards+1, set.With(wait.Shard)
+		shards, set = shards+1, append(set, wait.Shard)
 		for _, id := range wait.For {
 			names = append(names, s.awaited(t, id))
 		}
@@ -100,15 +100,17 @@ func (s *supervisor) tellVoteless(t *placement.Table) {
 	w := &s.unsureWatch
 	shards := w.shards
 	if s.behind && s.fit && time.Since(s.fitSince) >= electionGrace {
-		for _, shard := range s.store.Leaderless() {
-			shards = shards.With(shard)
-		}
+		shards = slices.Concat(shards, s.store.Leaderless())
 	}
-	if shards == 0 || t.ClusterVersion < journal.VotelessVersion {
-		s.members.SetVoteless(0)
+	if len(shards) == 0 || t.ClusterVersion < journal.VotelessVersion {
+		s.members.SetVoteless(membership.Shards{})
 	} else if time.Since(w.toldAt) >= votelessEvery {
 		w.toldAt = time.Now()
-		s.members.SetVoteless(shards)
+		set := membership.ShardsOf(shards...)
+		if t.ClusterVersion < journal.ExactVotelessVersion {
+			set = set.Folded()
+		}
+		s.members.SetVoteless(set)
 	}
 }
 

@@ -48,7 +48,9 @@ type Profile struct {
 	// The shards in which the member's replica is of no help to a majority: a bit for each id, modulo 64.
 	Voteless uint64 `protobuf:"fixed64,15,opt,name=voteless,proto3" json:"voteless,omitempty"`
 	// How short of space the member's disk is, as an ident.Room. From cluster version 4 on.
-	Room          uint32 `protobuf:"varint,16,opt,name=room,proto3" json:"room,omitempty"`
+	Room uint32 `protobuf:"varint,16,opt,name=room,proto3" json:"room,omitempty"`
+	// Which of the shards that share a bit of voteless are meant, if that fits: see membership.Shards. From cluster version 5 on.
+	VotelessExact []byte `protobuf:"bytes,17,opt,name=voteless_exact,json=votelessExact,proto3" json:"voteless_exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +195,13 @@ func (x *Profile) GetRoom() uint32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *Profile) GetVotelessExact() []byte {
+	if x != nil {
+		return x.VotelessExact
+	}
+	return nil
 }
 
 // Move says that a disk had that sync number when it left that place.
@@ -433,7 +442,7 @@ var File_internal_membership_membershippb_membership_proto protoreflect.FileDesc
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\x9f\x03\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xc6\x03\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -451,7 +460,8 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\tset_aside\x18\r \x01(\bR\bsetAside\x12/\n" +
 	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\x12\x1a\n" +
 	"\bvoteless\x18\x0f \x01(\x06R\bvoteless\x12\x12\n" +
-	"\x04room\x18\x10 \x01(\rR\x04room\"0\n" +
+	"\x04room\x18\x10 \x01(\rR\x04room\x12%\n" +
+	"\x0evoteless_exact\x18\x11 \x01(\fR\rvotelessExact\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
 	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x82\x03\n" +
