@@ -39,3 +39,27 @@ with one dead and one full and behind, repaired all 48 shards with no help, and 
 
 **What is left,** by reading. The one replica that is rebuilt in a less safe place may share a machine with another, as it would if the safe node were dead. A turn can then be on that machine alone.
 A copy that would fit, but only in the second half of the reserve, is turned towards another node if there is one, and so wasted.
+
+## The mends, attacked in turn
+
+Four more faults were found in the planner's model. Each test fails without its fix, and none changes a format. They were not run on real nodes.
+
+**A leaver was kept beside its own successor.** The mend above kept a replica that was to leave, however unsafe. If it was moving within its machine when another node died, two of three copies
+stayed on that machine, though a third machine had room (`TestALeaverIsNotKeptBesideItsSuccessor`). Leavers and nodes with room are now compared by risk.
+
+**A draining node that restarted counted as lost.** After an absence of one second its replicas went to a less safe place, and stayed there (`TestADrainingNodeThatRestartsIsNotLost`).
+It now gets `--repair-after` like any other. The cost: a dead node that is drained, when all the safest places are full, waits that long too.
+
+**A move waited for room although another place cost no safety.** While the safest node was full, a drain never ended, a full voter was never replaced, and two copies stayed on one machine
+(`TestNoMoveWaitsForRoomThatCostsNoSafety`). A whole group now takes a place that is no worse than the one it leaves.
+
+**A swap could take out the wrong voter.** With two of five replicas leaving one zone, a newcomer displaced the first of them, and voted beside the other on its own machine. That lasted for as long as the second move
+waited for room (`TestANewcomerDisplacesTheLeaverOnItsOwnMachine`).
+
+**What held.** `TestMovesThatAreRedirectedForRoomEnd` moves groups as replication does, with several learners and with swaps. It fills disks, drains and kills nodes, and has a new leader forget the disks, all in mid-move.
+In 20,000 clusters before these fixes and 12,000 after, the planner never kept changing its mind, every move ended, no group with a majority kept a dead voter while there was room, and all were spread again afterwards.
+It runs 300. The alarm of 2 s was only read: nothing but a refused copy raises it, and a leader that misses it hears the next, 30 s later.
+
+**What is left.** A swap cannot be undone. If two replicas of a group move at once and the second target fills, the group can be left less safe than it began until there is room. That was 2 of the 12,000 clusters
+(seeds 7335 and 9287), both with five replicas, and before these fixes the same groups were as unsafe. Moves of shards with one voter dead and one full and behind still take no slots: with 120 shards on five nodes, 8 began
+towards one node where 4 are meant, and nothing in the planner bounds that. The receiver's limit on copies at a time does.

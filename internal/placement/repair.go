@@ -73,14 +73,17 @@ func (p *planner) lacksRoom(s *Shard, site *site) bool {
 	return p.Stuck[site.ID] || p.Cramped[site.ID] && !slices.Contains(s.Replicas, site.ID)
 }
 
-// remaining lists the group's replicas that are not lost. Some may be on their way out.
+// remaining lists the group's replicas that are not lost. Some may be on their way out, or briefly absent.
 func (p *planner) remaining(s *Shard) []*site {
-	return slices.DeleteFunc(p.lookup(s.Replicas), func(r *site) bool { return !p.present(r.ID) && p.mustLeave(s, r) })
+	return slices.DeleteFunc(p.lookup(s.Replicas), func(r *site) bool {
+		absence, absent := p.Absent[r.ID]
+		return !p.table.Seated(r.ID) || absent && absence >= p.Grace
+	})
 }
 
-// roomiest is the safest sites for one more replica, without those that lack room unless all do.
-// A group that has lost a replica would rather have it in a less safe place than nowhere. But first
-// it keeps those that were to leave, or they would all follow to that place.
+// roomiest is the safest sites for one more replica, without those that lack room. If all do, a less safe
+// site must be no worse than keeping a replica that was to leave. Failing that, a whole group waits for room.
+// One that has lost a replica keeps the leaver, since a move that waits would keep the dead voter in.
 func (p *planner) roomiest(s *Shard, set []*site, size int) []*site {
 	safest := p.safest(set, size)
 	if len(p.Cramped) == 0 {
@@ -88,11 +91,12 @@ func (p *planner) roomiest(s *Shard, set []*site, size int) []*site {
 	}
 	lacksRoom := func(c *site) bool { return p.lacksRoom(s, c) }
 	roomy := slices.DeleteFunc(slices.Clone(safest), lacksRoom)
-	if remaining := p.remaining(s); len(roomy) == 0 && len(remaining) < max(size, len(s.Replicas)) {
-		if leavers := slices.DeleteFunc(remaining, func(r *site) bool { return slices.Contains(set, r) }); len(leavers) > 0 {
-			return leavers
+	if len(roomy) == 0 {
+		remaining := p.remaining(s)
+		roomy = p.safestOf(slices.Concat(remaining, slices.DeleteFunc(slices.Clone(p.eligible), lacksRoom)), set, size)
+		if len(remaining) >= max(size, len(s.Replicas)) {
+			roomy = slices.DeleteFunc(roomy, func(c *site) bool { return lacksRoom(c) || p.troubled(c.ID) })
 		}
-		roomy = p.safestOf(slices.DeleteFunc(slices.Clone(p.eligible), lacksRoom), set, size)
 	}
 	if len(roomy) == 0 {
 		return safest

@@ -125,9 +125,9 @@ func (t *Table) Displaced(s *Shard, voters []ident.Node, newcomer ident.Node) id
 	}
 	for _, domain := range domains {
 		near := t.beside(newcomer, voters, domain)
-		leaver := slices.IndexFunc(near, func(n ident.Node) bool { return !slices.Contains(s.Target, n) })
-		if leaver >= 0 && len(near) == len(voters)/2 {
-			return near[leaver]
+		leavers := slices.DeleteFunc(slices.Clone(near), func(n ident.Node) bool { return slices.Contains(s.Target, n) })
+		if len(leavers) > 0 && len(near) == len(voters)/2 {
+			return append(t.beside(newcomer, leavers, (*Member).machine), leavers...)[0] // one on its own machine first
 		}
 	}
 	return 0

@@ -40,3 +40,16 @@ func TestLeaverThatSharesAZoneGoesFirst(t *testing.T) {
 		}
 	}
 }
+
+// Two of five replicas leave one zone, and the other newcomer may wait long for room.
+func TestANewcomerDisplacesTheLeaverOnItsOwnMachine(t *testing.T) {
+	members := nodes(7, 1)
+	for _, i := range []int{1, 3, 5, 6} {
+		members[i].Zone = "z1"
+	}
+	members[6].Machine = members[3].Machine
+	s := &Shard{Replicas: []ident.Node{1, 2, 3, 4, 5}, Target: []ident.Node{1, 6, 3, 7, 5}}
+	if out := found(t, members, Charter{}).Displaced(s, s.Replicas, 7); out != 4 {
+		t.Errorf("node 7 displaces node %d, and votes beside node 4", out)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
@@ -177,6 +178,91 @@ func TestNoGroupKeepsADeadVoterWhileAnyDiskHasRoom(t *testing.T) {
 			if slices.Contains(s.Replicas, dead) && slices.ContainsFunc(w.table.Members, couldTake) {
 				t.Fatalf("seed %d: %v stays on %v, and waits for %v", seed, s, s.Replicas, s.Target)
 			}
+		}
+	}
+}
+
+// squeezed has a shard on nodes 1, 2 and 3, each in its own zone. Node 4 is on the machine of node 1,
+// node 5 is on another in the same zone, and node 6 is in the zone of node 2 and has no room.
+func squeezed(t *testing.T) *world {
+	w := newWorld(t, nodes(3, 3), Charter{Shards: 1})
+	for i, beside := range []ident.Node{1, 1, 2} {
+		m := node(w.next)
+		if m.Zone = w.table.Member(beside).Zone; i == 0 {
+			m.Machine = node(1).Machine
+		}
+		w.next++
+		w.commit(w.table.Admit(m, w.up))
+	}
+	w.cramped = map[ident.Node]bool{6: true}
+	return w
+}
+
+// move has the only shard begin a move to the target.
+func (w *world) move(target ...ident.Node) {
+	s := w.table.Shards[0]
+	s.Target = target
+	w.commit(Rows{Shards: []Shard{s}}, nil)
+}
+
+// A replica that moves within its machine is no stand-in for a lost one, if another machine has room.
+func TestALeaverIsNotKeptBesideItsSuccessor(t *testing.T) {
+	for _, drains := range []bool{false, true} {
+		w := squeezed(t)
+		if drains {
+			w.commit(w.table.SetState(1, Draining, w.up))
+		}
+		w.move(4, 2, 3)
+		w.absent[2] = testGrace
+		w.settle()
+		if kept := w.table.Shards[0].Replicas; len(kept) != 3 || !containsAll(kept, []ident.Node{3, 4, 5}) {
+			t.Errorf("with a drain: %v, the shard ends on %v", drains, kept)
+		}
+	}
+}
+
+func TestADrainingNodeThatRestartsIsNotLost(t *testing.T) {
+	w := squeezed(t)
+	w.commit(w.table.SetState(2, Draining, w.up))
+	w.settle()
+	w.absent[2] = time.Second
+	w.plan()
+	clear(w.absent)
+	w.settle()
+	if kept := w.table.Shards[0].Replicas; !slices.Contains(kept, 2) {
+		t.Errorf("the shard has left a zone, and is on %v", kept)
+	}
+	w.absent[2] = testGrace
+	w.settle()
+	if kept := w.table.Shards[0].Replicas; slices.Contains(kept, 2) {
+		t.Errorf("node 2 is dead, and the shard stays on %v", kept)
+	}
+}
+
+// The safest place has no room, but there is one that is no worse than where the replica is.
+func TestNoMoveWaitsForRoomThatCostsNoSafety(t *testing.T) {
+	for name, c := range map[string]struct {
+		from  ident.Node
+		event func(*world)
+	}{
+		"two on a machine": {4, func(*world) {}},
+		"drain":            {1, func(w *world) { w.commit(w.table.SetState(1, Draining, w.up)) }},
+		"full and behind":  {1, func(w *world) { w.cramped[1], w.stuck = true, map[ident.Node]bool{1: true} }},
+	} {
+		w, want := squeezed(t), []ident.Node{3, 4, 5}
+		w.commit(w.table.SetState(2, Draining, w.up))
+		if c.from == 4 {
+			w.move(1, 4, 3)
+		} else {
+			w.move(1, 5, 3)
+		}
+		for w.advance() {
+		}
+		c.event(w)
+		w.absent[2] = testGrace
+		w.settle()
+		if kept := w.table.Shards[0].Replicas; c.from == 1 && !containsAll(kept, want) || !slices.Contains(kept, 5) {
+			t.Errorf("%s: the shard ends on %v", name, kept)
 		}
 	}
 }
