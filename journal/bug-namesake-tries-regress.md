@@ -69,11 +69,11 @@ Each build saved them. Where the bytes or a hang differed, each read its own: on
 
 One read that hangs with 4c12670 was refused at f9f6057, and hangs again. `stepTo` was given some 8,900 generated binary states of 4c12670. It refused 964 more misread ones, and no sound one, and began no new loop.
 
-**A new hang, fixed.** The first proof in `followers` changed some namesakes without asking whether one then met another. A list that counts down by 1 got a step of zero.
-Every try of a part of the group now asks that, and takes 1.0 for 1. `TestSaveChangesNoNamesakeToAnother`
+**A new hang, fixed,** and since [undone for the proofs](#a-third-attack-and-a-verdict). The first proof in `followers` changed some namesakes without asking whether one then met another. A list that counts down by 1 got a step of zero.
+Every try of a part of the group, but for the two proofs, asks that, and takes 1.0 for 1.
 
 **The balances, fixed.** One search replaces the guesses of the first, the last and each by itself (`turningPoints`). It changes more and more of the group, largest first so that none meets the next, and finds by halves where the value changes.
-The rest go unmarked if the value is read as it is with them changed. Where that cannot be tried, as for a balance that is 1 less, they go unmarked if as many numbers of the value have changed as members were found.
+The rest go unmarked if the value is read as it is with them changed.
 `TestBalanceThatIsNextToAStoredOneStopsNoActor` and `TestBalanceDeepInALongListStopsNoActor` pass at 4c12670 and fail at f9f6057.
 
 **Its cost.** Such a list of n lines is decoded about log2(n) times more, within 16 MiB for a save. With its balance in the first line, one of 87 KB took 255 ms to save, against 111 at f9f6057 and 63 at 4c12670.
@@ -81,8 +81,8 @@ One of 880 KB took 1.8 s, against 0.7 and 0.46. A reversed list of an enum takes
 
 **What stays, and why.** Each has a test that passes at 4c12670 and is expected to fail now.
 
-1. A derived balance is 1 less than one that is not held as a number, or a long list has many stored ones. The actor stops with an error. `TestBugBalanceNextToOneHeldAsTextStopsActor`, `TestBugManyBalancesInALongListStopActor`
-   **The old bug was worse.** To leave them unmarked without proof was tried for the first: an earlier release then read the codes 71 and 70 as 71 and 0, with no error, as 4c12670 does. `TestCodeThatIsHiddenByTheTryOfAnotherIsKept`
+1. A long list has many stored balances beside it. The actor stops with an error. `TestBugManyBalancesInALongListStopActor`
+   **The old bug was worse.** To leave members unmarked without proof was tried: an earlier release then read the codes 71 and 70 as 71 and 0, with no error, as 4c12670 does. `TestCodeThatIsHiddenByTheTryOfAnotherIsKept`
 2. A text such as `"W14"` is changed by itself to its namesake `"W15"`. Those are the 20 hangs. `TestBugSaveProbeHangsOnNumberedNames`
    **The old bug was worse.** Codes such as `"T1"` look the same, and a reordered list of those is misread without that try. A hang loses nothing.
 3. A carry makes 1.0 of 0.9, which passes 0.96. `TestBugSaveProbeHangsOnUnevenFractions`
@@ -94,3 +94,32 @@ One of 880 KB took 1.8 s, against 0.7 and 0.46. A reversed list of an enum takes
 5. That try also marks a name that is decoded and ignored, so a release that stops decoding it does not free the actor. `TestBugReleaseThatIgnoresADerivedNameFreesNoActor`
    **Both ways out are worse.** This is a clear error, for an actor that had stopped already, and renaming the member cures it. Without the try, the hang of 4 is back.
    With the try and no mark, a stored name loses the mark that 4c12670 gave it, and a lenient release may read it as its default.
+
+
+## A third attack, and a verdict
+
+This was on aab71a6, against 4c12670, by someone who wrote none of the three commits. The generators are not kept.
+One made lists of two to four lenient codes, mostly consecutive, held in eight ways and decoded into typed fields or an `any`. Each build read its own a day later, and in six releases that lack codes.
+The other made lists of 4 to 2,000 elements, of which half store a day, as a number, a pointer, a text, a date or a `time.Time`, and half work it out from the last of those and the clock. Neither looked for hangs.
+
+**Three new bugs, fixed.** Each test passes at 4c12670 and fails at aab71a6.
+
+1. *A wrong value.* aab71a6 left members unmarked without proof if as many numbers had changed as members were found. One number may hold several codes, so 73 and 72 were read as 73 and the default.
+   The rule is gone, and the proof is always made. `TestCodesThatShareANumberAreKept`
+   That also frees a balance that is 1 less than one held as text. `TestBalanceThatIsNextToOneHeldAsTextStopsNoActor` was an expected failure.
+2. *A wrong value.* A carry made each of the sorted codes 99, 100 and 101 the next, and the last the default 99. That is the same value, so none was marked.
+   The try of 4c12670, without the carry, is now made as well. `TestSortedCodesThatACarryOnlyRotatesAreKept`
+3. *Ordinary actors stopped.* aab71a6 skipped the first proof if any derived member was 1 less than a stored one, as in most long lists. The search that took its place ran out of tries, or miscounted.
+   Of the lists in a field of their own name, 60 of 120 with 20 elements stopped a day later, and 20 of 24 longer ones. None did at 4c12670 or f9f6057, and none does now. `TestEstimatesAmongStoredDaysStopNoActor`
+
+**What that cost.** The fix for 3 undoes the second attack's fix for a list that counts down by 1, which hangs again if its unmarshaler steps by that difference without checking it.
+Its test is unchanged, but is now `TestBugSaveProbeHangsOnACountdown`, and is expected to fail. The stop was worse: it needs no fault in the program, and leaves a stored state unreadable. The hang needs an unchecked loop, and stores nothing.
+The fix for 2 is one more decode for each derived group in which a 9 is carried. A list that keeps only its step is then given 9 and 8 for 8 and 9, as at 4c12670.
+
+**One new wrong value stays.** A sorted list of consecutive codes that has the default among them and passes a 9, such as 99, 99, 100 and 101, loses a mark that 4c12670 gave it. That was 10 reads in 61,649 lists.
+`TestBugLenientEnumPassesForDerivedInASortedRun` is expected to fail. **The old bug was worse.** A build without the carry was run beside this one: 29 reads were wrong only without it, and 2 only with it.
+
+**Verdict: keep 66da3db, f9f6057 and aab71a6, with these fixes.** In the last run, of 6,409 lists, 1,543 reads that 4c12670 gets wrong with no error are now refused. One is newly wrong, and no sound one is newly refused.
+What is new and worse is that one kind of wrong value, four kinds of hang that each need an unchecked loop, the two stops above, and time.
+The generated lists took from one to three times as long to save as at 4c12670. Those of `time.Time` are tried one element at a time, within the bound of 1 MiB: 300 took 46 ms against 7, and 2,000 took 148 against 66, on a busy machine.
+To undo the three commits would exchange those for many more wrong values. Each attack has still found a new bug in the last one's fix, so add no rule here that leaves a member unmarked without a proof.

@@ -40,7 +40,7 @@ Such a member that the unmarshaler decodes and then ignores is now marked as kep
 - it is a name that the value holds as text, beside a member with digits, or a number that would be changed to no other.
 
 Giving a member three times has a hang of its own, which 4c12670 did not have: an unmarshaler that goes on after an error, as to an earlier form, then steps by zero. `TestBugSaveProbeHangsInAnEarlierForm` is expected to fail.
-Undoing it would bring back the hang on an interval that is a name, which needs no second form. It was kept for that reason: see [which is worse](bug-namesake-tries-regress.md#a-second-attack), which also has two more hangs that came with the tries of namesakes.
+Undoing it would bring back the hang on an interval that is a name, which needs no second form. It was kept for that reason: see [which is worse](bug-namesake-tries-regress.md#a-second-attack), which also has three more hangs that came with the tries of namesakes.
 
 A marshaler is still given the zero value if it writes a name that may be derived, and in a read, another text in each string.
 

@@ -7,12 +7,6 @@ import (
 	"testing"
 )
 
-// A text might as well hold many codes, so nothing proves that the balance which is 1 less is derived.
-func TestBugBalanceNextToOneHeldAsTextStopsActor(t *testing.T) {
-	statementAt, statementQuoted = 0, false
-	readADayLater(t, statementOf(3, -1, "90000"))
-}
-
 // chapters keeps the balance of every hundredth line beside its list.
 type chapters struct {
 	Lines    []notedLine

@@ -33,3 +33,15 @@ func TestBugLenientEnumPassesForDerivedAtZero(t *testing.T) {
 		t.Error("a later release's name for zero is read as another")
 	}
 }
+
+// With all of them changed, the last two places hold what they did. By itself 100 is not tried, since it would meet 101.
+func TestBugLenientEnumPassesForDerivedInASortedRun(t *testing.T) {
+	regimeNames = map[int]string{99: "other", 100: "bonded", 101: "transit"}
+	data, err := Encode(codeList[[]int]{"acme", []int{99, 99, 100, 101}})
+	regimeNames = nil
+	if err != nil {
+		t.Fatal(err)
+	} else if Decode(data, new(codeList[[]int])) == nil {
+		t.Error("a sorted list of a later release's codes is read as another")
+	}
+}

@@ -56,6 +56,11 @@ func TestBalanceThatIsNextToAStoredOneStopsNoActor(t *testing.T) {
 	}
 }
 
+func TestBalanceThatIsNextToOneHeldAsTextStopsNoActor(t *testing.T) {
+	statementAt, statementQuoted = 0, false
+	readADayLater(t, statementOf(3, -1, "90000"))
+}
+
 func TestBalanceDeepInALongListStopsNoActor(t *testing.T) {
 	statementAt, statementQuoted = 333, false
 	readADayLater(t, statementOf(500, 50, 90000))
@@ -94,45 +99,4 @@ func TestCodeThatIsHiddenByTheTryOfAnotherIsKept(t *testing.T) {
 	if Decode(data, &read) == nil {
 		t.Errorf("an earlier release reads %q as %v", data, read.codes)
 	}
-}
-
-// countdown keeps its last day in its first call, and its step, in tenths, beside the list.
-type countdown struct {
-	Calls []struct{ day int }
-	step  int
-}
-
-// countdownDay is how the running release writes a day.
-var countdownDay func(tenths int) any
-
-func (c countdown) MarshalJSON() ([]byte, error) {
-	var calls []map[string]any
-	for i := range c.Calls {
-		calls = append(calls, map[string]any{"on": countdownDay(c.Calls[0].day - i*c.step)})
-	}
-	return json.Marshal(map[string]any{"Calls": calls})
-}
-
-func (c *countdown) UnmarshalJSON(data []byte) error {
-	var read struct{ Calls []struct{ On any } }
-	err := json.Unmarshal(data, &read)
-	days := make([]int, len(read.Calls))
-	for i, call := range read.Calls {
-		for days[i] < 200 && countdownDay(days[i]) != call.On {
-			days[i]++
-		}
-	}
-	*c = countdown{make([]struct{ day int }, len(days)), days[0] - days[1]}
-	c.Calls[0].day = days[0]
-	stepsUntil(0, 14, c.step)
-	return err
-}
-
-func TestSaveChangesNoNamesakeToAnother(t *testing.T) {
-	countdownDay = func(tenths int) any { return float64(tenths) }
-	for day := 3; day < 120; day++ {
-		wantSaveToEnd(t, countdown{[]struct{ day int }{{day}, {}, {}}, 1})
-	}
-	countdownDay = func(tenths int) any { return float64(tenths) / 10 }
-	wantSaveToEnd(t, countdown{[]struct{ day int }{{10}, {}}, 1}) // 1 and 0.9
 }

@@ -3,6 +3,7 @@
 package schema
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 )
@@ -38,4 +39,46 @@ func TestBugSaveProbeHangsOnNumberedNames(t *testing.T) {
 // A carry makes 1.0 of 0.9, while 0.96 becomes 0.97.
 func TestBugSaveProbeHangsOnUnevenFractions(t *testing.T) {
 	wantSaveToEnd(t, bands{"acme", []float64{0.9, 0.96}})
+}
+
+// countdown keeps its last day in its first call, and its step, in tenths, beside the list.
+type countdown struct {
+	Calls []struct{ day int }
+	step  int
+}
+
+// countdownDay is how the running release writes a day.
+var countdownDay func(tenths int) any
+
+func (c countdown) MarshalJSON() ([]byte, error) {
+	var calls []map[string]any
+	for i := range c.Calls {
+		calls = append(calls, map[string]any{"on": countdownDay(c.Calls[0].day - i*c.step)})
+	}
+	return json.Marshal(map[string]any{"Calls": calls})
+}
+
+func (c *countdown) UnmarshalJSON(data []byte) error {
+	var read struct{ Calls []struct{ On any } }
+	err := json.Unmarshal(data, &read)
+	days := make([]int, len(read.Calls))
+	for i, call := range read.Calls {
+		for days[i] < 200 && countdownDay(days[i]) != call.On {
+			days[i]++
+		}
+	}
+	*c = countdown{make([]struct{ day int }, len(days)), days[0] - days[1]}
+	c.Calls[0].day = days[0]
+	stepsUntil(0, 14, c.step)
+	return err
+}
+
+// The proof that the later calls follow from the first changes the second day to the first.
+func TestBugSaveProbeHangsOnACountdown(t *testing.T) {
+	countdownDay = func(tenths int) any { return float64(tenths) }
+	for day := 3; day < 120; day++ {
+		wantSaveToEnd(t, countdown{[]struct{ day int }{{day}, {}, {}}, 1})
+	}
+	countdownDay = func(tenths int) any { return float64(tenths) / 10 }
+	wantSaveToEnd(t, countdown{[]struct{ day int }{{10}, {}}, 1}) // 1 and 0.9
 }

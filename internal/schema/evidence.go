@@ -119,8 +119,9 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		carry := len(group) > 1
 		altered := func(m member) []byte { return m.altered(data, carry) }
 		other := j.read(c, replaced(data, group, altered))
-		if other == nil && carry && slices.ContainsFunc(group, func(m member) bool { return !bytes.Equal(m.altered(data, false), altered(m)) }) {
-			carry = false // that may have taken one out of its range
+		if carry && slices.ContainsFunc(group, func(m member) bool { return !bytes.Equal(m.altered(data, false), altered(m)) }) && (other == nil || alike(value, other)) {
+			carry = false        // that may have taken one out of its range, or made each of a sorted list the next, and the last the default
+			j.bytes -= len(data) // it costs no other member its try
 			other = j.read(c, replaced(data, group, altered))
 		}
 		switch {

@@ -20,11 +20,16 @@ type namesakes struct {
 	textFor func(member) []byte
 }
 
-// try reads the JSON with some members changed, unless one of them [namesakes.meets] another. That costs no other member its own try.
+// try is [namesakes.prove], unless one of the members [namesakes.meets] another.
 func (n namesakes) try(members []member) (other any, same bool) {
 	if n.meets(members) {
 		return nil, false
 	}
+	return n.prove(members)
+}
+
+// prove reads the JSON with some members changed. That costs no other member its own try.
+func (n namesakes) prove(members []member) (other any, same bool) {
 	defer func(bytes int) { n.judgement.bytes = bytes }(n.judgement.bytes)
 	other = n.judgement.read(n.coding, replaced(n.data, members, n.textFor))
 	return other, alike(n.value, other)
@@ -37,7 +42,8 @@ func alike(a, b any) bool {
 }
 
 // followers returns those of some members that hold nothing of the value, though they are written differently by
-// the other value that was read with all the group changed.
+// the other value that was read with all the group changed. Its proofs are made even if one meets another, as some do in most long lists:
+// without them a sound actor would stop, or a stored member pass for derived.
 func (n namesakes) followers(members []member, other any) []member {
 	owners := map[spot]reflect.Value{}
 	for _, m := range list(n.data, reflect.ValueOf(other).Elem()).members {
@@ -45,7 +51,7 @@ func (n namesakes) followers(members []member, other any) []member {
 	}
 	guess := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !sameOwner(m.owner, owners[m.at]) })
 	if len(guess) > 0 {
-		if _, same := n.try(guess); same {
+		if _, same := n.prove(guess); same {
 			return guess
 		}
 	}
@@ -62,8 +68,7 @@ func (n namesakes) followers(members []member, other any) []member {
 	if guess = without(guess, read); len(guess) == 0 {
 		return nil
 	}
-	// Where that proof cannot be tried, it is enough that each of the others accounts for one number that has changed.
-	if _, same := n.try(guess); same || n.meets(guess) && changes == len(read) {
+	if _, same := n.prove(guess); same {
 		return guess
 	}
 	return nil
