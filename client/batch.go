@@ -22,11 +22,11 @@ var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.A
 // post makes one attempt at each call, in one request, and also returns how long that waited
 // in the node's queues. It needs no lock: what it reads of a call does not change while
 // that is in flight. It counts in connecting until it has a connection.
-func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32) (_ []outcome, waited time.Duration) {
+func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshake chan struct{}) (_ []outcome, waited time.Duration) {
 	var counted atomic.Int32
 	var connected atomic.Pointer[time.Time]
 	count := func(n int32) { connecting.Add(n - counted.Swap(n)) }
-	wanted := &need{handshake: n.handshake}
+	wanted := &need{handshake: handshake}
 	ctx := httptrace.WithClientTrace(context.WithValue(c.ctx, needKey{}, wanted), &httptrace.ClientTrace{
 		GetConn: func(string) { count(1); wanted.begin() },
 		GotConn: func(httptrace.GotConnInfo) { count(0); wanted.end(); connected.Store(new(time.Now())) },

@@ -52,9 +52,24 @@ func (c *Client) newTransport(config Config) *http.Transport {
 // dialFunc is what net/http opens connections with. The context has the values of the request that asked.
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
+// lane is the batches that take turns at a node's handshakes. A node of the cluster has just the zero one.
+// A load balancer carries the batches of all senders, which would time out in a single queue.
+type lane struct {
+	sender *sender
+	retry  bool
+}
+
+// handshake returns what a lane's batches take turns by.
+func (n *node) handshake(l lane) chan struct{} {
+	if n.handshakes[l] == nil {
+		n.handshakes[l] = make(chan struct{}, 1)
+	}
+	return n.handshakes[l]
+}
+
 // need is a batch's want of a connection, and is in its request's context under needKey.
 type need struct {
-	handshake chan struct{}                 // its node's
+	handshake chan struct{}                 // its lane's, at its node
 	met       atomic.Pointer[chan struct{}] // nil unless it is waiting, and closed when it no longer is
 }
 
@@ -72,7 +87,7 @@ func (n *need) end() {
 // errUnwanted reaches no caller, since its request has a connection or is over.
 var errUnwanted = errors.New("the connection is no longer wanted")
 
-// inTurn has batches shake hands with a node one at a time, and only if they still need to.
+// inTurn has a lane's batches shake hands with a node one at a time, and only if they still need to.
 //
 // net/http dials for each request that finds no idle connection, and goes on with that though the request
 // gets another. When processors are short, answers are slow, so most requests find none. Their handshakes

@@ -77,17 +77,23 @@ func (c *Client) start(s *sender, b *batch) {
 		}
 	}
 	n := c.pick(c.routing.find(leader.slice), failures)
-	c.workers.Go(func() { c.request(s, b, n) })
+	s.balanced = n.seed && len(c.routing.nodes) > 0 && !slices.Contains(c.routing.nodes, n)
+	var l lane
+	if s.balanced {
+		l = lane{s, b.retry}
+	}
+	handshake := n.handshake(l)
+	c.workers.Go(func() { c.request(s, b, n, handshake) })
 }
 
 // request makes one request, and takes in its outcomes.
-func (c *Client) request(s *sender, b *batch, n *node) {
+func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) {
 	left := time.Now()
 	connecting := &s.connecting
 	if b.retry { // it may be trying a node that is gone, which is no reason to hold first attempts back
 		connecting = new(atomic.Int32)
 	}
-	outcomes, waited := c.post(n, b.calls, connecting)
+	outcomes, waited := c.post(n, b.calls, connecting, handshake)
 	took := time.Since(left)
 
 	out := make(results, 0, len(b.calls))

@@ -20,7 +20,7 @@ type node struct {
 	sender  *sender // for the shards that it hosts
 	latency delay   // of requests that succeeded, less their wait in its queues
 
-	handshake chan struct{} // full while one is under way for a batch; see [inTurn]
+	handshakes map[lane]chan struct{} // each is full while one is under way; see [inTurn]
 
 	probing   bool
 	failures  int // probes in a row
@@ -34,7 +34,7 @@ const maxProbeGap = 2 * time.Second
 func (c *Client) node(url string) *node {
 	n := c.nodes[url]
 	if n == nil {
-		n = &node{url: url, sender: newSender(), handshake: make(chan struct{}, 1)}
+		n = &node{url: url, sender: newSender(), handshakes: map[lane]chan struct{}{}}
 		c.nodes[url] = n
 	}
 	return n

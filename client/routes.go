@@ -95,8 +95,11 @@ func (c *Client) adopt(table api.Routes) {
 		}
 	}
 	clear(c.nodes)
+	changed := !slices.Equal(nodes, c.routing.nodes)
 	for _, n := range slices.Concat(nodes, c.seeds) {
-		c.nodes[n.url] = n
+		if c.nodes[n.url] = n; changed {
+			clear(n.handshakes) // which would keep the senders of those that have left
+		}
 	}
 
 	old := c.routing.shards

@@ -65,6 +65,8 @@ type sender struct {
 	requests, retryRequests int          // in flight
 	connecting              atomic.Int32 // of the first kind, those without a connection yet
 	lingering               time.Time    // since when, or zero
+	held                    time.Time    // since when first attempts have waited for another's connection to a balancer, or zero
+	balanced                bool         // the latest batch went by a seed that the routes do not name, such as a load balancer
 	alarm                   time.Time    // for which the Client has set a timer
 }
 
@@ -142,7 +144,11 @@ func (s *sender) next(now time.Time) (_ *batch, again time.Time) {
 		return nil, s.paced
 	}
 	if room > 0 {
-		room = max(min(room, int(burst/s.gap())), leastBatch)
+		ahead := burst
+		if !s.held.IsZero() { // or each handshake would let only a few through, and the window would never grow
+			ahead += now.Sub(s.held)
+		}
+		room = max(min(room, int(ahead/s.gap())), leastBatch)
 	}
 	var b batch
 	if s.retryRequests < maxRetryRequests {
@@ -172,11 +178,13 @@ func (s *sender) gap() time.Duration {
 // takeFresh fills a batch with first attempts, or says when it might.
 func (s *sender) takeFresh(b *batch, room int, now time.Time) (again time.Time) {
 	if s.queued == 0 || s.requests >= maxRequests {
+		s.held = time.Time{}
 		return again
 	}
 	if until := s.linger(room, now); until.After(now) {
 		return until
 	}
+	s.held = time.Time{}
 	if room > 0 {
 		s.takeInTurn(b, room)
 	} else {
@@ -200,6 +208,9 @@ func (s *sender) linger(room int, now time.Time) (until time.Time) {
 	dialling := s.connecting.Load() > 0
 	if !dialling && (s.requests < eager || min(room, s.queued) >= batchSends) {
 		return now
+	}
+	if dialling && s.balanced && s.held.IsZero() {
+		s.held = now
 	}
 	if s.lingering.IsZero() || dialling && now.Sub(s.lingering) >= linger {
 		s.lingering = now

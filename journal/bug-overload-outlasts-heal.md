@@ -33,6 +33,8 @@ In the Go client:
 - Batches shake hands with a node one at a time, and one that has got a connection meanwhile does not (`inTurn` in [dial.go](../client/dial.go)). Reads, watches and probes do not wait.
 - A sender starts no batch of first attempts while another has no connection (`linger` in [sender.go](../client/sender.go)). The messages gather for the next. Retries no longer count in that, since they may be trying a node that is gone.
 
+Both starved a client behind a load balancer, and [were mended](bug-batches-queue-for-handshakes.md) for that case only.
+
 Neither touches ids, order or time-outs. `TestBugHandshakesFeedAnOverload` had 26 handshakes under way with one node, and allows two. The transcript `sender/connections` checks the second part.
 `TestAHandshakeThatHangsKeepsNoNodeOutOfUse` passes without the fix too, and is there because batches now wait for each other's handshakes.
 

@@ -538,6 +538,20 @@ var safeguards = []safeguard{
 		unseen: clientManners,
 	},
 	{
+		name: "each sender has its own turns at handshakes",
+		file: "client/dispatch.go",
+		find: "lane{s, b.retry}", put: "map[bool]lane{false: {s, b.retry}}[BROKEN]",
+		test:   "TestBugAllSendersQueueForABalancersHandshakes",
+		unseen: clientManners,
+	},
+	{
+		name: "what waited for a handshake leaves together",
+		file: "client/sender.go",
+		find: "if !s.held.IsZero() {", put: "if !BROKEN && !s.held.IsZero() {",
+		test:   "TestBugEachHandshakeLetsOnlyAFewThrough",
+		unseen: clientManners,
+	},
+	{
 		name: "a client's circuit breaker",
 		file: "client/breaker.go",
 		find: "if b.open || b.worked.After(left) {", put: "if BROKEN || b.open || b.worked.After(left) {",

@@ -1,0 +1,25 @@
+# The client's turns at handshakes attacked, and five changes of fault tests checked
+
+By someone who wrote none of them.
+
+## The fix, 9ecf8fe
+
+| Aim | Result |
+| --- | --- |
+| A client behind a load balancer | [Broken twice, and fixed](bug-batches-queue-for-handshakes.md). |
+| A false "not applied", broken order, a long wait, a leak | Not found in 150 random runs under virtual time, over TLS. They mixed hung and slow handshakes, dropped connections, frozen nodes, contexts that end, and `Close`. Every message was answered within 3.8 s of the heal. The generator is not kept. |
+| A retry on a stale connection | By reading, `errUnwanted` reaches no caller, and would count as "may have been applied" if it did. |
+| A caller's own transport | Only read. It takes no turns, but its first attempts gather while one has no connection. |
+| Its tests fail by chance | No, in 120 runs each and 30 more with the race detector, on one processor and on four. |
+
+## The changes of fault tests
+
+| Change | Was the old one wrong? | As strict? |
+| --- | --- | --- |
+| 3f8f8f9, the transcript `sender/connections` | No. It recorded a rule that the fix changed on purpose. | Yes. It is exact, forbids a request that it allowed, and still wants one when nothing is connecting. What that wait costs is the second bug above. |
+| c0580e1, `TestDoctorAndLogsTellAFailover` | Yes. Any replica may win an election, and the log then rightly names n2. | Yes. With a log that names every other replica it fails, for want of the hand-over to n2. It passed three runs of three. |
+| 2b224da, an interrupted `grow` | Yes. After an interruption `try` records no error, so the loop went on adding nodes. | Yes. The new condition holds only in a drill that fails anyway. Without it the new test fails. |
+| a10db27, forged letters | Yes. It wanted the checks to notice lies about letters that they do not judge. | Yes. It passes over just the list that the checks drop, which is empty without a recovery. With the old forgeries the new test fails six times. |
+| 0e3e3b8, `TestGeneratedValuesComeBack` | Yes. The new small case loses a zero on its second save, as `omitzero` asks. | Yes. Two of the 4,000 seeds take the new path, and both expect the same leaves as before. |
+
+None needed mending.
