@@ -29,7 +29,7 @@ func TestBugLateAnswerHidesKeptMailOfVersion4(t *testing.T) {
 		kept := func(first uint64) []*pb.Mail { return w.orders(first, "y", "x") }
 		w.keepAnswersBefore(lost, kept, 1)
 		if n := strings.Count(w.ordersDone(), "y"); n != 1 {
-			t.Errorf("the mail of 1 turns was applied %d times", n)
+			t.Errorf("one order was carried out %d times", n)
 		}
 	})
 }
