@@ -1,4 +1,4 @@
-# The client's turns at handshakes attacked, and five changes of fault tests checked
+# The client's turns at handshakes attacked, and six changes of fault tests checked
 
 By someone who wrote none of them.
 
@@ -21,5 +21,6 @@ By someone who wrote none of them.
 | 2b224da, an interrupted `grow` | Yes. After an interruption `try` records no error, so the loop went on adding nodes. | Yes. The new condition holds only in a drill that fails anyway. Without it the new test fails. |
 | a10db27, forged letters | Yes. It wanted the checks to notice lies about letters that they do not judge. | Yes. It passes over just the list that the checks drop, which is empty without a recovery. With the old forgeries the new test fails six times. |
 | 0e3e3b8, `TestGeneratedValuesComeBack` | Yes. The new small case loses a zero on its second save, as `omitzero` asks. | Yes. Two of the 4,000 seeds take the new path, and both expect the same leaves as before. |
+| fb6efe9, the untraced mail | No. A case was added. | Not quite, and mended: the new case printed what the list of open bugs expects of the old one, which could have passed unnoticed. It now has its own words. Both failed 60 runs of 60. |
 
-None needed mending.
+The others needed no mending.
