@@ -54,3 +54,18 @@ The first fix, by someone who did not write it. The question was whether it park
 | A sound answer that is repeated while its sequel waits (read) | None: to apply, refuse or skip it removes the sequel, and an exchange's id is random. |
 | What `4401034` wrote (read) | Its mail has no cause and left no stubs, so it is neither displaced nor doubted. The turns for it get causes from a number, a position or an exchange, which do not repeat. |
 | Stubs of version 3 (read) | Their digests are computed as now. Erasure rewrites no stub. |
+
+The fix for the late answer, by someone who did not write it either. **It held.** The runs with real old hosts are [with the other fix](bug-upgrade-parks-sound-mail.md#attacked).
+
+| Attack | Result |
+| --- | --- |
+| Every pair of a lost and a kept history of up to three turns, 2,704 in all: late answers, one id that sends one or two messages, one with `ForgetID`. All mail comes twice, and what was not kept is then taken again. | Each line was applied once, with an operator who skips repeats. Nothing was parked before the recovery. `TestLostAndKeptTurnsInEveryOrder` keeps the histories of two turns, and fails without the field. |
+| Replicas that apply one entry to different rows (read) | None. The host decides the field, and a replica stores its bytes. `machine.go` is as in `8ebcda1`. An erasure rewrites only receipts with a reply. |
+| An answer's stub that says it was none (read) | None. Its turn, its refusal, its skip and its drop all have the result in their record. |
+| Luck in `TestBugAnswerHidesKeptMailInACluster` | 200 runs of its four cases passed, on 1, 2 and 4 threads. |
+| Luck in `TestSoundMailIsNeverInDoubt` | 80 runs passed. Its id expires after 22.5 s of hosting at most, and is given 30 s. Every actor was back within 0.21 s in 240 rounds, and 40 runs with only 25 s passed too. |
+
+`make race` does not run `test/memcluster`. The fix's other new tests take about 2 s each under it, or less. `TestLostAndKeptTurnsInEveryOrder` took 28 s on busy cores, and is left out as bulky.
+
+**The changed fault test** (`fb6efe9`) was checked by someone who did not write it, and **is sound**. It only adds a case: the story and the condition of the former open test, at version 4.
+Both cases of the file failed in 50 of 50 runs, each with mail applied twice, and the new one passes at version 5. They share a line of `open.txt`, so `make bugs` would not notice if only one were fixed.

@@ -1,12 +1,14 @@
 package journal_test
 
 import (
+	"io"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"unicode"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -40,4 +42,44 @@ func TestBugUpgradeParksSoundMail(t *testing.T) {
 			})
 		})
 	}
+}
+
+// slowReader lets something happen before one of its reads.
+type slowReader struct {
+	disk.Reader
+	before    int // which, counting down to 0
+	meanwhile func()
+}
+
+func (r *slowReader) Get(key []byte) ([]byte, io.Closer, error) {
+	if r.before--; r.before == -1 {
+		r.meanwhile()
+	}
+	return r.Reader.Get(key)
+}
+
+// A new host took the first piece, and one of version 3 the second. That one's stubs expire while a repeat of it is looked at.
+func TestBugStubsExpireUnderARepeat(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, _ := w.host(w.Nodes[0], week)
+		a, random := w.activate(s, acme), rand.New(rand.NewPCG(1, 1))
+		db := &slowReader{Reader: s.DB, before: -1, meanwhile: func() {
+			s.GrowOlder(2 * week)
+			w.Must(<-w.append(a.PrepareAside(func(*journal.Draft) error { return nil })))
+		}}
+		s.DB = db
+		for read := 0; db.before < 0; read++ {
+			use := func(number int) journal.Piece {
+				cause := app.Cause(nil).Then(uint64(read)).Use(random)
+				return journal.Piece{Number: uint64(number), Cause: cause, Record: &pb.Record{From: box.String(), Message: "charge"}}
+			}
+			first, second := use(2*read+1), use(2*read+2)
+			w.Must(<-w.append(a.PrepareAside(journal.Drop(first, false))))
+			w.Must(<-w.append(a.PrepareAside(journal.AsVersion3(journal.Drop(second, false)))))
+			db.before = read
+			if displaced, err := a.Displaced(second); displaced || err != nil {
+				t.Errorf("if its stubs expire before read %d, a repeat is taken for other mail (%v)", read, err)
+			}
+		}
+	})
 }

@@ -213,8 +213,11 @@ func (a *Actor) differsFromConsumed(p Piece) (bool, error) {
 	if kin, err := a.kinOf(p); kin == nil || kin.Fingerprint == p.Cause.Shape() || kin.Fingerprint == severalShapes {
 		return false, err
 	}
-	hides, err := a.hidesExpiring(kinStub(p.Cause))
-	return !hides && err == nil, err
+	if hides, err := a.hidesExpiring(kinStub(p.Cause)); hides || err != nil {
+		return false, err
+	}
+	said, err := a.searchReceipt(causeStub(p.Cause)) // the stubs of version 3 may have expired meanwhile, all at once
+	return said != nil, err
 }
 
 // hidesExpiring reports whether a stub is there both for good and to expire. During an upgrade a host of
