@@ -11,7 +11,7 @@ import (
 
 // A failure that is settled takes an aside and no turn. Replicas write the large state again all the same, so it puts the shard behind.
 func TestBugAsidesInNoAccount(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
+	inRoomyWorld(t, func(t *testing.T, w *world) {
 		const actors = 2
 		for i := range actors {
 			w.Must(w.send(fmt.Sprint(i), note{Line: "x", Repeat: 600 << 10}).err)

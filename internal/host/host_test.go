@@ -100,10 +100,15 @@ type world struct {
 	mended    bool // the next host's program does not panic when asked to
 }
 
-func inWorld(t *testing.T, test func(*testing.T, *world)) {
+func inWorld(t *testing.T, test func(*testing.T, *world)) { inWorldOf(t, 0, test) }
+
+// inRoomyWorld has write buffers of 128 MiB, for tests that would fill smaller ones during [rig.Node.DelaySyncs].
+func inRoomyWorld(t *testing.T, test func(*testing.T, *world)) { inWorldOf(t, 1<<30, test) }
+
+func inWorldOf(t *testing.T, storeMemory int64, test func(*testing.T, *world)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{Rig: rig.New(t, rig.Config{Nodes: 3, Replicas: 3, Machine: journal.Machine{}}), t: t}
+		w := &world{Rig: rig.New(t, rig.Config{Nodes: 3, Replicas: 3, Machine: journal.Machine{}, StoreMemory: storeMemory}), t: t}
 		w.moveTo(w.Nodes[0])
 		test(t, w)
 	})

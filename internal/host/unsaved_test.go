@@ -11,7 +11,7 @@ import (
 
 // No caller has 64 KiB unsaved, but together they put the shard behind. Once that is saved, a light caller is spared again.
 func TestManyLightCallersAnswerForTheDisksTogether(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
+	inRoomyWorld(t, func(t *testing.T, w *world) {
 		h := w.host.Load()
 		for _, n := range w.Nodes {
 			n.DelaySyncs(time.Second)
@@ -43,7 +43,7 @@ func TestManyLightCallersAnswerForTheDisksTogether(t *testing.T) {
 
 // A turn that leaves a large state as it is adds little to the log. But replicas write that state again, so it puts the shard behind.
 func TestCallerAnswersForTheLargeStatesThatItsTurnsKeep(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
+	inRoomyWorld(t, func(t *testing.T, w *world) {
 		const actors = 8
 		for i := range actors {
 			w.Must(w.send(fmt.Sprint(i), note{Line: "x", Repeat: 600 << 10}).err)

@@ -4,6 +4,7 @@
 package rig
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -33,6 +34,7 @@ type Config struct {
 	Nodes, Replicas int // the shard starts on the first Replicas nodes
 	Machine         replication.Machine
 	Tune            func(*replication.Config)
+	StoreMemory     int64 // 32 MiB if zero; half of it is for write buffers
 }
 
 // Rig is some nodes and their network.
@@ -195,6 +197,9 @@ func (n *Node) RebootUnseen() {
 }
 
 // DelaySyncs makes each sync of the node's write-ahead log take that long.
+//
+// A flush waits for such a sync. If the write buffers fill meanwhile, a second writer waits for a mutex of
+// Pebble's, and virtual time stops for good. A test that writes megabytes must raise [Config.StoreMemory].
 func (n *Node) DelaySyncs(d time.Duration) { n.syncDelay.Store(int64(d)) }
 
 // DelayCompactions makes each table that a compaction writes take that long.
@@ -240,7 +245,7 @@ func (n *Node) open() {
 		Metrics: prometheus.NewRegistry(),
 	}
 	var err error
-	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(32<<20))
+	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(cmp.Or(r.StoreMemory, 32<<20)))
 	r.Must(err)
 }
 
