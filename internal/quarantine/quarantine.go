@@ -281,6 +281,8 @@ func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration)
 				q.tryReader(ctx, c, timeout)
 			case v == suspected && !deadlyState && ctx.Err() == nil && q.blamesSandbox(ctx, c, failure):
 				return sandbox.Return{}, false, nil
+			case failure.Kind == sandbox.Overran && !failure.Starved && q.diedTwiceUnproven(id):
+				q.prove(id) // on starved processors a sandbox is stopped before it can crash
 			}
 			return r, true, err
 		}
@@ -307,6 +309,15 @@ func (q *Quarantine) blamesSandbox(ctx context.Context, c *Call, failure *sandbo
 	blames, wary := q.suspects.blamesSandbox(id, failure, now), q.suspects.longPast(id.code, now)
 	q.mu.Unlock()
 	return blames && (!wary || q.poolOf(c).Settles(ctx))
+}
+
+// diedTwiceUnproven reports whether two nodes have lately died while they ran this very call, and nothing is proven against its code.
+func (q *Quarantine) diedTwiceUnproven(id callID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := q.env.Now()
+	deaths, _ := recent(q.suspects.calls[id.call], now)
+	return deaths >= 2 && !q.suspects.proven(id.code, now)
 }
 
 // sandboxCrashed keeps the code that was in a crashed sandbox from returning to the node,
