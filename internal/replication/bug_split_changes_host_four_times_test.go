@@ -8,6 +8,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/test/memnet"
 	"github.com/keelhaul/keelhaul/test/rig"
 )
 
@@ -97,6 +98,38 @@ func TestLeaderThatResumesAfterAHealIsNotTakenForStale(t *testing.T) {
 				leased.Store(nil)
 				if time.Sleep(5 * time.Second); l.Over() {
 					t.Error("its followers have deposed it")
+				}
+			})
+		})
+	}
+}
+
+// Its lease comes and goes, so it forgets its followers' replies again and again. Those that still come are seconds old.
+func TestLeaderThatKeepsResumingOverASlowLinkIsDeposed(t *testing.T) {
+	for _, inward := range []bool{false, true} {
+		t.Run(fmt.Sprint("inward=", inward), func(t *testing.T) {
+			var leased atomic.Pointer[func(ident.Node) bool]
+			var first atomic.Uint64
+			config := three
+			config.Tune = func(c *replication.Config) {
+				if first.CompareAndSwap(0, uint64(c.Disk.Node())) { // only its gossip fails
+					c.Advisor = leaseless{c.Advisor, c.Disk.Node(), &leased}
+				}
+			}
+			inWorld(t, config, func(t *testing.T, w *world) {
+				leader, others := w.Nodes[0], w.Nodes[1:]
+				w.set(w.Prefer(leader, rig.Shard), 1, []byte("before"))
+				from, to := []string{leader.IP}, []string{others[0].IP, others[1].IP}
+				if inward {
+					from, to = to, from
+				}
+				w.Net.Degrade(from, to, memnet.Conditions{Delay: 6 * time.Second})
+				began := time.Now()
+				leased.Store(new(func(ident.Node) bool { return time.Since(began)%(600*time.Millisecond) > 300*time.Millisecond }))
+				_, l := w.Leader(rig.Shard, others...)
+				w.set(l, 2, []byte("after"))
+				if took := time.Since(began); took > 15*time.Second {
+					t.Errorf("the shard had no host for %v", took)
 				}
 			})
 		})
