@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -40,6 +41,9 @@ type child struct {
 	ready    chan struct{}
 	ended    chan struct{}
 	exit     *Failure // set before ended is closed
+	// seized says that it has answered nothing for long, or has had a deep stack. While Go moves or scans
+	// one of those, which on starved processors takes seconds, the other calls stand still.
+	seized atomic.Bool
 
 	mu      sync.Mutex
 	numbers uint64
@@ -73,6 +77,9 @@ func (c *child) receive() {
 	for err == nil {
 		r := new(response)
 		if err = decoder.Decode(r); err == nil {
+			if r.DeepStack {
+				c.seized.Store(true)
+			}
 			c.mu.Lock()
 			select {
 			case c.calls[r.Number] <- r:
@@ -103,10 +110,18 @@ func (c *child) run(ctx context.Context, call *Call, timeout time.Duration) (Ret
 	}
 	// Go freezes a process while it prints a crash, which for a deep stack takes seconds.
 	// So the call has overrun only if the child still answers one that does nothing.
-	if _, ended := c.exchange(ctx, new(Call), dyingTimeout); Is(ended, Crashed) {
+	_, ended := c.exchange(ctx, new(Call), dyingTimeout)
+	if Is(ended, Crashed) {
 		return r, ended
+	} else if Is(ended, Overran) {
+		c.seized.Store(true)
 	}
 	return r, err
+}
+
+// spoiled reports whether a call that ended with err may have done so through another's fault.
+func (c *child) spoiled(err error) bool {
+	return Is(err, Crashed) || Is(err, Overran) && c.seized.Load()
 }
 
 func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {

@@ -30,7 +30,7 @@ const (
 // Most suspects are innocent, so they share one child. If that dies, the calls that were
 // in it are repeated in ever smaller groups, and only one that ends a child of its own has
 // crashed. Repeating is safe: a handler's run has no effect until the parent journals
-// it, and a provider gets the same key.
+// it, and a provider gets the same key. The same goes for calls that overrun in a child that one of them has seized up.
 //
 // Some crashes are no one call's: they take two calls at once, or come from a goroutine
 // that a call has left behind. Those are told to Crashed, like any other.
@@ -75,13 +75,14 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Retu
 	p.mu.Unlock()
 	r, err := shared.run(ctx, call, timeout)
 	p.leave(shared, Is(err, Overran) || ctx.Err() != nil)
-	if !Is(err, Crashed) {
+	if !shared.spoiled(err) {
 		return r, err
 	}
 	for from := &shared.split; ; {
 		g := p.enlist(from)
 		r, err = g.run(ctx, call, timeout)
 		switch alone := p.discharge(g); {
+		case Is(err, Overran) && !alone && g.child.spoiled(err):
 		case !Is(err, Crashed):
 			return r, err
 		case alone && wasKilled(err):

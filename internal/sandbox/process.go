@@ -141,10 +141,10 @@ func Main(p Program, random *rand.Rand, memory int64) {
 	syscall.CloseOnExec(4)
 	runtime.GC()
 	go limitHeap(heapBytes(), memory)
-	Serve(struct {
+	serve(struct {
 		io.Reader
 		io.Writer
-	}{os.NewFile(3, "requests"), os.NewFile(4, "responses")}, p, random)
+	}{os.NewFile(3, "requests"), os.NewFile(4, "responses")}, p, random, hasDeepStack)
 	os.Exit(0)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"io"
 	"math/rand/v2"
+	"runtime/metrics"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -13,9 +14,23 @@ import (
 // Serve is the child's side. It makes the calls that come over conn, each on a
 // goroutine of its own, until conn is closed. random must be safe for concurrent use.
 func Serve(conn io.ReadWriter, p Program, random *rand.Rand) {
+	serve(conn, p, random, func() bool { return false })
+}
+
+// deepStacks is far more than sound calls need, and a small part of what a stack may grow to.
+const deepStacks = 8 << 20
+
+// hasDeepStack is for a child that has a process to itself.
+func hasDeepStack() bool {
+	stacks := []metrics.Sample{{Name: "/memory/classes/heap/stacks:bytes"}}
+	metrics.Read(stacks)
+	return stacks[0].Value.Uint64() > deepStacks
+}
+
+func serve(conn io.ReadWriter, p Program, random *rand.Rand, deepStack func() bool) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	s := &server{program: p, random: random, responses: make(chan *response), stopped: ctx.Done()}
+	s := &server{program: p, random: random, deepStack: deepStack, responses: make(chan *response), stopped: ctx.Done()}
 	go transmit(conn, s.responses, s.stopped)
 	s.respond(new(response))
 	for decoder := gob.NewDecoder(conn); ; {
@@ -34,6 +49,7 @@ func Serve(conn io.ReadWriter, p Program, random *rand.Rand) {
 type server struct {
 	program   Program
 	random    *rand.Rand
+	deepStack func() bool
 	responses chan *response
 	stopped   <-chan struct{}
 	scans     sync.Map // from a call's number to the chan page on which it waits
@@ -49,6 +65,7 @@ func (s *server) respond(r *response) {
 func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	r := &response{Number: number, Failure: ErrGoexit} // unless the call returns
 	defer s.respond(r)
+	r.DeepStack = b.Code == Code{} && s.deepStack()
 	if r.Lacks = !s.program.has(b.Code); r.Lacks {
 		return
 	}

@@ -45,6 +45,8 @@ type response struct {
 	Refusal *app.Refusal
 	Failure *Failure
 	Lacks   bool // the child's set-up has left out that code
+	// DeepStack, in the answer to a call that does nothing, says that another has recursed very far.
+	DeepStack bool
 }
 
 // scan asks for a page of the actor's rows, from one name up to another.

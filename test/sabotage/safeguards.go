@@ -1295,7 +1295,7 @@ var safeguards = []safeguard{
 	{
 		name: "a crash is repeated alone",
 		file: "internal/sandbox/pool.go",
-		find: "if !Is(err, Crashed) {", put: "if BROKEN || !Is(err, Crashed) {",
+		find: "if !shared.spoiled(err) {", put: "if BROKEN || !shared.spoiled(err) {",
 		pkg: "test/poison", test: "TestWhatRanBesideAFatalMessageIsNotParked", seed: 9,
 	},
 	{
