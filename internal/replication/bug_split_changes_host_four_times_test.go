@@ -79,11 +79,19 @@ func (l leaseless) Willing(n ident.Node) bool {
 }
 
 // A leader with no lease and no heir stops beating. After the heal it is the first to have a lease again.
-func TestLeaderThatResumesAfterAHealIsNotTakenForStale(t *testing.T) {
+func TestLeaderThatResumesAfterAHealIsNotTakenForStale(t *testing.T) { resumeAfterAHeal(t, 0) }
+
+// On a slow network a leader does not beat early just because it is out of touch.
+func TestLeaderThatResumesOnASlowNetworkBeatsAtOnce(t *testing.T) {
+	resumeAfterAHeal(t, 300*time.Millisecond)
+}
+
+func resumeAfterAHeal(t *testing.T, roundTrip time.Duration) {
 	for phase := range 5 { // the ticks of a beat
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			var leased atomic.Pointer[func(ident.Node) bool]
 			config := three
+			config.RoundTrip = func() time.Duration { return roundTrip }
 			config.Tune = func(c *replication.Config) { c.Advisor = leaseless{c.Advisor, c.Disk.Node(), &leased} }
 			inWorld(t, config, func(t *testing.T, w *world) {
 				leader := w.Nodes[0]

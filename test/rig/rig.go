@@ -34,7 +34,8 @@ type Config struct {
 	Nodes, Replicas int // the shard starts on the first Replicas nodes
 	Machine         replication.Machine
 	Tune            func(*replication.Config)
-	StoreMemory     int64 // 32 MiB if zero; half of it is for write buffers
+	StoreMemory     int64                // 32 MiB if zero; half of it is for write buffers
+	RoundTrip       func() time.Duration // as gossip would measure it; nil for a fast network
 }
 
 // Rig is some nodes and their network.
@@ -253,7 +254,7 @@ func (n *Node) run() {
 	r := n.rig
 	var err error
 	n.transport, err = transport.New(transport.Config{
-		Env: n.Env, Listen: n.IP + ":7001", Self: n.ID, Cluster: n.Disk.Cluster,
+		Env: n.Env, Listen: n.IP + ":7001", Self: n.ID, Cluster: n.Disk.Cluster, RoundTrip: r.RoundTrip,
 		Resolve: func(id ident.Node) (string, bool) {
 			i := slices.IndexFunc(r.Nodes, func(n *Node) bool { return n.ID == id })
 			return r.Nodes[max(i, 0)].IP + ":7001", i >= 0
