@@ -10,3 +10,8 @@ The shard fell behind, but the caller was told of no delay, so it was not held b
 **Fix.** An aside is counted as a turn is: for its caller, or if it comes of mail or a timer, in the sum for which all callers answer.
 
 **Cost.** While over 512 KiB of asides for mail and timers are unsaved, as when much mail is parked, light callers are held back by the shard's delay too.
+
+**Read** by someone else, who found no leak: the same amount is taken off the same account when the aside is saved or lost, as for a turn. No new load was run.
+
+**Its test could have hung,** like `TestCallerAnswersForTheLargeStatesThatItsTurnsKeep`. A flush waits for a delayed sync; if the write buffers fill meanwhile, a second writer waits for a mutex, and virtual time stops.
+With 24 actors for its 8, that test hung in its first run. The host's three tests with slow syncs now have buffers of 128 MiB, and write a tenth of one. With those, 24 actors passed 38 of 38 runs.

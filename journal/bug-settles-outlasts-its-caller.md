@@ -9,3 +9,5 @@
 **Fix.** Both do. A test that is cut short proves nothing, and is made again by the next who needs it. A cancelled call is never told that the sandbox has settled, so the node does not go on to run it.
 
 **Cost.** None that we know of. The test that follows a crash still runs to its end, since the crash must be judged whoever waits for it.
+
+**Read** by someone else, who found nothing: on each early return the idle child is killed and the test's place given up.

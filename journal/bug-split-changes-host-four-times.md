@@ -23,9 +23,16 @@ The third also cost a change of host to many shards that had not been taken over
 | With all three, but no beat at once | not run | 2 of 256 |
 | With all three | 0 of 336 | 0 of 320 |
 
-Only those runs show the need for the beat at once: the third test passes without it. The split drills were not run again.
+The third test passes without the beat at once; see below for one that does not. The split drills were not run again.
 
 **Cost.** A new leader keeps a shard from the preferred replica for as long as news of a majority takes, which is under a lease, and on a sound network less than it waited anyway.
 A node whose lease is renewed only in its last 250 ms begins to host that much later. No message or format changed.
 
 **What is left.** Over links so slow that two neighbours' leases end over 250 ms apart, the second way is still open.
+
+**Attacked** by someone else, and it held.
+
+- `TestBugSplitChangesHostFourTimes` passed 129 of 129 runs, which is 1,032 cuts: 16 on one thread, 69 on four and 44 on 32. Its outcome does depend on scheduling, so that bounds its failures only to about 2 in 100 runs. `make race` does not run it.
+- `TestLeaderThatResumesOnASlowNetworkBeatsAtOnce` now fails without the beat at once.
+- A leader whose lease comes and goes, behind a link that takes 6 s one way, does not keep its shard by forgetting replies. Another hosted within 3 s (`TestLeaderThatKeepsResumingOverASlowLinkIsDeposed`).
+- By reading only: a lease stays in its last 250 ms only if round trips take about 3.7 s or more, and then it hardly holds anyway.
