@@ -63,3 +63,7 @@ It runs 300. The alarm of 2 s was only read: nothing but a refused copy raises i
 **What is left.** A swap cannot be undone. If two replicas of a group move at once and the second target fills, the group can be left less safe than it began until there is room. That was 2 of the 12,000 clusters
 (seeds 7335 and 9287), both with five replicas, and before these fixes the same groups were as unsafe. Moves of shards with one voter dead and one full and behind still take no slots: with 120 shards on five nodes, 8 began
 towards one node where 4 are meant, and nothing in the planner bounds that. The receiver's limit on copies at a time does.
+
+**A third review** found no fault in these mends. With no disk short of room, 2,000 clusters with deaths, drains and joins were planned step for step as at 4c12670.
+In seeds 7335 and 9287, two more of the five replicas came to share a machine, and every machine could still be lost. A swap stays within its machine or zone, so a move between safe sets keeps its majority wherever it stalls
+(`TestAMoveThatStallsAnywhereKeepsItsMajority`). That is what [the rules](../docs/cluster.md#where-replicas-go) promise of a move, so this is no open bug. The test did find [an older fault](bug-zone-lost-during-move.md#the-wrong-leaver-could-still-go-first).

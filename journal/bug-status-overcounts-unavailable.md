@@ -21,3 +21,7 @@ when a replica stops waiting whose bit another still sets, but no more than once
 and the count errs as before until enough have stopped waiting (`TestBugStatusOvercountsUnavailable`). No encoding fits every such set in a profile. To number only the node's own replicas would reach further,
 but a reader with another version of the table would then count a waiting replica as a vote, and that error can retire a disk that is needed. A call to each waiting node would be exact,
 but would make the status depend on calls during an outage. Neither was built.
+
+**Attacked,** and it held. Random bytes as a set cause no panic, and a set of 1 MiB is searched with no allocation. A profile with long names, a disk's moves and a set of any size stays within 512 bytes (`shards_damage_test.go`).
+The decoders of 8ebcda1 and 4c12670 read a profile of 486 bytes and skip the set, and the latter keeps the 64 bits. Older programs were not run as nodes for this: while one is a member, no set is sent.
+A set that is well formed but false is believed, like the rest of a member's profile.

@@ -23,3 +23,17 @@ Now the leaver that shares a place goes first (`TestLeaverThatSharesAZoneGoesFir
 A second reviewer tried [an old disk at either end of a swap](bug-old-disk-during-a-change.md), and it held.
 
 **What is left.** While the table lists all four voters, the loss of their zone makes it show the shard as short of a majority, until the leader reports the swap's end.
+
+## The wrong leaver could still go first
+
+**How it showed.** In the planner's model, with moves from one safe set to another and the newcomers ready in any order. No disk need be full. When several replicas of a group moved at once,
+a zone or machine could have half of the votes between two removals. That took five replicas, or three on two zones. Its loss at that moment would have stopped the shard until it was back.
+
+**Cause.** All leavers that shared a place with the Target counted as equally urgent. With three votes of five in the larger zone, its leaver could go before that of the smaller, which then had two of four.
+
+**Fix.** The leaver whose machine or zone has the most voters goes first. A place that is to hold the majority anyway does not count. No format changes.
+
+**Tests.** `TestLeaverInTheFullestZoneGoesFirst` and `TestAMoveThatStallsAnywhereKeepsItsMajority` fail without it. The second checks every step of a move; it held for 100,000 seeds, and runs 3,000.
+The fault was not reproduced on real nodes, where it lasts for one change of membership.
+
+**Cost,** by reading. The order does not ask who is alive, so more often than before a live leaver goes ahead of a dead one. If the rest would have no majority without it, the move waits until one of the dead is back or replaced.

@@ -95,26 +95,32 @@ func (s *Shard) rank(voters []ident.Node) []ident.Node {
 // itself stays until the table shows the others in place, so that senders know of the
 // next host before they need it.
 //
-// Of several leavers, those go first that share a machine or zone with the Target.
+// Of several leavers, those go first whose machine or zone has the most voters.
 // Otherwise that place could be left with half of the votes.
 func (t *Table) NextVoters(s *Shard, voters []ident.Node, leader ident.Node) []ident.Node {
-	next := slices.Clone(s.Target)
-	var first []ident.Node
-	for _, domain := range domains {
-		if len(first) == 0 {
-			first = slices.DeleteFunc(slices.Clone(voters), func(n ident.Node) bool {
-				return slices.Contains(s.Target, n) || len(t.beside(n, s.Target, domain)) == 0
-			})
-		}
+	next, most := slices.Clone(s.Target), 0
+	for _, n := range voters {
+		most = max(most, t.crowding(s, voters, n))
 	}
 	for _, n := range voters {
-		early := !containsAll(voters, s.Target) || len(first) > 0 && !slices.Contains(first, n)
+		early := !containsAll(voters, s.Target) || t.crowding(s, voters, n) < most
 		stays := t.Seated(n) && early || n == leader && !containsAll(s.Replicas, s.Target)
 		if stays && !slices.Contains(next, n) {
 			next = append(next, n)
 		}
 	}
 	return next
+}
+
+// crowding is how many other voters would be lost with a leaver's machine or zone; zero for one that stays.
+// A place that is to have the majority, such as the larger of two zones, does not count.
+func (t *Table) crowding(s *Shard, voters []ident.Node, n ident.Node) (others int) {
+	for _, domain := range domains {
+		if !slices.Contains(s.Target, n) && len(t.beside(n, s.Target, domain)) <= len(s.Target)/2 {
+			others = max(others, len(t.beside(n, voters, domain))-1)
+		}
+	}
+	return others
 }
 
 // Displaced is the voter that must give up its vote as a newcomer gains one, or zero if none need.

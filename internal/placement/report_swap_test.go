@@ -53,3 +53,19 @@ func TestANewcomerDisplacesTheLeaverOnItsOwnMachine(t *testing.T) {
 		t.Errorf("node 7 displaces node %d, and votes beside node 4", out)
 	}
 }
+
+// Both leavers share a zone with the Target. If the wrong one went first, a zone would have half of the votes.
+func TestLeaverInTheFullestZoneGoesFirst(t *testing.T) {
+	type set = []ident.Node
+	for _, c := range []struct {
+		zones                string
+		voters, target, want set
+	}{
+		{"aabab", set{1, 2, 3, 4, 5}, set{1, 4, 5}, set{1, 4, 5, 2}},
+		{"aabbcca", set{1, 2, 3, 4, 5, 6, 7}, set{1, 3, 4, 6, 7}, set{1, 3, 4, 6, 7, 5}},
+	} {
+		if got := zoned(c.zones).NextVoters(&Shard{Replicas: c.voters, Target: c.target}, c.voters, 1); !slices.Equal(got, c.want) {
+			t.Errorf("in the zones %s: got %v, want %v", c.zones, got, c.want)
+		}
+	}
+}
