@@ -140,6 +140,16 @@ func (c *Cluster) learnRoutes(ctx context.Context) error {
 	if n := len(routes.Shards); n == 0 || routes.Shards[n-1].End != ident.Slices {
 		return errors.New("the routes do not cover every slice")
 	}
+	if c.id.Load() == nil { // the node is too old to name its cluster unasked, and the routes may lead to one that does
+		var view api.Cluster
+		if err := c.anyNode(ctx, http.MethodGet, "/v1/cluster", nil, &view); err != nil {
+			return err
+		}
+		if view.ID == "" {
+			return errors.New("the node is in no cluster")
+		}
+		c.id.CompareAndSwap(nil, &view.ID)
+	}
 	c.routes.Store(routes)
 	return nil
 }

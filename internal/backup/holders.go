@@ -50,6 +50,9 @@ func (h *holders) poll(ctx context.Context, release bool) {
 	defer h.mu.Unlock()
 	h.urls = map[api.Cut][]string{}
 	for i, held := range answers {
+		if held.Cluster != *h.cluster.id.Load() { // an old node answers whichever cluster a request names
+			continue
+		}
 		if held.ClusterVersion > h.origin.ClusterVersion {
 			h.origin = held.Origin
 		}

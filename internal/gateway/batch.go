@@ -119,6 +119,9 @@ func (p *batchParser) list() error {
 		if err != nil {
 			return err
 		}
+		if flaw != nil && s != nil && s.After == "" {
+			s = nil // it binds nothing, and must not hide a sound copy that does
+		}
 		p.sends, p.results = append(p.sends, s), append(p.results, api.Result{Err: flaw})
 	}
 	return p.expect(']')
