@@ -24,4 +24,19 @@ crashes, hangs and holes in security. It was a short review, by reading. Only th
 
 One thing was seen and left. A single send's actor type is checked before its body is read, and only its role afterwards. No command narrows a token's types, so that needs a file edited by hand during an upload.
 
-Not read: `internal/sealed`, the express lane, the salvage planner, the OpenAPI document, and the Go client beyond its batches and doubts.
+## A second reading
+
+Another reviewer attacked the two fixes, and found a gap in each; their entries say what. That one also read three more parts as they stand at `0d0d1c7`, for lost data and wrong answers.
+Nothing was found. This too was short, and by reading alone.
+
+| Read | Question | Why it holds |
+| --- | --- | --- |
+| `internal/express` | Can one request's bytes, fields or answer pass to the next? | The head is copied to a string and the body by the gateway. Both headers are cleared. No route that it takes uses the form that a request would cache. |
+| | Can a request be served twice, or cut short? | Only exactly one whole request is served. All else goes to net/http unserved, with every byte. The filler that ends a long head is never given once a handler has begun. |
+| `internal/sealed` | Can a stranger's bytes get through, or a stream lose some and go on? | A proof only admits to TLS, and is for one challenge. A packet that does not unseal is dropped. A spent ration or a retired key is an error of the read. |
+| | Can an eviction look like "not applied"? | It closes the connection and gives no answer. |
+| `placement/salvage.go`, `holding.go` | Can a slice restart from less than survives, or empty? | Each takes the furthest holding that can read it: by epoch, then by log, or by generation across a split. Rows are first cut to fit replicas that know of a later split. |
+
+One thing was not proved. A remnant that is narrower than its row in the table would be passed over, since only replicas cut rows. We found no way to leave one without a replica or a table that shows the same edge.
+
+Not read: the OpenAPI document, and the Go client beyond its batches and doubts.

@@ -13,4 +13,12 @@
 
 **Cost.** One header. While the real host of a shard is hidden behind such an address, the backup fails, as it does for any host that it cannot reach.
 
-**What is left.** Nodes of a release from before that header neither send nor heed it. And the command cannot know if `--url` itself leads to the wrong cluster.
+**Attacked.** Nodes of `4401034` neither send nor heed that header, so both faults were still there if the members or the stranger were that old, as in a backup before an upgrade.
+With old members the command even took the stranger's id for its own. Now it asks an old node for `/v1/cluster` before it uses the routes, and ignores the cuts of any node that
+gives another id with them, which all releases give. `TestBugStrangerAmongOldNodes` shows it, with old nodes played by removing the header. It costs one request, and only with old nodes.
+
+`TestRestoreKeepsToItsCluster` puts a cluster that waits for the same backup at a member's address. That held; without the header the restore succeeded and actors were missing.
+The audit's `backup` plan passed on real processes, before and after this change. By reading: a restore learns the id only after the founding, and a node in no cluster answers 503, which is retried.
+
+**What is left.** The command cannot know if `--url` itself leads to the wrong cluster. A stranger as old as `4401034` is still asked to cut, which fails the backup if it hides a replica that is asked before the host.
+It would also take a restore's rows, if it were itself waiting for that very backup.

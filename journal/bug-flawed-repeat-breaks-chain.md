@@ -11,4 +11,8 @@ A got 400, and B was applied at once, before Z. The API promises that B waits fo
 
 **Cost.** None but the memory of those entries while the batch is checked.
 
+**Attacked.** The fix let a refused copy of A whose `after` could not be read stand for A, and so hide a sound copy that came after Z. If B was listed first, it overtook Z,
+which it had not done before. A refused entry that comes after nothing is now left out of the chain again (`TestBugFlawedCopyHidesASoundOne`).
+By reading, a refused entry is never handed on, and makes others wait only for what a sound repeat would.
+
 **What is left.** If the flaw is in the entry's own type, key, id or `after`, the batch has not said what that entry is or follows. B then comes after the old A only.
