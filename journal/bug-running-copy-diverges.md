@@ -57,7 +57,7 @@ By reading, a wrong guess by `lateNumbers`, and the bound of 16, can let a copy 
 | The same on `4401034` | It speaks wire version 1, so the two refuse each other and no question passes. |
 | The recorder from `4401034`: `-seed 415 -disks -nodes 5 -shards 20 -hold 4 -seconds 100 -faults upgrade:1,tempest,tempest,power-all,tempest,tempest` | 95 faults, 110,279 messages, no violation. 73 questions arrived, none about a skipped number. |
 
-`recover` and a restore from a backup were not tried.
+`recover` and a restore from a backup were tried later. A [recovery could start from the copy](bug-recovery-keeps-a-copy.md), which is fixed.
 
 **`rig.Reboot` tells every peer that the node is starting.** That loosens no test: it keeps the question out of those that were written before it, so they run as they did. Without it three of them fail
 (`TestBugRevertedAfterItWasHeard`, `TestReplicaThatWasLostFromADiskComesBackUnsure`, `TestUnsureReplicaAsksTheVotersThatItHasForgotten`), since their old disks come into dispute, which hides the recall that they are about.
@@ -89,7 +89,26 @@ The comparison of rows then sets the copy aside once it reaches a row that diffe
 
 **No complete fix is possible.** Let A be down, and B have been cut off since before the snapshots. B and the copy then have just what they would have if the copies were the cluster and B had lagged, and must elect a leader.
 
-**Not built.** Where an original that has the other history is in reach, a hash that is chained through each log, and sent with each append and vote, would find the fork whatever the numbers say.
-It needs a new cluster version, a hash of every entry on each replica, and a value that snapshots, splits, remnants, `recover` and an upgrade all carry over alike. A slip in any of those would stop sound shards.
+**A chained hash was built, and not kept.** In about 40 lines, each replica chained a hash through the entries that it applied, and kept the last 64 values in its applied mark.
+Each Raft message carried the latest. A replica that had another value for that index dropped the peer and told it, and one that a quorum contradicted was set aside.
+The open test then passed, 10 times of 10. These variants of it ran 10 times each, for 10 s:
+
+| The copy's log | Originals up | Without the hash | With it |
+| --- | --- | --- | --- |
+| as long as theirs | both | the copy goes on | it is set aside |
+| as long | one | the two elect a leader | they wait |
+| 10 entries longer | both | the copy goes on | it is set aside in 5 runs |
+| 10 longer | one | **the original takes the copy's row** | they wait, and it keeps its own |
+| 100 longer, so past the values kept | both | the copy goes on | the same |
+| 100 longer | one | **the original takes the copy's row** | **the same** |
+
+Hashing took about 4 µs for 64 KiB. But a sound replica that applied one entry without hashing it, as an earlier release would, was **set aside, 10 times of 10**.
+
+So it finds a fork only if the replica that is ahead still has a value for the other's index. The 64 values stand for the log: a value beside each entry would reach as far as the log does, and no further.
+Once all replicas have an entry it is truncated with the next 32 KiB. A copy that has written that much among its own has nothing to compare, and an original that is behind it looks like a replica that needs a snapshot.
+To keep values for ever costs a row for each entry ever written. Sparse ones leave a fork after the last of them unseen.
+
+**What is left to try.** That narrower fix is possible, and unfinished. It needs an entry that starts the chain once all nodes can keep it, a rule for a rollback, a check before the first append of a leader that is ahead, and tests of
+snapshots, splits, remnants and `recover`, none of which the attempt had. It would not close this bug, and a slip in it sets sound disks aside in clusters that nobody ever copied. That was judged worse than what it catches.
 
 **The way out.** Never move a running copy onto the originals' network. One that is restarted there is checked. Make staging clusters from backups.

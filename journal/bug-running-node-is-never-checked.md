@@ -30,3 +30,30 @@ The window is a little wider than was said: a reverted node that makes as many s
 
 **Narrowed.** A count that goes up only when the peer repeats it does without a clock: see [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md).
 It finds a revert that a replica in reach has heard past, also if no write was heard of or the syncs have been made up. The open test's story, a snapshot while the process is down, is untouched.
+
+## The hypervisor's word
+
+**What Linux offers.** This is from the drivers' sources and Firecracker's documents, and from looking at one Firecracker guest with Linux 7.3, which has both devices.
+
+| Source | For a process without privileges |
+| --- | --- |
+| The generation id (`vmgenid`) | Nothing. The driver gives it only to the kernel's random numbers. On the guest it was bound, and no file in sysfs had the id. An event for user space was added in 2023 and withdrawn in 2024. |
+| The kernel's log | Closed where `dmesg_restrict` is set, as it was there. It was not read. |
+| The count of ACPI interrupts in `/proc/interrupts` | Readable, but it does not say what an interrupt was for, and it goes up only once the guest has handled it. |
+| `vm_generation_counter` in `/dev/vmclock0` | It changes before the guest runs again, which is what is needed. Firecracker documents it, with Linux 7.0; no other hypervisor was found to. The guest's kernel was built without the driver. The driver sets no mode, so the device is root's, and `deploy/parcelwise.service` hides devices. |
+
+**Built, and not kept.** In 12 lines, the page saved a counter that the environment supplied. A change spoiled the page's proof at a start, and stopped a running node at its next Raft message, as a moment does.
+The open test's story ran on whole nodes in memory, with B's disk and page put back and a made-up counter, 10 times for each row. Two payments were acknowledged, but in the last row one.
+
+| The counter | While A is down | Once A is back |
+| --- | --- | --- |
+| does not change | B and C serve, and show one | one is lost |
+| changes before B runs | B waits | both are there |
+| changes after B and C have committed a turn | they serve, and show one | one is lost |
+| changes, but B was only saved and resumed | B waits, for nothing | nothing is lost |
+
+So evidence helps only if it is there before the node's first vote. A notice that comes later, as an event, an interrupt or a correction of the wall clock may, is a race.
+The counter was not read from a real device, since none was at hand, and no real machine was reverted. With the unit and the image as they are shipped, the code would never run.
+
+**What is left to try.** Where the hypervisor says nothing, and lets the clock run on, the proof above stands and there is nothing. Two partial fixes remain: this one, for someone who has
+a guest with `/dev/vmclock0` to test it on and operators who will open the device to the node, and the comparison of monotonic clocks above, which is still unbuilt and misses the open test's story.

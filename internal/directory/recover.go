@@ -127,6 +127,10 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 	if !d.Disk.Trusted() {
 		return api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; if it is the newest that is left, run `keelhaul vouch` against it first")
 	}
+	if len(d.store.Accusers()) > 0 { // its terms may be later than the originals', and say nothing of their turns
+		return api.Errorf(api.CodeConflict, "a peer saw syncs that its disk never made, so it may be a copy that has run elsewhere; "+
+			"stop it, or if it is the disk that the cluster should go on with, run `keelhaul vouch` against it first")
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout/2) // so that the caller learns what it is waiting for
 	defer cancel()
 	setAside, err := d.inventory(ctx)
@@ -138,6 +142,9 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 		if replicas, remnants, err = d.store.Holdings(); err != nil {
 			return err
 		}
+	}
+	if err := setAside.checkDescent(replicas); err != nil {
+		return err
 	}
 	for i, r := range slices.Concat(replicas, remnants) {
 		a.Holdings = append(a.Holdings, encodeHolding(placement.Holding{

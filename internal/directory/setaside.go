@@ -66,7 +66,7 @@ func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
 	s := &d.surveyor
 	s.mu.Lock()
 	inv := s.latest
-	if inv == nil || !slices.EqualFunc(inv.stores, stores, func(a, b disk.Condemned) bool { return a.Path == b.Path }) {
+	if inv == nil || !slices.EqualFunc(inv.stores, stores, func(a, b disk.Condemned) bool { return a.Path == b.Path && a.Forked() == b.Forked() }) {
 		inv = &inventory{stores: stores, done: make(chan struct{})}
 		s.latest = inv
 		d.running.Go(func() {
@@ -143,6 +143,18 @@ func (inv *inventory) offered(live []replication.Status) (holdings []placement.H
 		offerUpTo(r.Range.End)
 	}
 	return holdings
+}
+
+// checkDescent refuses to offer a copy that has run elsewhere. Logs of two histories cannot be compared,
+// and the conviction may have been false, so only an operator can choose.
+func (inv *inventory) checkDescent(live []replication.Status) error {
+	for _, r := range inv.replicas {
+		if alone := (inventory{replicas: []keptReplica{r}}); r.store.Forked() && len(alone.offered(live)) > 0 {
+			return api.Errorf(api.CodeConflict, "it has set aside a disk that may be a copy which has run elsewhere; move %s out of the data folder, "+
+				"or if shards may restart from that history, delete the file CONDEMNED in it", r.store.Path)
+		}
+	}
+	return nil
 }
 
 // importer brings in the rows of shards that a recovery restarts from a store that was set

@@ -63,6 +63,9 @@ func describeCondemned(files vfs.FS, path string, number int) Condemned {
 // Stale reports whether the store may have been condemned as an old copy, rather than as corrupt.
 func (c Condemned) Stale() bool { return !strings.Contains(c.Reason, ErrCorrupt.Error()) }
 
+// Forked reports whether the store was condemned with [ErrForked].
+func (c Condemned) Forked() bool { return strings.Contains(c.Reason, ErrForked.Error()) }
+
 // SetAside lists the stores that this node has set aside, oldest first.
 func (d *Disk) SetAside() ([]Condemned, error) {
 	stores, err := ListCondemned(d.env.FS, d.folder.dir)

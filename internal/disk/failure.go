@@ -15,6 +15,9 @@ var (
 	ErrStale   = errors.New("the disk is out of date")
 )
 
+// ErrForked is [ErrStale] for a disk whose history is not the cluster's. Its text is saved as a reason, and must not change.
+var ErrForked = fmt.Errorf("%w: it is a copy that has run elsewhere", ErrStale)
+
 // ErrReverted says that the machine has gone back in time, page and all. The disk may have
 // lost nothing, so it is kept. But its page is no proof at the next [Open], as after a reboot.
 var ErrReverted = errors.New("this machine has been reverted with its memory")

@@ -136,7 +136,7 @@ func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 		d.until.Store(0)
 		return true
 	case 2*len(who[against]) > len(roster), len(who[silent]) == 0 && !spared:
-		s.Disk.Fail(fmt.Errorf("%w: it is a copy that has run elsewhere, since nodes %v saw syncs that it never made", disk.ErrStale, who[against]))
+		s.Disk.Fail(fmt.Errorf("%w, since nodes %v saw syncs that it never made", disk.ErrForked, who[against]))
 	case d.askedAt == 0 || now-d.askedAt >= beat: // no oftener, since a question may be answered by another
 		d.askedAt = now
 		for _, id := range who[silent] {

@@ -46,7 +46,7 @@ func (e *evidence) against() (proof error) {
 // It takes a majority: one peer may have heard a last sync that was lost, and have been away ever since.
 func (e *evidence) forked(t *placement.Table) (proof error) {
 	if names := e.knowAnother(t); 2*len(names) > len(t.Members) {
-		return fmt.Errorf("%w: it is a copy that has run elsewhere, since %s saw syncs that it never made", disk.ErrStale, List(names))
+		return fmt.Errorf("%w, since %s saw syncs that it never made", disk.ErrForked, List(names))
 	}
 	return nil
 }

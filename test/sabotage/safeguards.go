@@ -866,6 +866,20 @@ var safeguards = []safeguard{
 		unseen: "it takes a cluster of two, and a restart between two vouches",
 	},
 	{
+		name: "old disk: no recovery starts from a disk that is in dispute",
+		file: "internal/directory/recover.go",
+		find: "if len(d.store.Accusers()) > 0 {", put: "if !BROKEN && len(d.store.Accusers()) > 0 {",
+		pkg: "test/memcluster", test: "TestBugRecoveryKeepsADisputedCopy",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
+		name: "old disk: no recovery starts from a disk that was set aside as a copy",
+		file: "internal/directory/setaside.go",
+		find: "r.store.Forked() &&", put: "!BROKEN && r.store.Forked() &&",
+		pkg: "test/memcluster", test: "TestBugRecoveryKeepsAConvictedCopy",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "old disk: the page tells of a rival in its boot",
 		file: "internal/disk/page.go",
 		find: "case d.Rival(seen):", put: "case !BROKEN && d.Rival(seen):",
