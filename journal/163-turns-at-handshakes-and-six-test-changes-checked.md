@@ -24,3 +24,9 @@ By someone who wrote none of them.
 | fb6efe9, the untraced mail | No. A case was added. | Not quite, and mended: the new case printed what the list of open bugs expects of the old one, which could have passed unnoticed. It now has its own words. Both failed 60 runs of 60. |
 
 The others needed no mending.
+
+## A later change, checked by another who did not write it
+
+| Change | Was the old one wrong? | As strict? |
+| --- | --- | --- |
+| 8c72d77, larger write buffers for three tests of slow syncs | Yes. With 24 actors for 8 it hangs, with a writer waiting for a mutex in Pebble's commit pipeline. That stops virtual time, and would not stop a real clock. The new one passes five runs of five with 24. We did not try for a hang with 8. | Yes. Checks, delays and workload are the same, and none is about full buffers. Four faults put into the host each fail one of the three: light callers not added up, a kept state not weighed, an aside not counted, and one never taken off. |

@@ -16,3 +16,7 @@ in it are repeated in ever smaller groups, as after a crash. Only one that is al
 
 **Cost.** A call that overruns in such a child is run again, usually once, and holds its actor 4 s longer each time. In a program whose sandbox has some thousands of goroutines, every overrun is treated so.
 Calls that only wait or loop are as before, and so is a bystander of one that hoards memory.
+
+**Attacked,** by someone else, in virtual time, with every child reporting a deep stack and every call hanging. The repeats always ended: no call of 400 ran more than six times.
+But only two children repeat at a time, so the last of 5 such calls failed after 16 s, of 20 after a minute, and of 400 after 21 minutes, where each would have taken 4 s. Repeats after a crash wait for the same two places.
+By reading, a turn cannot take effect twice, since the parent journals only the last run's result. A provider is called again with the same key.

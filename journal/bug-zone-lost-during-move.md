@@ -37,3 +37,7 @@ a zone or machine could have half of the votes between two removals. That took f
 The fault was not reproduced on real nodes, where it lasts for one change of membership.
 
 **Cost,** by reading. The order does not ask who is alive, so more often than before a live leaver goes ahead of a dead one. If the rest would have no majority without it, the move waits until one of the dead is back or replaced.
+
+**Attacked,** by someone else, and it held. The planner's model ran 15,100 moves under the old order and the new, with three or five replicas, and with up to four nodes dying for good part way.
+No step cost a group its live majority. With only leavers dead (5,405 moves), none waited. With a node of the Target dead too, 23 waited for the planner that had not before, and 12 no longer did.
+Once it had planned, the same 32 were unfinished under either order. The model has no leader, and sees a death at once.

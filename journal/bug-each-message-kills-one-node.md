@@ -1,0 +1,13 @@
+# A deadly handler is not contained while each message kills only one node
+
+`each_message_kills_one_node`, open.
+
+**How it showed.** It is what [the fix for slow sandboxes](bug-slow-sandbox-proves-nothing.md) left. In virtual time, 40 messages a minute apart cost 21 deaths, with that fix or without it. It was not tried on real nodes.
+Each message keeps within its own bound, but [the handler should stay out of the node](../docs/actors.md) for an hour once it has crashed.
+
+**Cause.** A kill for memory looks like one from outside. If the next host already knows of it, the message runs in a sandbox, and on starved processors it is stopped there before it can crash.
+One death and an overrun are no proof, so the handler has only a probation of 10 s.
+
+**Test.** `TestBugEachMessageKillsOneNode`, expected to fail.
+
+**Left to try.** No fix was built. To go by one death would make [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) follow from any single kill. That file has an idea for both.
