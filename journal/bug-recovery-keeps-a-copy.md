@@ -25,7 +25,7 @@ No format changes: the reason was already saved in that file.
 
 **Considered, and not built.** To rank such a disk last needs no operator. But a disk that lost syncs long ago can be convicted with the newest turns on it, and those would then be dropped without a word.
 
-**What is left**, by reading. A copy that nobody accuses, or that was set aside for another reason, such as being behind a mark, is ranked by its terms as before. A copy's table is still taken if its version is higher.
+**What is left** is [an open bug](bug-recovery-prefers-a-copy.md). A copy that nobody accuses, or that was set aside for another reason, such as being behind a mark, is ranked by its terms as before. A copy's table is still taken if its version is higher.
 
 ## Also tried
 

@@ -1,0 +1,41 @@
+# A forced recovery still prefers a copy that is not known for one
+
+Open. It is what [the refusal to plan beside a copy](bug-recovery-keeps-a-copy.md) leaves.
+
+**How it showed.** On whole nodes in memory, with two, three and five nodes. All disks are copied, and the copies run elsewhere, take 10 cents for another shipment, and hold more elections.
+One original survives, with 11 acknowledged cents. A copy of another node joins it, the rest are lost, and the operator runs `recover`.
+
+| The copy | Outcome |
+| --- | --- |
+| has booted less often than its original, so it is set aside as behind a mark | The shard restarts from it, with 1 cent of the 11. So on each size if it boots there, and on two and three nodes if it is moved while it runs. On five it was then the keeper too, and the shard did not answer. |
+| is in dispute on five nodes, and then the original restarts or reboots, and is vouched for | The shard restarts from it, with 1 cent, 6 times of 6. |
+| has been through a forced recovery among the copies | The original takes its table, and says that it was removed. It refuses `recover`, also once the copy is stopped, 18 times of 18. That is what follows a recovery during a cut, too. |
+
+In the first two the plan names the keeper, and says if its disk was set aside. It does not say that a running node has turns which will be dropped. The third has no test of its own.
+
+**Cause.** A recovery takes the log with the latest term, which means nothing between two histories. A peer keeps one mark, and a disk that is below it is called old, whether or not it ran elsewhere first.
+The marks that a dispute rests on are only in the accuser's memory.
+
+**Tests.** `TestBugRecoveryPrefersACopy` and `TestBugRecoveryPrefersAForgottenCopy`, both expected to fail: `make bugs BUGS=recovery_prefers_a_copy`.
+
+**Tried, and not kept.** The survey refused beside every disk that was set aside as out of date, and not only as a copy. The first test then passed. But a merely old disk stopped `recover` on two, three and five nodes,
+although the plan would not have used it. `TestBugStaleSurvivorBlocksRecovery` and `TestOriginalsThatACopyConvictedAreRecovered` failed. And deleting `CONDEMNED` no longer let a disk count, since a missing reason reads as out of date.
+
+Nor can the coordinator tell from the survey, which has each log's last term, last index and commit index. A copy with a later term and a longer log gives the same three as a sound replica that went on while the survivor lagged.
+
+**What is left to try.** There are fixes, none of them built:
+
+- Refuse only where a disk that was set aside as out of date would win over a running replica, with a new way to let it count. The survey does not carry the reason, so this changes the protocol.
+- Save the marks that a peer has not owned to, so that a dispute outlasts a restart. That changes what a disk holds.
+- Compare the logs at the survivor's commit index. That takes a new question, needs the entry to be still in the log, and misses histories that have the same term there.
+
+**The way out.** Before `recover`, stop every node whose disk may be a copy. With the copy of the first row stopped, all 11 cents were kept, 9 times of 9. Never let a copy that was recovered meet the originals.
+
+## What held
+
+| Tried | Result |
+| --- | --- |
+| A merely old disk beside the original, on each size | It is set aside, the plan is made at once, and all 11 cents are kept, 12 times of 12. |
+| A copy that was set aside as one, on two nodes, and then a restart of either node, a reboot of the original, or a vouch | `recover` still refuses, and names the folder. |
+| `keelhaul vouch` against a disputed copy, on five nodes | The shard restarts from its history, as the error says. |
+| A disputed copy that is restarted, on three and five nodes | `recover` still refuses. On five the error is now the one for any disk that cannot be confirmed, which advises a vouch and does not speak of copies. After that vouch the copy wins. |
