@@ -1,8 +1,11 @@
 package client_test
 
 import (
+	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"testing"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/test/standin"
 )
@@ -17,6 +21,7 @@ import (
 // balancer is all that a client can reach of a cluster, and is 200 ms away.
 type balancer struct {
 	hosts  int
+	named  bool // the routes give its address for the first host
 	closes bool // each connection, after one answer
 	before func(node int, s *api.Send) *api.Error
 }
@@ -31,6 +36,9 @@ func (b balancer) stream(w *world, d time.Duration) (longest time.Duration) {
 			Placement: api.Placement{Shard: ident.Shard(i + 1), Host: name},
 			Start:     ident.Slice(i * ident.Slices / b.hosts), End: ident.Slice((i + 1) * ident.Slices / b.hosts),
 		})
+	}
+	if b.named {
+		routes.URLs["n0"] = frontURL(0)
 	}
 	table, _ := json.Marshal(routes)
 	w.Play(standin.Script{Before: b.before, Request: func(_ int, rw http.ResponseWriter, r *http.Request) bool {
@@ -81,6 +89,40 @@ func TestBugEachHandshakeLetsOnlyAFewThrough(t *testing.T) {
 		}
 		if longest := (balancer{hosts: 1, closes: true, before: briefOutage}).stream(w, 15*time.Second); longest > 15*time.Second {
 			w.Errorf("a message took %v, for an outage of 2 s", longest)
+		}
+	})
+}
+
+func TestBugAllSendersQueueAtTheOnlyNodeInReach(t *testing.T) {
+	behindTLS(t, func(w *world, _ *fronts) {
+		if longest := (balancer{hosts: 64, named: true}).stream(w, 3*time.Second); longest > 3*time.Second {
+			w.Errorf("a message took %v, though nothing was wrong", longest)
+		}
+	})
+}
+
+func TestBugAProxyThatClosesStarvesItsClient(t *testing.T) {
+	behindTLS(t, func(w *world, _ *fronts) {
+		if longest := (balancer{hosts: 1, named: true, closes: true}).stream(w, 10*time.Second); longest > 4*time.Second {
+			w.Errorf("a message took %v, though nothing was wrong", longest)
+		}
+	})
+}
+
+func TestBugATransportThatKeepsNoConnectionsStarves(t *testing.T) {
+	behindTLS(t, func(w *world, _ *fronts) {
+		own, err := client.New(client.Config{URLs: []string{frontURL(0)}, Types: types, Rand: env.Seeded(1, 1), Transport: &http.Transport{
+			DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return w.Dial(ctx, address) },
+			TLSClientConfig:   &tls.Config{InsecureSkipVerify: true},
+			DisableKeepAlives: true,
+		}})
+		if err != nil {
+			w.Fatal(err)
+		}
+		w.c.Close()
+		w.c = own
+		if longest := (balancer{hosts: 1, named: true}).stream(w, 15*time.Second); longest > 4*time.Second {
+			w.Errorf("a message took %v, though nothing was wrong", longest)
 		}
 	})
 }

@@ -52,8 +52,8 @@ func (c *Client) newTransport(config Config) *http.Transport {
 // dialFunc is what net/http opens connections with. The context has the values of the request that asked.
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// lane is the batches that take turns at a node's handshakes. A node of the cluster has just the zero one.
-// A load balancer carries the batches of all senders, which would time out in a single queue.
+// lane is the batches that take turns at a node's handshakes. A node of the cluster has just the zero one, as a rule.
+// A load balancer carries the batches of all senders, which would time out in a single queue. So does the only node in reach.
 type lane struct {
 	sender *sender
 	retry  bool

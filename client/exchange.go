@@ -92,6 +92,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 		return nil, advice{}, fmt.Errorf("half an answer from %s: %w", n.url, err)
 	}
 	if resp.StatusCode == http.StatusOK {
+		n.closes.Store(resp.Close)
 		return answer.Bytes(), adviceOf(resp.Header), nil
 	}
 	return nil, adviceOf(resp.Header), c.failureOf(n, resp, answer.Bytes())

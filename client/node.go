@@ -21,6 +21,7 @@ type node struct {
 	latency delay   // of requests that succeeded, less their wait in its queues
 
 	handshakes map[lane]chan struct{} // each is full while one is under way; see [inTurn]
+	closes     atomic.Bool            // its latest good answer ended the connection, as with some proxies
 
 	probing   bool
 	failures  int // probes in a row

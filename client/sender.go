@@ -66,7 +66,8 @@ type sender struct {
 	connecting              atomic.Int32 // of the first kind, those without a connection yet
 	lingering               time.Time    // since when, or zero
 	held                    time.Time    // since when first attempts have waited for another's connection to a balancer, or zero
-	balanced                bool         // the latest batch went by a seed that the routes do not name, such as a load balancer
+	balanced                bool         // the latest batch went by a load balancer, or by a way that needs as many handshakes
+	direct                  bool         // some batch has gone straight to its host
 	alarm                   time.Time    // for which the Client has set a timer
 }
 

@@ -30,3 +30,14 @@ The others needed no mending.
 | Change | Was the old one wrong? | As strict? |
 | --- | --- | --- |
 | 8c72d77, larger write buffers for three tests of slow syncs | Yes. With 24 actors for 8 it hangs, with a writer waiting for a mutex in Pebble's commit pipeline. That stops virtual time, and would not stop a real clock. The new one passes five runs of five with 24. We did not try for a hang with 8. | Yes. Checks, delays and workload are the same, and none is about full buffers. Four faults put into the host each fail one of the three: light callers not added up, a kept state not weighed, an aside not counted, and one never taken off. |
+
+## A later check, by someone else again
+
+| Change | Verdict |
+| --- | --- |
+| f0566ba, the balancer | The three cases that it left [were real, and are fixed](bug-batches-queue-for-handshakes.md#three-more-ways). |
+| 0e89db1, the words of the second case of the untraced mail | Sound, and stricter. Its condition is unchanged, and only the first case now matches the list of open bugs. `make bugs` would still not notice if the second alone passed. |
+| 84b6dee, `TestSaveChangesNoNamesakeToAnother` made the expected failure `TestBugSaveProbeHangsOnACountdown` | Honest, but a known regression and no correction of a test. The body is unchanged, and the README's `save_probe_hangs` covers it. 4c12670 fails it too, but for only 12 of its 118 values, the days that end in 9. Now all 118 hang, and it failed 20 runs of 20. We agree that the stop was worse, which needs no fault in the program. |
+| 84b6dee, the code | Only read, and no fault found. `followers` returns no member without a proof, and the second try is that of 4c12670. |
+| 2ac1d2c, stubs that expire under a repeat | Only read, and no fault found. The added look-up can only prevent a rewind, and does so only if the piece's own stub has gone, which the first look-up already treats alike. |
+| 7d28e1d, backups of old nodes | Held, with three real nodes of 4401034 and 100 actors. The new command backed them up, also with one killed. It restored the first backup to new nodes, and the old command restored the second to old ones. The states were right, and all 100 ids still deduplicated. The new command cannot restore to old nodes: they refuse its `init` for the member `lineage`, so go back with the old command. No real stranger was tried. |

@@ -1,6 +1,6 @@
 # Behind a load balancer, the Go client starved on its turns at handshakes
 
-Fixed, for a balancer. It came with [the fix for handshakes that fed an overload](bug-overload-outlasts-heal.md), 9ecf8fe, and cost time but no answer.
+Fixed, for a balancer and for [three more ways to connect](#three-more-ways). It came with [the fix for handshakes that fed an overload](bug-overload-outlasts-heal.md), 9ecf8fe, and cost time but no answer.
 
 **How it showed.** A client that could reach only a balancer sent 200 messages a second for 30 s over TLS, in memory, beginning with no connection.
 The figures are the longest wait. The balancer was 200 ms away, and as far again from its node.
@@ -20,7 +20,7 @@ The first four figures of the last column are with only the first of the two cha
 1. There is a sender for each host, but the turn was the node's, and a balancer is one node. The batches of all senders timed out in its queue, and their retries kept that long.
 2. A sender starts no batch while one has no connection, and pacing cut each batch to 16 after an outage. If every batch needed a handshake, that let 16 messages through for each, too few for the window ever to grow.
 
-**Fix.** Both changes apply only to a seed that the routes do not name, which is how a balancer looks.
+**Fix.** At first both changes applied only to a seed that the routes do not name, which is how a balancer looks.
 
 1. Each sender's first attempts take their own turns there, and so do its retries (`lane` in [dial.go](../client/dial.go)). `TestBugAllSendersQueueForABalancersHandshakes`
 2. The time that messages waited for a connection counts towards their pace, so they leave together, as far as the window allows. `TestBugEachHandshakeLetsOnlyAFewThrough`
@@ -30,5 +30,27 @@ The first four figures of the last column are with only the first of the two cha
 **Tried, and dropped.** The first form applied both changes to every node. That gave back much of what 9ecf8fe had won: in four pairs of runs of `overload_outlasts_heal.sh`,
 the larger side had served after 20, 59, 39 and 26 s, against 10, 12, 10 and 11 s beside them. We did not find out which change did it. Two handshakes at once for retries gained nothing.
 
-**What is left.** By reading, the first cause remains for a far client of a large cluster that reaches just one node, by the address that the node advertises.
-The second remains if an advertised address leads to a proxy that closes each connection, or with a `Config.Transport` that keeps none. Neither was run.
+## Three more ways
+
+Someone who did not write the fix ran the three cases that it had left. All were real, and came with 9ecf8fe. The client was as above, for 15 s, and the routes named its seed. Each figure is of one run.
+
+| | 4c12670 | f0566ba | Now |
+| --- | --- | --- | --- |
+| It reaches one node of 64 | 1.0 s | 7.8 s | 1.3 s |
+| It reaches one of 256 | 0.9 s | 17 s | 1.3 s |
+| A proxy closes each connection | 1.4 s | 25 s | 1.9 s |
+| The same, with an outage of 2 s | 8.9 s | 15 s | 4.0 s |
+| Its `Config.Transport` keeps no connections | 1.4 s | 8.2 s | 1.4 s |
+| The same, with an outage of 2 s | 9.3 s | 83 s | 9.6 s |
+
+**Fix.** A batch is now also treated as if it went by a balancer in these cases:
+
+- It goes by a seed, and no batch has ever gone straight to its host. `TestBugAllSendersQueueAtTheOnlyNodeInReach`
+- The node's latest good answer said that it closed the connection. `TestBugAProxyThatClosesStarvesItsClient`
+- The transport is the caller's. `TestBugATransportThatKeepsNoConnectionsStarves`
+
+**Cost.** Until a client has reached a host, that host's batches take their own turns at a seed. A client that has the built-in transport, and has reached every host directly, behaves as it did at f0566ba.
+`overload_outlasts_heal.sh` was not run with this change.
+
+**What is left of the cost of 9ecf8fe.** By reading, a far client still queues at one node if it has reached many hosts and then loses them, and is still slow behind a proxy that closes each connection without saying so. Neither was run.
+To treat every batch as a balancer's would cure both, but is the first form above.
