@@ -10,4 +10,8 @@ One death and an overrun are no proof, so the handler has only a probation of 10
 
 **Test.** `TestBugEachMessageKillsOneNode`, expected to fail.
 
-**Left to try.** No fix was built. To go by one death would make [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) follow from any single kill. That file has an idea for both.
+**Tried, and failed.** To go by one death would make [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) follow from any single kill. So we took one death for proof only if the sandbox had grown by 8 MiB; that file has the figures.
+In real, starved children this caught a hoard (3 runs of 3) and a runaway recursion (2 of 2). But a sound handler that holds 16 MiB while it waits was then barred by one kill (2 of 2).
+And the test still counted 21 deaths, since its handler, like a real one that waits before it hoards, has not grown when it is stopped. It was taken out.
+
+**Left to try.** Growth as a further proof beside that of two deaths, with a higher threshold, and only in a child that ran no other code. It would narrow this bug, and widen the other a little. The other file has an idea for both.
