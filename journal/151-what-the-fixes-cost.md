@@ -26,3 +26,13 @@ The same comparison after the fixes of cluster version 4, on a noisier machine:
 | p99 at 20,000 a second, ms | 9.3 (8.8-14.6) | 9.0 (8.5-11.7) |
 
 The medians are 18% apart. Each of the five pairs was slower, by 3 to 28%, but the ranges overlap, so these runs do not show whether version 4 has added to the 9%.
+
+And after those of cluster version 5:
+
+| | `4401034` | `8415762` |
+| --- | --- | --- |
+| Events a second at saturation, thousands | 103.3 (79.8-112.0) | 94.5 (78.7-97.0) |
+| CPU an event at saturation, µs | 101 (94-129) | 112 (109-133) |
+| p99 at 20,000 a second, ms | 8.1 (7.9-9.0) | 8.5 (7.8-8.8) |
+
+The medians are 8% apart. Four of the five pairs were slower, by 8 to 14%, and one was 16% faster. So the whole costs about a tenth, and nothing shows that versions 4 and 5 have added to it.
