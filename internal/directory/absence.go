@@ -50,6 +50,17 @@ func (a *absences) observe(t *placement.Table, view *membership.View) map[ident.
 	return absent
 }
 
+// doubt shortens the absences for a leader that has only just begun. A heal may be what let
+// it be elected, and gossip then shows as long gone the very nodes that voted for it.
+func (a *absences) doubt(absent map[ident.Node]time.Duration, led time.Duration) {
+	if led >= min(a.grace/2, gossipLag) {
+		return
+	}
+	for id, absence := range absent {
+		absent[id] = min(absence, led)
+	}
+}
+
 func (a *absences) forget() {
 	a.mu.Lock()
 	defer a.mu.Unlock()

@@ -135,12 +135,14 @@ func (g *governor) commit(ctx context.Context, next *placement.Table) error {
 }
 
 func (g *governor) run(ctx context.Context) error {
+	began := time.Now()
 	for !g.superseded(g.Table()) {
 		changed := g.members.Changed()
 		next := watchfulRound
 		if g.members.InMajority() {
 			view := g.members.View()
 			absent := g.absences.observe(g.state, view)
+			g.absences.doubt(absent, time.Since(began))
 			if err := g.round(ctx, view, absent); err != nil {
 				return err
 			}

@@ -206,7 +206,8 @@ type testNode struct {
 type life struct {
 	*Directory
 	active  atomic.Bool
-	leads   sync.Map // of *replication.Lead
+	unfit   atomic.Bool // as while its lease has yet to be renewed
+	leads   sync.Map    // of *replication.Lead
 	stopped func()
 }
 
@@ -292,7 +293,7 @@ func (n *testNode) wipe() {
 	n.start()
 }
 
-func (l *life) Fit() bool                 { return l.active.Load() && l.members.InMajority() }
+func (l *life) Fit() bool                 { return l.active.Load() && l.members.InMajority() && !l.unfit.Load() }
 func (l *life) Willing(n ident.Node) bool { return l.members.View().Willing(n) }
 
 func (l *life) Preference(id ident.Shard) []ident.Node {
