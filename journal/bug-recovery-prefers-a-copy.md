@@ -1,6 +1,6 @@
 # A forced recovery still prefers a copy that is not known for one
 
-Open. It is what [the refusal to plan beside a copy](bug-recovery-keeps-a-copy.md) leaves.
+The first row below is fixed, and the others are open. It is what [the refusal to plan beside a copy](bug-recovery-keeps-a-copy.md) leaves.
 
 **How it showed.** On whole nodes in memory, with two, three and five nodes. All disks are copied, and the copies run elsewhere, take 10 cents for another shipment, and hold more elections.
 One original survives, with 11 acknowledged cents. A copy of another node joins it, the rest are lost, and the operator runs `recover`.
@@ -16,7 +16,14 @@ In the first two the plan names the keeper, and says if its disk was set aside. 
 **Cause.** A recovery takes the log with the latest term, which means nothing between two histories. A peer keeps one mark, and a disk that is below it is called old, whether or not it ran elsewhere first.
 The marks that a dispute rests on are only in the accuser's memory.
 
-**Tests.** `TestBugRecoveryPrefersACopy` and `TestBugRecoveryPrefersAForgottenCopy`, both expected to fail: `make bugs BUGS=recovery_prefers_a_copy`.
+**Fix of the first row.** The survey says which holdings are on a disk that was set aside as out of date (`Holding.doubted`, new in cluster version 5). Such a holding loses every tie.
+If it would still win over a running replica, `recover` makes no plan, and names the shard and both nodes. The operator moves the disk out of the data folder, or deletes its file `CONDEMNED` to let it count.
+An empty or unreadable `CONDEMNED` excuses nothing.
+
+**Cost.** One more step for the operator when an old disk really is ahead of the only running replica. A node before version 5 neither sends the field nor heeds it, so it plans as before.
+
+**Tests.** `TestBugRecoveryPrefersACopy` takes both ways out, `TestSalvageNamesTheRivalOfADoubtedDisk` has the ranking, and `make sabotage` breaks the refusal.
+`TestBugRecoveryPrefersAForgottenCopy` is expected to fail: `make bugs BUGS=recovery_prefers_a_copy`.
 
 **Tried, and not kept.** The survey refused beside every disk that was set aside as out of date, and not only as a copy. The first test then passed. But a merely old disk stopped `recover` on two, three and five nodes,
 although the plan would not have used it. `TestBugStaleSurvivorBlocksRecovery` and `TestOriginalsThatACopyConvictedAreRecovered` failed. And deleting `CONDEMNED` no longer let a disk count, since a missing reason reads as out of date.
@@ -25,7 +32,6 @@ Nor can the coordinator tell from the survey, which has each log's last term, la
 
 **What is left to try.** There are fixes, none of them built:
 
-- Refuse only where a disk that was set aside as out of date would win over a running replica, with a new way to let it count. The survey does not carry the reason, so this changes the protocol.
 - Save the marks that a peer has not owned to, so that a dispute outlasts a restart. That changes what a disk holds.
 - Compare the logs at the survivor's commit index. That takes a new question, needs the entry to be still in the log, and misses histories that have the same term there.
 

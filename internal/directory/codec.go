@@ -98,7 +98,7 @@ func decodeReport(r *pb.Report) placement.Report {
 func encodeHolding(h placement.Holding) *pb.Holding {
 	return &pb.Holding{
 		Report: encodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
-		Remnant: h.Remnant, Commit: h.Commit, SplitTo: uint32(h.SplitTo),
+		Remnant: h.Remnant, Commit: h.Commit, SplitTo: uint32(h.SplitTo), Doubted: h.Doubted,
 		Unreadable: mapped(h.Unreadable, func(r ident.Range) *pb.Range { return &pb.Range{Start: uint32(r.Start), End: uint32(r.End)} }),
 	}
 }
@@ -106,7 +106,7 @@ func encodeHolding(h placement.Holding) *pb.Holding {
 func decodeHolding(h *pb.Holding) placement.Holding {
 	return placement.Holding{
 		Report: decodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
-		Remnant: h.Remnant, Commit: h.Commit, SplitTo: ident.Shard(h.SplitTo),
+		Remnant: h.Remnant, Commit: h.Commit, SplitTo: ident.Shard(h.SplitTo), Doubted: h.Doubted,
 		Unreadable: mapped(h.Unreadable, func(r *pb.Range) ident.Range {
 			return ident.Range{Start: ident.Slice(r.Start), End: ident.Slice(r.End)}
 		}),

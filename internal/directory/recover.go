@@ -36,6 +36,9 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 	if !next.Seated(d.Self.ID) {
 		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s has no seat in the cluster; ask a node that has", d.Self.Name)
 	}
+	if err := checkRivals(next, salvage); err != nil {
+		return api.Recovery{}, err
+	}
 	plan := describeSalvage(next, salvage)
 	switch {
 	case request.Confirm == "":

@@ -46,7 +46,7 @@ type keptReplica struct {
 func (r keptReplica) holding() placement.Holding {
 	return placement.Holding{
 		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Applied,
-		Remnant: r.Remnant, SetAside: true, Cut: r.cut, Unreadable: r.Unreadable,
+		Remnant: r.Remnant, SetAside: true, Cut: r.cut, Unreadable: r.Unreadable, Doubted: r.store.Doubted(),
 	}
 }
 
@@ -66,7 +66,10 @@ func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
 	s := &d.surveyor
 	s.mu.Lock()
 	inv := s.latest
-	if inv == nil || !slices.EqualFunc(inv.stores, stores, func(a, b disk.Condemned) bool { return a.Path == b.Path && a.Forked() == b.Forked() }) {
+	same := func(a, b disk.Condemned) bool {
+		return a.Path == b.Path && a.Forked() == b.Forked() && a.Doubted() == b.Doubted()
+	}
+	if inv == nil || !slices.EqualFunc(inv.stores, stores, same) {
 		inv = &inventory{stores: stores, done: make(chan struct{})}
 		s.latest = inv
 		d.running.Go(func() {
@@ -152,6 +155,19 @@ func (inv *inventory) checkDescent(live []replication.Status) error {
 		if alone := (inventory{replicas: []keptReplica{r}}); r.store.Forked() && len(alone.offered(live)) > 0 {
 			return api.Errorf(api.CodeConflict, "it has set aside a disk that may be a copy which has run elsewhere; move %s out of the data folder, "+
 				"or if shards may restart from that history, delete the file CONDEMNED in it", r.store.Path)
+		}
+	}
+	return nil
+}
+
+// checkRivals refuses a plan that prefers a disk which was set aside as out of date to a replica that runs.
+// That disk is either a copy that went on elsewhere, or has the last of some acknowledged turns. Only an operator can tell.
+func checkRivals(t *placement.Table, salvage placement.Salvage) error {
+	for _, r := range salvage.Rescues {
+		if r.Rival != 0 && r.Shard != ident.Directory { // which restarts from no log
+			return api.Errorf(api.CodeConflict, "shard %d would restart from a disk that %s set aside as out of date, and not from the replica that runs on %s. "+
+				"That disk may be a copy which has run elsewhere. `keelhaul disk inspect` on %[2]s names its folder: move that out of the data folder, "+
+				"or if shards may restart from that history, delete the file CONDEMNED in it", r.Shard, t.Member(r.Keeper).Name, t.Member(r.Rival).Name)
 		}
 	}
 	return nil

@@ -24,6 +24,8 @@ type Holding struct {
 	// store may be Cut short of its last writes, and may have lost some slices altogether.
 	SetAside, Cut bool
 	Unreadable    []ident.Range
+	// Doubted says that the store was set aside as out of date, so its log may be of another history.
+	Doubted bool
 }
 
 // survivor is a holding, and whose it is.
@@ -54,6 +56,17 @@ func (h *Holding) compareLogs(o *Holding) int {
 	return cmp.Or(cmp.Compare(h.Epoch, o.Epoch), cmp.Compare(h.LastTerm, o.LastTerm), cmp.Compare(h.LastIndex, o.LastIndex))
 }
 
+// compareDoubt is positive if only o is doubted. It breaks ties, since logs of two histories may end alike.
+func (h *Holding) compareDoubt(o *Holding) int {
+	switch {
+	case h.Doubted == o.Doubted:
+		return 0
+	case o.Doubted:
+		return 1
+	}
+	return -1
+}
+
 // Better reports whether h is the one to restart some slices from, if all must come from one.
 func (h *Holding) Better(o *Holding, within ident.Range) bool {
 	lost, otherLost, all := h.Lost(within), o.Lost(within), int(within.End-within.Start)
@@ -62,7 +75,7 @@ func (h *Holding) Better(o *Holding, within ident.Range) bool {
 	if lost != otherLost && (sameTerm || max(lost, otherLost) == all) {
 		return lost < otherLost
 	}
-	return cmp.Or(h.compareLogs(o), cmp.Compare(otherLost, lost)) > 0
+	return cmp.Or(h.compareLogs(o), cmp.Compare(otherLost, lost), h.compareDoubt(o)) > 0
 }
 
 // A source is some slices, and what they restart from. That is zero if nothing survives.
@@ -80,7 +93,7 @@ func sources(whole ident.Range, usable []survivor) (parts []source) {
 	}
 	usable = slices.Clone(usable)
 	slices.SortStableFunc(usable, func(a, b survivor) int {
-		return cmp.Or(b.compareLogs(a.Holding), cmp.Compare(a.Lost(whole), b.Lost(whole)))
+		return cmp.Or(b.compareLogs(a.Holding), cmp.Compare(a.Lost(whole), b.Lost(whole)), b.compareDoubt(a.Holding))
 	})
 	edges := []ident.Slice{whole.Start, whole.End}
 	for _, f := range usable {
@@ -120,6 +133,9 @@ func (p source) rescue(all []survivor, survives func(ident.Node) bool) Rescue {
 		further := from == nil || f.compareLogs(from) > 0
 		if further && !survives(f.node) {
 			r.Unusable = append(r.Unusable, f.node)
+		}
+		if from != nil && from.Doubted && !f.SetAside && survives(f.node) {
+			r.Rival = f.node
 		}
 		if from == nil || f.Shard != from.Shard || f.Epoch != from.Epoch {
 			continue

@@ -41,6 +41,8 @@ type Rescue struct {
 	Unconfirmed uint64
 	// Unusable are running nodes that have more than the keeper, and can have no seat.
 	Unusable []ident.Node
+	// Rival, unless zero, runs a replica that is passed over although From is [Holding.Doubted].
+	Rival ident.Node
 }
 
 // Salvage plans a recovery on the assumption that every member which is not among

@@ -115,3 +115,31 @@ func TestSalvageSeatsARemovedNodeOnlyIfItHasMore(t *testing.T) {
 		}
 	}
 }
+
+// A disk that was set aside as out of date may have run elsewhere, so its log proves nothing against one that runs.
+func TestSalvageNamesTheRivalOfADoubtedDisk(t *testing.T) {
+	_, s, survey := oneShard(t)
+	running := replicaOf(s, 7, 1, 2, 3)
+	aside := func(doubted bool, term, index uint64) Holding {
+		h := running
+		h.SetAside, h.Doubted, h.LastTerm, h.LastIndex = true, doubted, term, index
+		return h
+	}
+	for name, c := range map[string]struct {
+		first, second Holding
+		keeper, rival ident.Node
+	}{
+		"a later term":     {aside(true, 3, 50), running, 1, 5},
+		"a longer log":     {aside(true, 2, 51), running, 1, 5},
+		"a tie":            {aside(true, 2, 50), running, 5, 0},
+		"merely old":       {aside(true, 2, 49), running, 5, 0},
+		"not doubted":      {aside(false, 3, 50), running, 1, 0},
+		"no replica runs":  {aside(true, 3, 50), aside(true, 2, 50), 1, 0},
+		"a tie of the two": {aside(true, 2, 50), aside(false, 2, 50), 5, 0},
+	} {
+		plan := survey(map[ident.Node][]Holding{1: {c.first}, 5: {c.second}})
+		if len(plan.Rescues) != 1 || plan.Rescues[0].Keeper != c.keeper || plan.Rescues[0].Rival != c.rival {
+			t.Errorf("%s: the rescues are %+v", name, plan.Rescues)
+		}
+	}
+}

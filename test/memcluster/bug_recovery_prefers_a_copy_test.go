@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -8,11 +6,17 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
 // A copy that has booted less often than its original is set aside as merely old, whatever it did elsewhere.
 func TestBugRecoveryPrefersACopy(t *testing.T) {
+	t.Run("left out", func(t *testing.T) { recoverBesideOldCopy(t, false) })
+	t.Run("allowed", func(t *testing.T) { recoverBesideOldCopy(t, true) })
+}
+
+func recoverBesideOldCopy(t *testing.T, allow bool) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(2, `"shards": 1`)
 		original, replaced := c.Nodes[0], c.Nodes[1]
@@ -39,15 +43,15 @@ func TestBugRecoveryPrefersACopy(t *testing.T) {
 		replaced.Start()
 		time.Sleep(time.Minute)
 
-		plan, err := staleSurvivorRecover(c, original)
-		if err != nil {
-			return // a refusal loses nothing
-		}
-		time.Sleep(time.Minute)
-		if paid, ok := twinsPaid(c, original, 1); !ok {
-			t.Fatalf("the story failed: no answer after %+v", plan)
-		} else if paid != 11 {
-			t.Errorf("the recovery kept %d of the 11 cents that a running original had, by %+v", paid, plan)
+		refusesToRecover(t, c, original, "may be a copy")
+		stores, err := disk.ListCondemned(replaced.FS, memcluster.Data)
+		c.Must(err)
+		if allow {
+			c.Must(replaced.FS.Remove(stores[0].Path + "/CONDEMNED"))
+			recoversTo(t, c, original, 1, 10)
+		} else {
+			c.Must(replaced.FS.Rename(stores[0].Path, "/elsewhere"))
+			recoversTo(t, c, original, 11, 0)
 		}
 	})
 }

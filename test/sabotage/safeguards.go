@@ -880,6 +880,13 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "old disk: no recovery prefers a disk that was set aside as out of date to a running replica",
+		file: "internal/directory/setaside.go",
+		find: "if r.Rival != 0 &&", put: "if !BROKEN && r.Rival != 0 &&",
+		pkg: "test/memcluster", test: "TestBugRecoveryPrefersACopy",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "old disk: the page tells of a rival in its boot",
 		file: "internal/disk/page.go",
 		find: "case d.Rival(seen):", put: "case !BROKEN && d.Rival(seen):",

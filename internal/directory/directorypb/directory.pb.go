@@ -1248,6 +1248,7 @@ type Holding struct {
 	Remnant       bool                   `protobuf:"varint,7,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	SplitTo       uint32                 `protobuf:"varint,9,opt,name=split_to,json=splitTo,proto3" json:"split_to,omitempty"`
+	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1344,13 @@ func (x *Holding) GetSplitTo() uint32 {
 		return x.SplitTo
 	}
 	return 0
+}
+
+func (x *Holding) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
 }
 
 type Range struct {
@@ -1509,7 +1517,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xb0\x02\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xca\x02\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1522,7 +1530,9 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"unreadable\x12\x18\n" +
 	"\aremnant\x18\a \x01(\bR\aremnant\x12\x16\n" +
 	"\x06commit\x18\b \x01(\x04R\x06commit\x12\x19\n" +
-	"\bsplit_to\x18\t \x01(\rR\asplitTo\"/\n" +
+	"\bsplit_to\x18\t \x01(\rR\asplitTo\x12\x18\n" +
+	"\adoubted\x18\n" +
+	" \x01(\bR\adoubted\"/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03endB=Z;github.com/keelhaul/keelhaul/internal/directory/directorypbb\x06proto3"
