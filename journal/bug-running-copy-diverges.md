@@ -82,7 +82,7 @@ If it tells only the peers that are up and in reach, all tests of `internal/repl
 The copy passes if it owns to every number, or if nobody asks:
 
 - Before it rebooted it made more syncs than its original was ever heard to, in the boot that they shared. That takes a copy of the memory too, and is the open test, `TestBugRunningCopyOutrunsItsOriginal`. It failed 20 times of 20.
-- The kept marks are in memory. An original that restarts after it has saved the copy's number backs the copy. So does one that its original asked as it started, if no higher number came over a minute later.
+- An original backs the copy if the copy's own original asked it as it started, and no higher number came over a minute later. A restart no longer has that effect, since [the kept marks are saved](bug-recovery-prefers-a-copy.md).
 - Either side runs an earlier release, or an operator has vouched for the copy since it started.
 
 The comparison of rows then sets the copy aside once it reaches a row that differs, if both originals are up.

@@ -42,6 +42,7 @@ var (
 	rulingsKey  = []byte{KindDisk, 'n'} // see [page]
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
+	owedPrefix  = []byte{KindDisk, 'u'} // followed by a peer's identity; see [Disk.Unowned]
 	homePrefix  = []byte{KindDisk, 'o'} // followed by a peer's identity
 	passedKey   = []byte{KindDisk, 'T'} // see [Disk.Passed]
 	placesKey   = []byte{KindDisk, 'm'} // see [Disk.Arrive]

@@ -36,9 +36,11 @@ type marks struct {
 	urgent   map[ident.Node]struct{} // unsaved, and due with the next sync
 	glimpsed map[ident.Node]struct{} // unsaved, and made urgent now and then
 
-	// The last marks of a peer's earlier boots, oldest first, until it has owned to them. They are not saved.
+	// The last marks of a peer's earlier boots, oldest first, until it has owned to them. They are saved
+	// with the mark that replaced them, or a restart would clear a copy.
 	unowned map[ident.Node][]uint64
-	// Nor is when a peer asked for its mark as it started, until that start is surely over,
+	owing   map[ident.Node]bool // some are in its row
+	// Not saved is when a peer asked for its mark as it started, until that start is surely over,
 	// or whose latest boot was first heard of without such a question.
 	announced   map[ident.Node]time.Time
 	unannounced map[ident.Node]bool
@@ -51,6 +53,7 @@ func newMarks() marks {
 		urgent:   map[ident.Node]struct{}{},
 		glimpsed: map[ident.Node]struct{}{},
 		unowned:  map[ident.Node][]uint64{},
+		owing:    map[ident.Node]bool{},
 
 		announced:   map[ident.Node]time.Time{},
 		unannounced: map[ident.Node]bool{},
@@ -92,6 +95,9 @@ func (d *Disk) Owned(peer ident.Node, mark uint64) bool {
 		return false
 	}
 	d.marks.unowned[peer] = left[1:]
+	if d.marks.owing[peer] {
+		d.marks.hasten(peer)
+	}
 	return true
 }
 
@@ -129,6 +135,11 @@ func (m *marks) note(peer ident.Node, syncs uint64, urgent bool) {
 		m.glimpsed[peer] = struct{}{}
 		return
 	}
+	m.hasten(peer)
+}
+
+// hasten needs mu.
+func (m *marks) hasten(peer ident.Node) {
 	delete(m.glimpsed, peer)
 	m.urgent[peer] = struct{}{}
 	wake.Up(m.wake)
@@ -167,11 +178,32 @@ func (m *marks) drain(b *Batch) {
 		b.Set(
 			binary.BigEndian.AppendUint64(append(key[:0], markPrefix...), uint64(peer)),
 			binary.BigEndian.AppendUint64(value[:0], m.highest[peer]))
+		if left := m.unowned[peer]; len(left) > 0 || m.owing[peer] {
+			var row []byte
+			for _, mark := range left {
+				row = binary.BigEndian.AppendUint64(row, mark)
+			}
+			b.Set(binary.BigEndian.AppendUint64(append(key[:0], owedPrefix...), uint64(peer)), row)
+			m.owing[peer] = len(left) > 0
+		}
 	}
 	clear(m.urgent)
 }
 
 func (m *marks) load(db *pebble.DB) error {
+	err := eachPeer(db, owedPrefix, func(peer ident.Node, row []byte) error {
+		if len(row)%8 != 0 {
+			return errors.New("it is no list of marks")
+		}
+		for mark := range slices.Chunk(row, 8) {
+			m.unowned[peer] = append(m.unowned[peer], binary.BigEndian.Uint64(mark))
+		}
+		m.owing[peer] = len(row) > 0
+		return nil
+	})
+	if err != nil {
+		return err
+	}
 	return eachPeer(db, markPrefix, func(peer ident.Node, row []byte) error {
 		if len(row) != 8 {
 			return errors.New("it is no mark")

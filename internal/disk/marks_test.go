@@ -44,3 +44,23 @@ func TestMarkOfAnEarlierBootIsKeptUnlessThePeerAskedForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestUnownedMarksOutlastARestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := filled(t)
+		const peer, boot = 7, 1 << bootShift
+		d := mustOpen(t, fs)
+		for i := range uint64(3) {
+			d.Glimpse(peer, i*boot+5)
+		}
+		for _, want := range []uint64{5, boot + 5, 0} {
+			d.Close()
+			d = mustOpen(t, fs)
+			if got := d.Unowned(peer); got != want {
+				t.Errorf("mark %d is unowned, want %d", got, want)
+			}
+			d.Owned(peer, want)
+		}
+		d.Close()
+	})
+}

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -11,7 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// The dispute of [TestBugRecoveryKeepsADisputedCopy] lapses when the only accuser restarts.
+// The dispute of [TestBugRecoveryKeepsADisputedCopy] must not lapse when the only accuser restarts.
 func TestBugRecoveryPrefersAForgottenCopy(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(5, `"shards": 1`, `"replicas": 5`)
@@ -22,9 +20,9 @@ func TestBugRecoveryPrefersAForgottenCopy(t *testing.T) {
 		oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
 		time.Sleep(20 * time.Second)
 
-		plan, err := staleSurvivorRecover(c, original)
-		if err == nil && len(plan.Shards) > 0 && plan.Shards[0].Keeper == moved.Config.Name {
-			t.Errorf("the shard restarts from the copy, by %+v", plan)
-		}
+		refusesToRecover(t, c, original, "may be a copy")
+		moved.Kill()
+		time.Sleep(30 * time.Second)
+		recoversTo(t, c, original, 11, 0)
 	})
 }

@@ -887,6 +887,13 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "old disk: a dispute outlasts the accuser's restart",
+		file: "internal/disk/marks.go",
+		find: "len(left) > 0 || m.owing[peer] {", put: "!BROKEN && (len(left) > 0 || m.owing[peer]) {",
+		pkg: "test/memcluster", test: "TestBugRecoveryPrefersAForgottenCopy",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "old disk: the page tells of a rival in its boot",
 		file: "internal/disk/page.go",
 		find: "case d.Rival(seen):", put: "case !BROKEN && d.Rival(seen):",
