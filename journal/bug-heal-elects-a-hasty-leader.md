@@ -12,4 +12,22 @@ The rule that leaves the others half a grace once one has returned did not help,
 
 **Test.** `TestBugHealElectsAHastyLeader` keeps the returning nodes unfit for 2 s after that election. It failed 20 runs of 20 without the fix, and passed 20 of 20 with it. `TestMinorityRepairsNothing` is unchanged.
 
-**Cost.** A repair that falls due just as the directory changes its leader begins up to 15 s later. While it changes its leader more often than that, none begins.
+**Cost.** A repair that falls due just as the directory changes its leader begins up to 15 s later. While it changes its leader more often than that, the repair waits until one node's spells of leading add up to that time.
+
+## An attempt to break the fix
+
+**What broke.** As first written, the wait began anew with every spell of leading, even on the same node. With one node cut off for good, and the directory's leader unfit for 3 s in every 6, none of the 28 replicas had begun to move after 90 s.
+Now each node adds up the time for which it has led during an absence, and the wait ends when that sum is reached. A cut without a leader adds nothing, so the heal is treated as before.
+`TestBugRestlessLeaderRepairsNothing` failed 3 runs of 3 without this, and passed 20 of 20 with it.
+
+**What held, when run.**
+
+- `TestMinorityRepairsNothing` and `TestBugHealElectsAHastyLeader` passed 105 runs of 105 each, with both changes.
+- A leader that is itself on the larger side, with a minority of the directory, does not keep its spell through the cut. Whoever leads after the heal therefore waits, and the table did not change in 20 runs of 20.
+
+**What held, by reading only.**
+
+- The planner reads the length of an absence in two places, `mustLeave` and `remaining`. A shortened one makes a node briefly absent, never present, so quorums and the choice of targets are judged as before.
+- `remaining` counts a lost replica for up to 15 s longer. If every safe disk is nearly full, that can aim a move at one of them; a later round takes it back. A dead target is given up as much later.
+- Draining and retired nodes leave whatever their absence. A forced recovery's first leader waits like any other, and no step of the recovery reads these times.
+- The harness's `unfit` is false unless a test sets it, so no older test is looser.

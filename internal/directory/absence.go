@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"maps"
 	"sync"
 	"time"
 
@@ -16,6 +17,7 @@ type absences struct {
 
 	mu    sync.Mutex
 	since map[ident.Node]time.Time
+	led   map[ident.Node]time.Duration // how much of each absence fell in this node's past spells of leading
 }
 
 // observe notes who is absent now, and returns for how long each has been.
@@ -47,24 +49,39 @@ func (a *absences) observe(t *placement.Table, view *membership.View) map[ident.
 		since[m.ID], absent[m.ID] = start, now.Sub(start)
 	}
 	a.since = since
+	maps.DeleteFunc(a.led, func(id ident.Node, _ time.Duration) bool { return since[id].IsZero() })
 	return absent
 }
 
 // doubt shortens the absences for a leader that has only just begun. A heal may be what let
 // it be elected, and gossip then shows as long gone the very nodes that voted for it.
 func (a *absences) doubt(absent map[ident.Node]time.Duration, led time.Duration) {
-	if led >= min(a.grace/2, gossipLag) {
-		return
-	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for id, absence := range absent {
-		absent[id] = min(absence, led)
+		if total := led + a.led[id]; total < min(a.grace/2, gossipLag) {
+			absent[id] = min(absence, total)
+		}
+	}
+}
+
+// credit notes the end of a spell of leading. Short spells must add up, or a
+// directory whose leader keeps changing would doubt for ever and repair nothing.
+func (a *absences) credit(began time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.led == nil {
+		a.led = make(map[ident.Node]time.Duration)
+	}
+	for id, start := range a.since {
+		a.led[id] += min(time.Since(start), time.Since(began))
 	}
 }
 
 func (a *absences) forget() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.since = nil
+	a.since, a.led = nil, nil
 }
 
 // watchAbsences counts only time spent in the majority. To a node that is cut

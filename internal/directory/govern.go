@@ -136,6 +136,7 @@ func (g *governor) commit(ctx context.Context, next *placement.Table) error {
 
 func (g *governor) run(ctx context.Context) error {
 	began := time.Now()
+	defer g.absences.credit(began)
 	for !g.superseded(g.Table()) {
 		changed := g.members.Changed()
 		next := watchfulRound
