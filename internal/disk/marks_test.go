@@ -50,6 +50,7 @@ func TestUnownedMarksOutlastARestart(t *testing.T) {
 		fs := filled(t)
 		const peer, boot = 7, 1 << bootShift
 		d := mustOpen(t, fs)
+		d.SaveUnownedIf(func() bool { return true })
 		for i := range uint64(3) {
 			d.Glimpse(peer, i*boot+5)
 		}
@@ -62,5 +63,22 @@ func TestUnownedMarksOutlastARestart(t *testing.T) {
 			d.Owned(peer, want)
 		}
 		d.Close()
+	})
+}
+
+func TestUnownedMarksAreHeldBackUntilAllowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := filled(t)
+		const peer, boot = 7, 1 << bootShift
+		d := mustOpen(t, fs)
+		d.SaveUnownedIf(func() bool { return false })
+		d.Glimpse(peer, 5)
+		d.Glimpse(peer, boot+5)
+		d.Close()
+		d = mustOpen(t, fs)
+		defer d.Close()
+		if unowned, mark := d.Unowned(peer), d.Mark(peer); unowned != 0 || mark != boot+5 {
+			t.Errorf("mark %d is unowned and %d the highest, want none and %d", unowned, mark, uint64(boot+5))
+		}
 	})
 }

@@ -96,6 +96,7 @@ func begin(cfg Config) (*life, error) {
 		l.transport.Close()
 		return nil, errors.Join(err, d.Close())
 	}
+	d.SaveUnownedIf(l.savesUnowned)
 	l.members, err = membership.Start(membership.Config{
 		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d, Passed: d,
 		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, NoLease: cfg.NoLease, Lie: cfg.Lie,
@@ -208,6 +209,11 @@ func (l *life) roster() (ids []ident.Node) {
 func (l *life) tellsMoments() bool {
 	t := l.directory.Table()
 	return t != nil && t.ClusterVersion >= journal.MomentsVersion
+}
+
+func (l *life) savesUnowned() bool {
+	t := l.directory.Table()
+	return t != nil && t.ClusterVersion >= journal.UnownedVersion
 }
 
 // warnPeers tells the nodes that may host this one's actors which code is suspect.

@@ -889,7 +889,7 @@ var safeguards = []safeguard{
 	{
 		name: "old disk: a dispute outlasts the accuser's restart",
 		file: "internal/disk/marks.go",
-		find: "len(left) > 0 || m.owing[peer] {", put: "!BROKEN && (len(left) > 0 || m.owing[peer]) {",
+		find: "&& m.mayOwe() {", put: "&& m.mayOwe() && !BROKEN {",
 		pkg: "test/memcluster", test: "TestBugRecoveryPrefersAForgottenCopy",
 		unseen: "its copies of disks never run elsewhere",
 	},
