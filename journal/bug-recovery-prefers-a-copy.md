@@ -21,7 +21,8 @@ If it would still win over a running replica, `recover` makes no plan, and names
 An empty or unreadable `CONDEMNED` excuses nothing.
 
 **Fix of the second.** The marks that a peer has not owned to are saved, in the same write as the mark that replaced them. So the accuser asks again after a restart, and `recover` goes on refusing.
-They have a row of their own for each peer, new in cluster version 5, which earlier programs do not read. It is written only if a peer's reboot was not announced.
+They have a row of their own for each peer: `KindDisk`, `u` and the peer's identity, with up to 16 marks of 8 bytes, oldest first.
+It is written only if a peer's reboot was not announced, and only once the cluster has reached version 5. Until then a restart forgets them, as before.
 
 **A shard that did not answer, with nothing to recover.** On three nodes, with one lost, the restarted accuser heeded the copy again. The two were a majority, so `recover` planned nothing, but the shard did not answer in 7 runs of 12.
 Why those two logs stalled was not traced. With the marks saved, `recover` refused and named the copy, 8 times of 8.
@@ -53,3 +54,20 @@ A table is still taken from a copy if its version is higher, and then an origina
 | A copy that was set aside as one, on two nodes, and then a restart of either node, a reboot of the original, or a vouch | `recover` still refuses, and names the folder. |
 | `keelhaul vouch` against a disputed copy, on five nodes | The shard restarts from its history, as the error says. |
 | A disputed copy that is restarted, on three and five nodes | `recover` still refuses. On five the error is now the one for any disk that cannot be confirmed, which advises a vouch and does not speak of copies. After that vouch the copy wins. |
+
+## The two fixes, attacked
+
+By someone who wrote neither. **The row was written whatever the cluster's version,** against the rule for formats. An earlier program would have left it standing,
+and after a second upgrade the node would have asked about marks that were long settled. It now waits for version 5, after which no earlier program starts (`TestUnownedMarksAreHeldBackUntilAllowed`).
+The golden folders are of one node, so they have no such row. The stories below were not kept.
+
+| Tried | Result |
+| --- | --- |
+| 60 clusters of two and three whole nodes, each with 25 steps: kills, power cuts, cuts, vouches, and reboots behind a cut, after which the peer restarts too | No dispute, no disk set aside, no acknowledged turn lost. All were ready 40 s later, and any two of three served. But a question was open at only one start. |
+| 80 more, in a build that takes no answer for 20 s, so that questions were open at over 200 starts | The same. |
+| 8 of those, held at version 4 | No row is written. |
+| An old disk that was vouched for and restarted, whose accuser is then killed or loses power three times, on two and three nodes | It waits, and is not set aside. One vouch ends the dispute, and it does not return when both restart. |
+| The same on three nodes, where the third returns with an old disk, and is set aside | The cluster waits for that vouch, as `/readyz` says. So it does if the accuser never restarts. |
+| The fixes' tests, and the two expected failures `running_copy_*` | Each came out as it should, 30 times of 30. |
+
+By reading, `4401034`, `8ebcda1` and `4c12670` have no key under `u`. A removed member's row stays, like its mark, with at most 128 bytes.
