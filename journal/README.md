@@ -199,6 +199,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [162](162-the-promises-checked-where-they-were-least-tried.md) The promises, checked where they were least tried.
 - [163](163-turns-at-handshakes-and-six-test-changes-checked.md) The client's turns at handshakes attacked, and six changes of fault tests checked.
 - [164](164-the-request-path-and-the-tools-reviewed.md) The request path and the operator's tools, reviewed.
+- [165](165-the-promises-checked-at-version-5.md) The promises, checked at version 5.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
@@ -235,6 +236,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`derived_member_marked_kept`](bug-derived-member-marked-kept.md) A derived member was marked as kept, and its actor stopped.
 - [`doctor_test_wants_one_winner`](bug-doctor-test-wants-one-winner.md) The test of the failover log wanted one winner of the elections.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
+- [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_stat_sets_a_sound_disk_aside`](bug-failed-stat-sets-a-sound-disk-aside.md) One passing I/O error condemned a sound disk.
@@ -249,6 +251,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
 - [`go_client_waits_behind_bad_links`](bug-go-client-waits-behind-bad-links.md) The Go client held messages while one node's links to its peers were bad.
 - [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
+- [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
 - [`history_never_ends`](bug-history-never-ends.md) A long history was never returned.
@@ -320,9 +323,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waited at a full disk, though other nodes had room.
 - [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
+- [`recovery_keeps_a_copy`](bug-recovery-keeps-a-copy.md) A forced recovery restarted shards from a copy that had run elsewhere.
 - [`recovery_keeps_uncommitted_turns`](bug-recovery-keeps-uncommitted-turns.md) A recovery kept turns that were never committed, and did not say so.
 - [`recovery_loses_kept_mail`](bug-recovery-loses-kept-mail.md) A turn that a recovery kept was acknowledged, and its mail never applied.
 - [`recovery_mistakes_kept_mail`](bug-recovery-mistakes-kept-mail.md) Mail of a kept turn passed for the mail of a lost one.
+- [`recovery_prefers_a_copy`](bug-recovery-prefers-a-copy.md) A forced recovery still prefers a copy that is not known for one.
 - [`recovery_repeats_late_mail`](bug-recovery-repeats-late-mail.md) After a forced recovery, mail was applied twice if it came late or of a waived id.
 - [`recovery_repeats_mail`](bug-recovery-repeats-mail.md) After a forced recovery, a shard's mail was applied twice or not at all.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
@@ -397,6 +402,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Both true disks were put back, and their shards stayed down.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
+- [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) Two kills from outside fail a sound handler for an hour.
 - [`typescript_nan_becomes_zero`](bug-typescript-nan-becomes-zero.md) TypeScript sent NaN as null, which was saved as 0.
 - [`typescript_rounds_integers`](bug-typescript-rounds-integers.md) TypeScript rounded integers above 2^53.
 - [`unchanged_states_fill_an_entry`](bug-unchanged-states-fill-an-entry.md) One entry took a small follower far past its memory.
