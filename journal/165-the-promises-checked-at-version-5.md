@@ -81,7 +81,7 @@ All with seed 1.
 
 ## After later fixes
 
-Two fixes for `recovery_prefers_a_copy` (up to `667e118`) and one for a restless leader of the directory (`bc1500f`) came while this ran. A last one (`779f4a4`) holds the new rows of marks back until cluster version 5. They changed no row's state. These few runs are no check of those commits as a whole, and do not aim at those bugs.
+Two fixes for `recovery_prefers_a_copy` (up to `667e118`) and one for a restless leader of the directory (`bc1500f`) came while this ran. A last one, which `2f2924b` has, holds the new rows of marks back until cluster version 5. They changed no row's state. These few runs are no check of those commits as a whole, and do not aim at those bugs.
 
 | Commit | Run | Faults | Messages | Violations |
 | --- | --- | --- | --- | --- |
@@ -90,8 +90,12 @@ Two fixes for `recovery_prefers_a_copy` (up to `667e118`) and one for a restless
 | `667e118` | `-seed 505 -disks -nodes 4 -hold 6 -seconds 90 -faults old-most,with:power+power,old,with:full+full,kill-all-empty,tempest` | 29 | 78,284 | none |
 | `bc1500f` | the audit's `recover` | 8 | 8,234 | `deadline` 6 |
 | `bc1500f` | `-seed 505 -disks -nodes 4 -hold 6 -seconds 90 -faults old-most,with:power+power,old,with:full+full,kill-all-empty,tempest` | 28 | 78,749 | none |
+| `2f2924b` | the audit's `recover` | 8 | 8,221 | `deadline` 5 |
+| `2f2924b` | `FROM=4c12670 -seed 414 -disks -nodes 3 -seconds 1 -faults upgrade:1` | 30 | 34,405 | none |
+| `2f2924b` | `-seed 505 -disks -nodes 4 -hold 6 -seconds 90 -faults old-most,with:power+power,old,with:full+full,kill-all-empty,tempest` | 28 | 79,081 | none |
 
 The late answers that were printed for `bc1500f` came just after all nodes were killed, and had waited over 100 ms for a connection.
+The runs of `2f2924b` had a much quieter machine, so other work alone does not explain late answers. `recover` had none in check 160 or at `667e118`, and a regression is not ruled out.
 
 ## Not run
 
