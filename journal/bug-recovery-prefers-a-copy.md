@@ -1,6 +1,6 @@
 # A forced recovery still prefers a copy that is not known for one
 
-The first two rows below are fixed, and the third is open. It is what [the refusal to plan beside a copy](bug-recovery-keeps-a-copy.md) leaves.
+The three rows below are fixed, and so are [some of their kin](#the-third-row-and-a-copys-table). [Two cases are open](#what-is-left). It is what [the refusal to plan beside a copy](bug-recovery-keeps-a-copy.md) leaves.
 
 **How it showed.** On whole nodes in memory, with two, three and five nodes. All disks are copied, and the copies run elsewhere, take 10 cents for another shipment, and hold more elections.
 One original survives, with 11 acknowledged cents. A copy of another node joins it, the rest are lost, and the operator runs `recover`.
@@ -31,20 +31,57 @@ Why those two logs stalled was not traced. With the marks saved, `recover` refus
 Restarting an accuser no longer ends a dispute, even over a sound disk that lost syncs; the other nodes' answers or a vouch do. One more sync when a peer owns to a mark that was saved.
 
 **Tests.** `TestBugRecoveryPrefersACopy` takes both ways out, `TestSalvageNamesTheRivalOfADoubtedDisk` has the ranking, and `TestBugRecoveryPrefersAForgottenCopy` and `TestUnownedMarksOutlastARestart` have the restart.
-`make sabotage` breaks both fixes. For the third row, `TestBugRecoveredCopyRemovesAnOriginal` is expected to fail: `make bugs BUGS=recovery_prefers_a_copy`.
+`make sabotage` breaks both fixes.
 
 **Tried, and not kept.** The survey refused beside every disk that was set aside as out of date, and not only as a copy. The first test then passed. But a merely old disk stopped `recover` on two, three and five nodes,
 although the plan would not have used it. `TestBugStaleSurvivorBlocksRecovery` and `TestOriginalsThatACopyConvictedAreRecovered` failed. And deleting `CONDEMNED` no longer let a disk count, since a missing reason reads as out of date.
 
 Nor can the coordinator tell from the survey, which has each log's last term, last index and commit index. A copy with a later term and a longer log gives the same three as a sound replica that went on while the survivor lagged.
 
-**What is left.** The third row, and [a running copy that nobody accuses](bug-running-copy-diverges.md#what-is-left). Where no replica of a shard runs, disks that were set aside are still ranked by their terms.
-A table is still taken from a copy if its version is higher, and then an original's replica may not count at all. Not built:
+## The third row, and a copy's table
 
-- Take no table from a peer that has marks which it has not owned to. A node that was given up must still learn of that after a real recovery.
-- Compare the logs at the survivor's commit index. That takes a new question, needs the entry to be still in the log, and misses histories that have the same term there.
+Each of these was shown on whole nodes in memory, but for the last two, which were shown on the plan alone. No format changes.
 
-**The way out.** Before `recover`, stop every node whose disk may be a copy. With the copy of the first row stopped, all 11 cents were kept, 9 times of 9. Never let a copy that was recovered meet the originals.
+| How it showed | Fix | Test |
+| --- | --- | --- |
+| An original that a copy had removed refused `recover`, also once the copy was stopped. Its advice was to empty its folder. | A removed node leads a recovery if no member is in reach and it has been vouched for since it started. The plan readmits it. The advice says when to keep the folder. | `TestBugRecoveredCopyRemovesAnOriginal`, unchanged, and `TestOriginalsThatACopyRemovedAreRecovered` |
+| An original had set its disk aside, and the table had no seat under its name. That disk could never be a keeper. | It counts like a removed node's, and is seated if it is a keeper. | `TestOriginalsThatACopyRebuiltAreRecovered`, `TestSalvageSeatsAKeeperThatTheTableNeverHad` |
+| The copies had removed a node. One of them booted among two sound originals, which took its table while its disk was still being checked, and stopped. | A node whose disk is trusted follows no table of a peer whose gossip says that its own is not. | `TestBugBootingCopyHandsOutItsTable` |
+| The same with a copy that was moved while it ran. | Nor of a peer that has yet to own to a mark, unless the table is of a later recovery. A disk no longer owns to a skipped number just because the asker is not in its roster. | `TestBugRunningCopyHandsOutItsTable` |
+| `recover` took the table from a copy's disk that was set aside. | It refuses if that disk is out of date and the coordinator has a table. A node that has been admitted again offers no such table at all. | `TestBugRecoveryTakesTheTableOfACopy` |
+| A running copy had been vouched for among the copies, so it owned to every mark, and became the keeper. | It remembers who named a number that it skipped. While that peer runs it refuses the survey, until a vouch that comes afterwards. | `TestBugRecoveryPrefersAVouchedCopy` |
+| A log of a later term won, though it ended before another's commit index. | `recover` refuses, and names both nodes. | `TestSalvageNamesCommittedEntriesThatItWouldDrop` |
+| A disk that was set aside as out of date won over one that was only corrupt. | That one is a rival too, where it can be read. | `TestSalvageNamesARivalThatIsSetAsideToo` |
+
+The plan now also lists, as `overwrites`, the members whose replicas give way to the keeper's, and says what that loses if the keeper is a copy.
+
+**Cost.** A table that only an unchecked node has waits for that check, as if the node were down. After a reboot that it missed, a node takes that peer's table a round trip later.
+A sound disk that lost syncs may need a second vouch before `recover`. A copy accuses its originals as they do it, so the error cannot say which of the two is the copy.
+In one history a later term can lack committed entries too, if its leader never reached a majority. `recover` then refuses as well, until one of the two nodes is stopped.
+A removed node that is vouched for can now be recovered during a cut, with the same outcome as a member.
+
+## What is left
+
+**A copy that was recovered by force, or vouched for, still removes the originals** (`make bugs BUGS=copy_hands_out_its_table`). No fix is possible at the originals.
+Let two of three machines hang, and the third be restored from a snapshot, vouched for and recovered. When the two wake they have what the originals have here, and hear the same: a table that gives them up, from a disk that skipped their marks.
+They are a majority of their own roster, so they must stop, or two clusters would serve for ever. Without the recovery, a vouch is likewise the only thing that lets a restored disk go on, and nothing says on which network it was given.
+What can be had is that they delete nothing, and [can be recovered](../docs/cluster.md#if-a-copy-has-removed-the-originals).
+
+**`recover` still prefers a running copy of which no mark tells** (`make bugs BUGS=recovery_prefers_a_copy`). In the test the copy has owned to the mark, has restarted, which forgets that, and has been vouched for again.
+A copy that [outran its original](bug-running-copy-diverges.md#what-is-left) is never accused at all. And where all disks were set aside as out of date, they are still ranked by their terms.
+
+**Tried, and not kept: to compare the logs.** The coordinator took the entry at each overwritten replica's commit index, from that replica and from the keeper. It read them directly from the stores of one process, in place of a new question. Three runs each, on five nodes:
+
+| The keeper | Its payments since | Has the entry | Same term | Same bytes |
+| --- | --- | --- | --- | --- |
+| the copy of the open test | 30 | yes | yes | **no** |
+| the same | 1,000 | **no** | | |
+| sound, beside a replica that was cut off | 30 or 1,000 | yes | yes | yes |
+
+So terms tell nothing, and bytes tell only while the copy has written next to nothing: its log is truncated 32 KiB after all the copies have an entry. To refuse whenever the entry is gone would also stop
+every recovery beside a replica that needs a snapshot, and the operator's word that ends that refusal is the one that the open test has already given. The narrow check takes a new question, and so a new cluster version.
+
+**The way out.** Before `recover`, stop every node whose disk may be a copy. With the copy of the first row stopped, all 11 cents were kept, 9 times of 9.
 
 ## What held
 
@@ -71,3 +108,6 @@ The golden folders are of one node, so they have no such row. The stories below 
 | The fixes' tests, and the two expected failures `running_copy_*` | Each came out as it should, 30 times of 30. |
 
 By reading, `4401034`, `8ebcda1` and `4c12670` have no key under `u`. A removed member's row stays, like its mark, with at most 128 bytes.
+
+A second attack, by someone else again, found the last row of the table above, and that **a row which was held back was not written when version 5 came,** but only with the peer's next number.
+In 200 random series of 40 boots, answers and restarts, that was the only way to lose a mark. It is now written within 5 s (`TestUnownedMarksAreSavedOnceAllowed`).

@@ -10,7 +10,7 @@ The plan named it as unusable, and the shard restarted with nothing.
 **Fix.** A removed node whose replica goes further than any member's becomes the keeper, and the same write to the table gives it a seat (`Table.Salvage`). It wins no tie, and does not count towards
 any majority while the plan is made. As before, an operator must `vouch` for it first. The plan lists it under `readmit`.
 
-**What is left.** The plan still names a disk as unusable if another node has taken its name. And a removed node does not lead a recovery, since it cannot tell that the cluster is not working elsewhere; so one member must be left.
+**What is left.** The plan still names a disk as unusable if another node has taken its name. A removed node [leads a recovery](bug-recovery-prefers-a-copy.md#the-third-row-and-a-copys-table) only after a vouch, and with no member in reach.
 
 **Tests.** `TestBugRemovedNodeCannotBeKeeper`, `TestSalvageSeatsARemovedNodeOnlyIfItHasMore`.
 

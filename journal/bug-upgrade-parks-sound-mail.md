@@ -28,3 +28,4 @@ its shape differed, and nothing seemed hidden, so the count was rewound as befor
 | The same without `hidesExpiring` | Five pieces were parked in one run, and 1,860 had not been applied at its end. So the fix is needed, and the attack reaches it. |
 | The recorder's `upgrade` from `8ebcda1` (seed 531, and 533 with five nodes and a power cut), and from `4401034` (532) | Held. `4401034` speaks another wire version, so it never takes turns with a new host. |
 | All 3,905 series of up to five steps: a piece of one of two shapes, taken by an old or a new host, or five days that pass. The old host is played as in the test. | No repeat was taken for other mail. |
+| By a third reader, of that last look-up: every series of up to four such steps, with 3, 6 or 14 days passing before each read in turn, for a repeat of each piece | No repeat was taken for other mail. |

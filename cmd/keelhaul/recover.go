@@ -121,6 +121,9 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 			if len(s.Unusable) > 0 {
 				keeps += fmt.Sprintf("; NOT what is on %s, which has more, but was removed and has lost its name to another node", strings.Join(s.Unusable, ", "))
 			}
+			if len(s.Overwrites) > 0 {
+				keeps += "; it overwrites the replica on " + strings.Join(s.Overwrites, ", ")
+			}
 			row(w, s.Shard, fmt.Sprintf("%d-%d", s.Start, s.End-1), strings.Join(s.Lost, ", "), s.Keeper, keeps)
 		}
 		fmt.Fprintf(w, `
@@ -135,6 +138,10 @@ first came before the cluster reached version 4. A call is made a SECOND time, u
 another key, if it now has another request, and may be if it is as old as that.
 A repeating timer's next beats count as the lost ones, taken again.
 `, count(len(plan.Shards), "shard"))
+		if slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return len(s.Overwrites) > 0 }) {
+			fmt.Fprintln(w, "If a shard restarts on a disk that is a copy which has run elsewhere, the turns that the overwritten\n"+
+				"replicas have taken since it was copied are LOST too. Stop such a node, and ask for a new plan.")
+		}
 		if slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Unconfirmed > 0 }) {
 			fmt.Fprintln(w, "Entries that may never have been committed are kept, since they may have been acknowledged.\n"+
 				"If they were not, their turns take positions at which clients may have seen other turns. If those\n"+

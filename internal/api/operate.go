@@ -60,6 +60,9 @@ type ShardRecovery struct {
 	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
 	// Unusable lists the nodes that have a better replica, but were removed, and whose names others have taken.
 	Unusable []string `json:"unusable,omitempty"`
+	// Overwrites lists the other members whose replicas of it are replaced. They lose nothing that
+	// was committed, unless the keeper's disk is a copy that has run elsewhere.
+	Overwrites []string `json:"overwrites,omitempty"`
 	// SetAside is there if that replica is on a disk that the keeper has set aside.
 	SetAside *Salvaged `json:"set_aside,omitempty"`
 }

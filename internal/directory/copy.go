@@ -28,11 +28,48 @@ type rumour struct {
 	mu      sync.Mutex
 	from    ident.Node
 	version uint64
+	// unchecked has when a peer last said that its disk is not trusted yet, unless it has said otherwise since.
+	unchecked map[ident.Node]time.Time
+}
+
+// uncheckedFor is for how long that is believed. A node that is being checked says so far more often.
+const uncheckedFor = 5 * time.Second
+
+// Checked notes whether a peer's own disk is trusted, by its latest gossip. It never blocks.
+func (d *Directory) Checked(peer ident.Node, trusted bool) {
+	r := &d.rumour
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if trusted {
+		delete(r.unchecked, peer)
+	} else {
+		r.unchecked[peer] = time.Now()
+	}
+}
+
+// believes reports whether a peer's table may be taken. A copy that has run elsewhere has a table of its own,
+// which may remove the originals or move their replicas. So a node whose disk is trusted treats a peer as if it
+// were down while that is being checked, or has yet to own to a mark.
+//
+// The word of a forced recovery does not wait for the latter. It may well have started from an old disk, and the
+// nodes that it gave up must stop all the same.
+func (d *Directory) believes(peer ident.Node, version uint64) bool {
+	own := d.Table()
+	if own == nil || !d.started.Load() || !d.Disk.Trusted() {
+		return true
+	}
+	d.rumour.mu.Lock()
+	said, unchecked := d.rumour.unchecked[peer]
+	d.rumour.mu.Unlock()
+	if unchecked && time.Since(said) < uncheckedFor {
+		return false
+	}
+	return lineage(version) > lineage(own.Version) || d.store.Descends(peer)
 }
 
 // Heard notes that a peer has that version of the table. It never blocks.
 func (d *Directory) Heard(from ident.Node, version uint64) {
-	if version <= versionOf(d.Table()) {
+	if version <= versionOf(d.Table()) || !d.believes(from, version) {
 		return
 	}
 	r := &d.rumour
@@ -66,7 +103,11 @@ func (d *Directory) follow() {
 		if peer == 0 {
 			continue
 		}
-		if err := d.pull(d.ctx, peer); err != nil {
+		t, err := d.fetch(d.ctx, peer, d.Table())
+		if err == nil && t.Version > d.Table().Version && d.believes(peer, t.Version) {
+			err = d.adopt(d.ctx, t)
+		}
+		if err != nil {
 			d.Env.Log.Debug("could not pull the table", "from", peer, "error", err)
 		}
 	}
@@ -174,4 +215,5 @@ func (d *Directory) seat(t *placement.Table) {
 	}
 }
 
-var errRemoved = errors.New("this node was removed from the cluster; to add it again, start it with an empty data folder")
+var errRemoved = errors.New("this node was removed from the cluster; to add it again, start it with an empty data folder; " +
+	"but if a copy that has run elsewhere removed it, keep the folder, stop the copy, and run `keelhaul recover`")

@@ -101,7 +101,7 @@ func New(c Config) (*Directory, error) {
 		return nil, c.Disk.Err()
 	}
 	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1)}
-	d.rumour.wake = make(chan struct{}, 1)
+	d.rumour.wake, d.rumour.unchecked = make(chan struct{}, 1), map[ident.Node]time.Time{}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.table.Store(t)
 	d.changed.Store(new(make(chan struct{})))

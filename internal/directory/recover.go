@@ -39,6 +39,9 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 	if err := checkRivals(next, salvage); err != nil {
 		return api.Recovery{}, err
 	}
+	if err := checkForks(next, salvage); err != nil {
+		return api.Recovery{}, err
+	}
 	plan := describeSalvage(next, salvage)
 	switch {
 	case request.Confirm == "":
@@ -80,6 +83,7 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 	}
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
 	found := &findings{survivors: make(map[ident.Node][]placement.Holding)}
+	var doubted string // whose disk found.table is from, if that was set aside as out of date
 	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor)}
 	for i, o := range d.callAll(ctx, nodes, request) {
 		if _, answered := errors.AsType[*api.Error](o.err); o.err != nil && !answered && !errors.Is(o.err, context.DeadlineExceeded) {
@@ -91,6 +95,9 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 		}
 		if o.err == nil && o.answer.Update.GetVersion() > versionOf(found.table) {
 			found.table, o.err = patch(nil, o.answer.Update)
+			if doubted = ""; slices.ContainsFunc(o.answer.Holdings, (*pb.Holding).GetDoubted) {
+				doubted = living[i].Name
+			}
 		}
 		if o.err != nil { // it is alive, so it must not be taken for lost
 			return nil, api.Errorf(asProblem(o.err).Code, "cannot plan without %s: %s", living[i].Name, asProblem(o.err).Detail)
@@ -102,6 +109,8 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 	}
 	if own := d.Table(); versionOf(own) >= versionOf(found.table) {
 		found.table = own
+	} else if own != nil && doubted != "" {
+		return nil, api.Errorf(api.CodeConflict, "the newest table is on a disk that %s set aside as out of date, and no running node has it. %s", doubted, doubtedAdvice(doubted))
 	}
 	if found.table == nil {
 		return nil, api.Errorf(api.CodeConflict, "no running node has a readable copy of the cluster's table; start the others, or see `keelhaul disk inspect`")
@@ -119,8 +128,25 @@ func (d *Directory) mayCoordinate(living []membership.Member) error {
 		better := living[max(i, 0)]
 		return api.Errorf(api.CodeConflict, "%s has no data to recover from; ask %s, at %s", d.Self.Name, better.Name, better.URL)
 	}
+	if t := d.Table(); t != nil && !t.Seated(d.Self.ID) {
+		return d.mayCoordinateUnseated(t, living)
+	}
 	if reason := d.Waiting(); reason != "" {
 		return api.Errorf(api.CodeConflict, "%s", reason)
+	}
+	return nil
+}
+
+// mayCoordinateUnseated lets a removed node lead a recovery if no member is left. Those that removed it may have
+// been copies, or be lost in their turn. It cannot tell that they do not work on elsewhere, so that takes a vouch.
+func (d *Directory) mayCoordinateUnseated(t *placement.Table, living []membership.Member) error {
+	if i := slices.IndexFunc(living, func(m membership.Member) bool { return t.Seated(m.ID) }); i >= 0 {
+		return api.Errorf(api.CodeConflict, "%s was removed from the cluster; ask %s, at %s, or stop that node if it is a copy which has run elsewhere",
+			d.Self.Name, living[i].Name, living[i].URL)
+	}
+	if !d.store.Vouched() {
+		return api.Errorf(api.CodeConflict, "%s was removed from the cluster, and cannot tell whether that works on elsewhere; "+
+			"if all its members are gone for good, or were copies, run `keelhaul vouch` against this node first", d.Self.Name)
 	}
 	return nil
 }
@@ -128,11 +154,11 @@ func (d *Directory) mayCoordinate(living []membership.Member) error {
 // describeHoldings answers a survey.
 func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb.Cursor) error {
 	if !d.Disk.Trusted() {
-		return api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; if it is the newest that is left, run `keelhaul vouch` against it first")
+		return api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; stop it if it may be a copy that has run elsewhere, "+
+			"or if it is the newest that is left, run `keelhaul vouch` against it first")
 	}
-	if len(d.store.Accusers()) > 0 { // its terms may be later than the originals', and say nothing of their turns
-		return api.Errorf(api.CodeConflict, "a peer saw syncs that its disk never made, so it may be a copy that has run elsewhere; "+
-			"stop it, or if it is the disk that the cluster should go on with, run `keelhaul vouch` against it first")
+	if err := d.checkAccusers(); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout/2) // so that the caller learns what it is waiting for
 	defer cancel()
@@ -155,8 +181,35 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 		}))
 	}
 	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)
-	if versionOf(setAside.table) > versionOf(d.Table()) {
+	if setAside.table != nil && d.Table() == nil { // one that is ahead of the table which admitted this node again is of another history
 		a.Update, a.NextPage = page(0, setAside.table, from)
+	}
+	return nil
+}
+
+// checkAccusers refuses a survey while this disk and a peer may be of two histories.
+func (d *Directory) checkAccusers() error {
+	if len(d.store.Accusers()) > 0 { // its terms may be later than the originals', and say nothing of their turns
+		return api.Errorf(api.CodeConflict, "a peer saw syncs that its disk never made, so it may be a copy that has run elsewhere; "+
+			"stop it, or if it is the disk that the cluster should go on with, run `keelhaul vouch` against it first")
+	}
+	for _, m := range d.members.View().Members() {
+		if d.store.AccusedBy(m.ID) { // a copy accuses its originals just as they do it
+			return api.Errorf(api.CodeConflict, "%s saw syncs that its disk never made, so either of the two may be a copy that has run elsewhere; "+
+				"stop the one that is, or if shards may restart from either history, run `keelhaul vouch` against %s now", m.Name, d.Self.Name)
+		}
+	}
+	return nil
+}
+
+// checkForks refuses a plan that would drop entries which a survivor knows to be committed, for a shorter log.
+func checkForks(t *placement.Table, salvage placement.Salvage) error {
+	for _, r := range salvage.Rescues {
+		if r.Forked != 0 && r.Shard != ident.Directory {
+			return api.Errorf(api.CodeConflict, "shard %d would restart from %s, which has a later term, but lacks entries that %s knows to be committed. "+
+				"Either may be a copy which has run elsewhere. Stop the one whose history is to be given up, or if that is on a disk which it set aside, move that out of the data folder",
+				r.Shard, t.Member(r.Keeper).Name, nameOf(t, r.Forked))
+		}
 	}
 	return nil
 }
@@ -176,6 +229,7 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 			Lost: names(t, r.Lost), Keeper: t.Member(r.Keeper).Name, Empty: r.From == nil, Unusable: names(t, slices.DeleteFunc(r.Unusable, func(n ident.Node) bool { return t.Member(n) == nil })),
 		}
 		if r.From != nil {
+			shard.Overwrites = names(t, r.Overwrites)
 			shard.LastEntry, shard.Forgone, shard.Unconfirmed = r.From.LastIndex, r.Forgone, r.Unconfirmed
 			if r.From.SetAside {
 				shard.SetAside = &api.Salvaged{Cut: r.From.Cut, Slices: int(all.End - all.Start), Unreadable: r.From.Lost(all)}

@@ -160,17 +160,29 @@ func (inv *inventory) checkDescent(live []replication.Status) error {
 	return nil
 }
 
-// checkRivals refuses a plan that prefers a disk which was set aside as out of date to a replica that runs.
+// checkRivals refuses a plan that prefers a disk which was set aside as out of date to a replica that runs, or that is under no such doubt.
 // That disk is either a copy that went on elsewhere, or has the last of some acknowledged turns. Only an operator can tell.
 func checkRivals(t *placement.Table, salvage placement.Salvage) error {
 	for _, r := range salvage.Rescues {
 		if r.Rival != 0 && r.Shard != ident.Directory { // which restarts from no log
-			return api.Errorf(api.CodeConflict, "shard %d would restart from a disk that %s set aside as out of date, and not from the replica that runs on %s. "+
-				"That disk may be a copy which has run elsewhere. `keelhaul disk inspect` on %[2]s names its folder: move that out of the data folder, "+
-				"or if shards may restart from that history, delete the file CONDEMNED in it", r.Shard, t.Member(r.Keeper).Name, t.Member(r.Rival).Name)
+			return api.Errorf(api.CodeConflict, "shard %d would restart from a disk that %s set aside as out of date, and not from the replica on %s. %s",
+				r.Shard, t.Member(r.Keeper).Name, nameOf(t, r.Rival), doubtedAdvice(t.Member(r.Keeper).Name))
 		}
 	}
 	return nil
+}
+
+func doubtedAdvice(node string) string {
+	return "That disk may be a copy which has run elsewhere. `keelhaul disk inspect` on " + node + " names its folder: move that out of the data folder, " +
+		"or if shards may restart from that history, delete the file CONDEMNED in it"
+}
+
+// nameOf also does for a survivor that the table has never had.
+func nameOf(t *placement.Table, n ident.Node) string {
+	if m := t.Member(n); m != nil {
+		return m.Name
+	}
+	return "node " + n.String()
 }
 
 // importer brings in the rows of shards that a recovery restarts from a store that was set

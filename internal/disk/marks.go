@@ -175,6 +175,11 @@ func (m *marks) due(all bool) bool {
 			m.urgent[peer] = struct{}{}
 		}
 		clear(m.glimpsed)
+		for peer, left := range m.unowned {
+			if len(left) > 0 && m.mayOwe() && !m.owing[peer] { // its row was held back
+				m.urgent[peer] = struct{}{}
+			}
+		}
 	}
 	return len(m.urgent) > 0
 }

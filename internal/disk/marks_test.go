@@ -82,3 +82,22 @@ func TestUnownedMarksAreHeldBackUntilAllowed(t *testing.T) {
 		}
 	})
 }
+
+// A peer may make no more syncs, so the row cannot wait for its next number.
+func TestUnownedMarksAreSavedOnceAllowed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := filled(t)
+		const peer, boot = 7, 1 << bootShift
+		d := mustOpen(t, fs)
+		d.Glimpse(peer, 5)
+		d.Glimpse(peer, boot+5)
+		time.Sleep(2 * glimpseDelay)
+		d.SaveUnownedIf(func() bool { return true })
+		d.Close()
+		d = mustOpen(t, fs)
+		defer d.Close()
+		if unowned := d.Unowned(peer); unowned != 5 {
+			t.Errorf("mark %d is unowned, want 5", unowned)
+		}
+	})
+}

@@ -335,6 +335,7 @@ func (l *life) stamp() (s membership.Stamp) {
 func (l *life) heard(from ident.Node, s membership.Stamp) {
 	if l.wired.Load() {
 		l.disk.Glimpse(from, s.Syncs)
+		l.directory.Checked(from, s.Syncs != 0)
 		l.directory.Heard(from, s.Table)
 	}
 }

@@ -134,11 +134,17 @@ func (p source) rescue(all []survivor, survives func(ident.Node) bool) Rescue {
 		if further && !survives(f.node) {
 			r.Unusable = append(r.Unusable, f.node)
 		}
-		if from != nil && from.Doubted && !f.SetAside && survives(f.node) {
+		if from != nil && from.Doubted && (!f.SetAside || !f.Doubted && f.Lost(p.slices) == 0) && survives(f.node) {
 			r.Rival = f.node
+		}
+		if from != nil && !f.SetAside && f.node != r.Keeper && !slices.Contains(r.Overwrites, f.node) {
+			r.Overwrites = append(r.Overwrites, f.node)
 		}
 		if from == nil || f.Shard != from.Shard || f.Epoch != from.Epoch {
 			continue
+		}
+		if !further && !f.Doubted && f.Commit > from.LastIndex && survives(f.node) {
+			r.Forked = f.node
 		}
 		shared := from.LastIndex
 		if further && f.LastTerm != from.LastTerm {

@@ -41,8 +41,12 @@ type Rescue struct {
 	Unconfirmed uint64
 	// Unusable are running nodes that have more than the keeper, and can have no seat.
 	Unusable []ident.Node
-	// Rival, unless zero, runs a replica that is passed over although From is [Holding.Doubted].
+	// Rival, unless zero, has a replica that is passed over although only From is [Holding.Doubted].
 	Rival ident.Node
+	// Forked, unless zero, knows entries to be committed that lie beyond the end of From's log, whose term is later.
+	Forked ident.Node
+	// Overwrites are the members whose replicas give way to From. If that is of another history, they may have turns that it lacks.
+	Overwrites []ident.Node
 }
 
 // Salvage plans a recovery on the assumption that every member which is not among
@@ -59,6 +63,9 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 			m.Seat, m.State, m.Admitted = old.Seat, old.State, t.Version+1
 			replaced = append(replaced, old.ID)
 			t = t.With(t.Version, Rows{Members: []Member{old.in(Retired), m}}.Stamped(t.Version+1))
+		} else if old == nil && t.Member(m.ID) == nil {
+			// The table may be from before it joined, or a copy's. It counts as removed, and gets a row only if it is a keeper.
+			t = t.With(t.Version, Rows{Members: []Member{m.in(Retired)}})
 		}
 	}
 
@@ -97,6 +104,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 		for i, p := range parts {
 			r := p.rescue(holders[s.ID], mayKeep)
 			r.Shard, r.Lost, r.Keeper = s.ID, lost, cmp.Or(r.Keeper, Host(s, survives), coordinator)
+			r.Overwrites = slices.DeleteFunc(r.Overwrites, func(n ident.Node) bool { return !survives(n) })
 			if s.ID == ident.Directory {
 				plan.Forced, r.Keeper = true, coordinator // it refills the group from its copy of the table
 			} else if r.From == nil || r.From.Compare(s) < 0 || r.From.Lost(p.slices) > 0 {

@@ -143,3 +143,47 @@ func TestSalvageNamesTheRivalOfADoubtedDisk(t *testing.T) {
 		}
 	}
 }
+
+// An original that was set aside as corrupt is as much of a rival, where it can be read.
+func TestSalvageNamesARivalThatIsSetAsideToo(t *testing.T) {
+	_, s, survey := oneShard(t)
+	original := replicaOf(s, 7, 1, 2, 3)
+	original.SetAside = true
+	doubted := original
+	doubted.Doubted, doubted.LastTerm = true, original.LastTerm+1
+	for rival, unreadable := range map[ident.Node][]ident.Range{5: nil, 0: {s.Range}} {
+		original.Unreadable = unreadable
+		if plan := survey(map[ident.Node][]Holding{1: {doubted}, 5: {original}}); len(plan.Rescues) != 1 || plan.Rescues[0].Rival != rival {
+			t.Errorf("with %v unreadable, the rescues are %+v", unreadable, plan.Rescues)
+		}
+	}
+}
+
+// A log of a later term that ends before what another has committed does not go on from that.
+func TestSalvageNamesCommittedEntriesThatItWouldDrop(t *testing.T) {
+	_, s, survey := oneShard(t)
+	later, longer := replicaOf(s, 7, 1, 2, 3), replicaOf(s, 7, 1, 2, 3)
+	later.LastTerm, later.LastIndex, later.Commit, longer.LastIndex = longer.LastTerm+1, 40, 40, 50
+	for commit, forked := range map[uint64]ident.Node{40: 0, 41: 5} {
+		longer.Commit = commit
+		plan := survey(map[ident.Node][]Holding{1: {later}, 5: {longer}})
+		if len(plan.Rescues) != 1 || plan.Rescues[0].Forked != forked || !slices.Equal(plan.Rescues[0].Overwrites, []ident.Node{5}) {
+			t.Errorf("committed up to %d, the rescues are %+v", commit, plan.Rescues)
+		}
+	}
+}
+
+// A node that joined after the table was copied sets its disk aside when it takes that table. The disk still counts.
+func TestSalvageSeatsAKeeperThatTheTableNeverHad(t *testing.T) {
+	table, s, _ := oneShard(t)
+	stranger := Member{ID: 77, Name: "later"}
+	for term, keeper := range map[uint64]ident.Node{0: 3, 1: stranger.ID} {
+		seated, aside := replicaOf(s, 7, 1, 2, 3), replicaOf(s, 7, 1, 2, 3)
+		aside.SetAside, aside.LastTerm = true, aside.LastTerm+term
+		plan := table.Salvage(map[ident.Node][]Holding{3: {seated}, 4: nil, stranger.ID: {aside}}, 4, stranger)
+		next := table.With(table.Version, plan.Rows)
+		if kept := keeper == stranger.ID; plan.Rescues[1].Keeper != keeper || next.Seated(stranger.ID) != kept || (next.Member(stranger.ID) != nil) != kept || next.Check() != nil {
+			t.Errorf("%d terms ahead, the plan is %+v: %v", term, plan, next.Check())
+		}
+	}
+}

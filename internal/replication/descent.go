@@ -58,6 +58,8 @@ type dispute struct {
 	mu      sync.Mutex
 	words   map[ident.Node]word
 	askedAt tick
+	// settled has the peers that have named a skipped number, and whether the members or an operator have cleared the disk since.
+	settled map[ident.Node]bool
 }
 
 type word struct {
@@ -80,6 +82,9 @@ func (s *Store) descends(peer ident.Node) bool {
 	}
 	return number == 0
 }
+
+// Descends is false while a peer has yet to own to a mark, and then asks it. It never blocks.
+func (s *Store) Descends(peer ident.Node) bool { return s.descends(peer) }
 
 // askOfDescent does not wait to be spoken to, since followers have nothing to say to each other.
 func (g *group) askOfDescent() {
@@ -105,7 +110,7 @@ func (s *Store) hearOfDescent(from ident.Node, w *pb.Message) {
 		if w.Reject {
 			says = wary
 		}
-		if !s.Disk.Skipped(w.From) || s.weigh(from, says) {
+		if !s.Disk.Skipped(w.From) || s.accuse(from, says) {
 			s.post(from, answer)
 		}
 	case s.descends(from):
@@ -114,11 +119,43 @@ func (s *Store) hearOfDescent(from ident.Node, w *pb.Message) {
 	}
 }
 
+// accuse is weigh for a peer that names a skipped number. A vouch that came before lets the
+// disk vote, but settles nothing: it may have been given among the copies.
+func (s *Store) accuse(peer ident.Node, says stance) (cleared bool) {
+	cleared = s.weigh(peer, says)
+	d := &s.dispute
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.settled == nil {
+		d.settled = map[ident.Node]bool{}
+	}
+	d.settled[peer] = d.settled[peer] || cleared && !s.vouched.Load()
+	return cleared
+}
+
+func (d *dispute) settle() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for peer := range d.settled {
+		d.settled[peer] = true
+	}
+}
+
+// AccusedBy reports whether that peer has named a number which this disk skipped, and nobody has cleared it since.
+func (s *Store) AccusedBy(peer ident.Node) bool {
+	s.dispute.mu.Lock()
+	defer s.dispute.mu.Unlock()
+	settled, named := s.dispute.settled[peer]
+	return named && !settled
+}
+
 // weigh takes a peer's word, and reports whether this disk is cleared.
 func (s *Store) weigh(peer ident.Node, says stance) (cleared bool) {
 	roster := s.Roster()
-	if s.vouched.Load() || !slices.Contains(roster, peer) {
+	if s.vouched.Load() {
 		return true
+	} else if !slices.Contains(roster, peer) {
+		return false // it cannot put the disk in dispute, but may be an original that the copies have removed
 	}
 	spared := says == wary && len(roster) == 2
 	if says == wary {

@@ -305,7 +305,13 @@ func (s *Store) sure() *pb.Recalled {
 }
 
 // Vouch takes an operator's word that the disk has lost nothing, and so ends every wait in [Store.Unsure].
-func (s *Store) Vouch() { s.vouched.Store(true) }
+func (s *Store) Vouch() {
+	s.vouched.Store(true)
+	s.dispute.settle()
+}
+
+// Vouched reports whether an operator has done so since the node started.
+func (s *Store) Vouched() bool { return s.vouched.Load() }
 
 // Wait is a voter that cannot go on without word from other replicas.
 type Wait struct {

@@ -868,7 +868,7 @@ var safeguards = []safeguard{
 	{
 		name: "old disk: no recovery starts from a disk that is in dispute",
 		file: "internal/directory/recover.go",
-		find: "if len(d.store.Accusers()) > 0 {", put: "if !BROKEN && len(d.store.Accusers()) > 0 {",
+		find: "d.checkAccusers(); err != nil {", put: "d.checkAccusers(); !BROKEN && err != nil {",
 		pkg: "test/memcluster", test: "TestBugRecoveryKeepsADisputedCopy",
 		unseen: "its copies of disks never run elsewhere",
 	},
@@ -887,10 +887,31 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "old disk: no recovery starts from a disk that was vouched for before it was accused",
+		file: "internal/replication/descent.go",
+		find: "cleared && !s.vouched.Load()", put: "cleared && (BROKEN || !s.vouched.Load())",
+		pkg: "test/memcluster", test: "TestBugRecoveryPrefersAVouchedCopy",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
+		name: "old disk: no table is taken from a disk that is being checked",
+		file: "internal/directory/copy.go",
+		find: "if unchecked &&", put: "if !BROKEN && unchecked &&",
+		pkg: "test/memcluster", test: "TestBugBootingCopyHandsOutItsTable",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
+		name: "old disk: no table is taken from a peer that has yet to own to a mark",
+		file: "internal/directory/copy.go",
+		find: "|| d.store.Descends(peer)", put: "|| BROKEN || d.store.Descends(peer)",
+		pkg: "test/memcluster", test: "TestBugRunningCopyHandsOutItsTable",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "old disk: a dispute outlasts the accuser's restart",
 		file: "internal/disk/marks.go",
 		find: "&& m.mayOwe() {", put: "&& m.mayOwe() && !BROKEN {",
-		pkg: "test/memcluster", test: "TestBugRecoveryPrefersAForgottenCopy",
+		pkg: "internal/disk", test: "TestUnownedMarksOutlastARestart",
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{

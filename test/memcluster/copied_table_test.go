@@ -1,0 +1,274 @@
+package memcluster_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+var shipping = []actor.Definition{freight.Shipments, freight.Accounts}
+
+// copiesRemoveTheFirst leaves three copies, of which the first is lost and removed. The originals
+// have 11 cents for shipment 1, and have booted that many times since they were copied.
+func copiesRemoveTheFirst(t *testing.T, c *memcluster.Cluster, boots int) (originals []vfs.FS) {
+	c.Found(3, `"shards": 1`)
+	twinsPay(t, c, c.Nodes[0], 1, "before")
+	copies := copyDisks(c)
+	originals = bootAndPay(t, c, copyDisks(c), 1, 10)
+	for range boots - 1 {
+		originals = bootAndPay(t, c, originals, 1, 0)
+	}
+	bootAndPay(t, c, copies, 2, 10)
+	c.Nodes[0].PowerOff()
+	time.Sleep(2 * time.Minute)
+	if status := oldDisksCall(c, c.Nodes[1], "/v1/cluster/nodes", `{"name": "n1", "action": "remove"}`); status/100 != 2 {
+		t.Fatalf("the story failed: the removal is answered with %d", status)
+	}
+	time.Sleep(10 * time.Second)
+	return originals
+}
+
+// bringBack starts some nodes on their original disks, out of reach of the rest, and vouches for them.
+func bringBack(c *memcluster.Cluster, originals []vfs.FS, nodes int) {
+	c.Net.Cut(twinsIPs(c.Nodes[:nodes]), twinsIPs(c.Nodes[nodes:]))
+	for i, n := range c.Nodes[:nodes] {
+		n.PowerOff()
+		n.FS = originals[i]
+	}
+	time.Sleep(time.Second) // no packet of a copy may reach an original
+	for _, n := range c.Nodes[:nodes] {
+		n.Start()
+	}
+	time.Sleep(20 * time.Second)
+	for _, n := range c.Nodes[:nodes] {
+		oldDisksCall(c, n, "/v1/cluster/vouch", "{}")
+	}
+	time.Sleep(10 * time.Second)
+}
+
+func readsOriginal(t *testing.T, c *memcluster.Cluster, nodes ...*memcluster.Node) {
+	t.Helper()
+	for _, n := range nodes {
+		first, ok := twinsPaid(c, n, 1)
+		if second, _ := twinsPaid(c, n, 2); !ok || first != 11 || second != 0 {
+			_, why := n.Get("/readyz")
+			t.Errorf("the originals acknowledged 11 cents and 0, and %s reads %d and %d (answered: %v): %s", n.Config.Name, first, second, ok, why)
+		}
+	}
+}
+
+// A copy that boots among the originals waits, or is set aside. It must not hand them its table meanwhile.
+func TestBugBootingCopyHandsOutItsTable(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		originals := copiesRemoveTheFirst(t, c, 1)
+		moved := c.Nodes[2]
+		moved.PowerOff() // so that it is behind no mark
+		moved.Start()
+		time.Sleep(10 * time.Second)
+		moved.PowerOff()
+		bringBack(c, originals, 2)
+		c.Net.Heal()
+		moved.Start()
+		time.Sleep(time.Minute)
+		readsOriginal(t, c, c.Nodes[:2]...)
+		oldDisksSays(t, moved, "n2 saw syncs that it never made")
+	})
+}
+
+// Nor may one that is moved while it runs.
+func TestBugRunningCopyHandsOutItsTable(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		originals := copiesRemoveTheFirst(t, c, 1)
+		moved := c.Nodes[2]
+		moved.PowerOff() // so that it is of a later boot than its original
+		moved.Start()
+		time.Sleep(10 * time.Second)
+		bringBack(c, originals, 2)
+		c.Net.Heal()
+		time.Sleep(time.Minute)
+		readsOriginal(t, c, c.Nodes[:2]...)
+	})
+}
+
+// Nor does a recovery take the table from the disk that a copy has set aside.
+func TestBugRecoveryTakesTheTableOfACopy(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		originals := copiesRemoveTheFirst(t, c, 2)
+		original, moved := c.Nodes[1], c.Nodes[2]
+		moved.PowerOff()
+		bringBack(c, originals, 2)
+		c.Nodes[0].PowerOff()
+		c.Net.Heal()
+		moved.Start()
+		time.Sleep(time.Minute)
+		refusesToRecover(t, c, original, "the newest table is on a disk that n3 set aside")
+		stores, err := disk.ListCondemned(moved.FS, memcluster.Data)
+		c.Must(err)
+		c.Must(moved.FS.Rename(stores[0].Path, "/elsewhere"))
+		recoversTo(t, c, original, 11, 0)
+	})
+}
+
+// recoverACopy leaves the third node running as a copy that was recovered by force, and the others off.
+func recoverACopy(t *testing.T, c *memcluster.Cluster) (originals []vfs.FS) {
+	c.Found(3, `"shards": 1`)
+	rest, moved := c.Nodes[:2], c.Nodes[2]
+	twinsPay(t, c, rest[0], 1, "before")
+	copies := copyDisks(c)
+	originals = bootAndPay(t, c, copyDisks(c), 1, 10)
+	bootAndPay(t, c, copies, 2, 10)
+	for _, n := range rest {
+		n.PowerOff()
+	}
+	time.Sleep(30 * time.Second)
+	recoversTo(t, c, moved, 1, 10)
+	moved.PowerOff() // so that it is of a later boot than its original
+	moved.Start()
+	time.Sleep(10 * time.Second)
+	return originals
+}
+
+// Originals that a recovered copy has removed must stop, like any nodes that a recovery gave up. But they keep all that they had.
+func TestOriginalsThatACopyRemovedAreRecovered(t *testing.T) {
+	for name, refilled := range map[string]bool{"removed": false, "replaced": true} {
+		t.Run(name, func(t *testing.T) {
+			memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+				originals := recoverACopy(t, c)
+				rest, moved := c.Nodes[:2], c.Nodes[2]
+				if refilled {
+					for _, n := range rest {
+						n.FS = vfs.NewCrashableMem()
+						n.Start()
+					}
+					time.Sleep(time.Minute)
+				}
+
+				bringBack(c, originals, 2)
+				c.Net.Heal()
+				time.Sleep(time.Minute)
+				if _, ok := twinsPaid(c, rest[0], 1); ok {
+					t.Fatal("a node that was given up goes on")
+				}
+				if !refilled {
+					refusesToRecover(t, c, rest[0], "ask n3")
+				}
+				moved.Kill()
+				if !refilled {
+					rest[0].Kill()
+					rest[0].Start()
+				}
+				time.Sleep(30 * time.Second)
+				if !refilled {
+					refusesToRecover(t, c, rest[0], "cannot tell whether that works on elsewhere")
+					oldDisksCall(c, rest[0], "/v1/cluster/vouch", "{}")
+					time.Sleep(time.Second)
+				}
+				recoversTo(t, c, rest[0], 11, 0)
+				twinsPay(t, c, rest[0], 1, "after")
+
+				moved.Start()
+				time.Sleep(30 * time.Second)
+				if paid, ok := twinsPaid(c, rest[0], 1); !ok || paid != 12 {
+					t.Errorf("with the copy back, %d of 12 cents are paid (answered: %v)", paid, ok)
+				}
+			})
+		})
+	}
+}
+
+// Originals that are behind a recovered copy's marks set their disks aside, and it fills their new ones with its own history.
+func TestOriginalsThatACopyRebuiltAreRecovered(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		rest, moved := c.Nodes[:2], c.Nodes[2]
+		twinsPay(t, c, rest[0], 1, "before")
+		copies := copyDisks(c)
+		originals := bootAndPay(t, c, copyDisks(c), 1, 10)
+		bootAndPay(t, c, bootAndPay(t, c, copies, 2, 10), 2, 0)
+		for _, n := range rest {
+			n.PowerOff()
+		}
+		time.Sleep(30 * time.Second)
+		recoversTo(t, c, moved, 1, 10)
+		for i, n := range rest {
+			n.FS = originals[i]
+		}
+		rebuilt := c.Nodes[0]
+		rebuilt.Start()
+		time.Sleep(2 * time.Minute)
+		if stores, _ := disk.ListCondemned(rebuilt.FS, memcluster.Data); len(stores) != 1 || stores[0].Superseded {
+			t.Fatalf("it has set aside %+v", stores)
+		}
+		if paid, ok := twinsPaid(c, rebuilt, 2); !ok || paid != 10 {
+			t.Fatalf("the story failed: it reads %d of the copy's 10 cents (answered: %v)", paid, ok)
+		}
+
+		moved.Kill()
+		rebuilt.Kill()
+		c.Must(rebuilt.FS.Rename(memcluster.Data+"/store-v2", "/elsewhere"))
+		rebuilt.Start()
+		time.Sleep(30 * time.Second)
+		recoversTo(t, c, rebuilt, 11, 0)
+	})
+}
+
+// meetVouchedCopy is [meetCopy] on five nodes, with a copy that was vouched for among the copies, and so owns to any mark.
+func meetVouchedCopy(t *testing.T, c *memcluster.Cluster) (original, moved *memcluster.Node) {
+	c.Found(5, `"shards": 1`, `"replicas": 5`)
+	original, moved = c.Nodes[0], c.Nodes[4]
+	twinsPay(t, c, original, 1, "before")
+	copies := copyDisks(c)
+	originals := bootAndPay(t, c, copyDisks(c), 1, 10)
+	bootAndPay(t, c, copies, 2, 30)
+	for range 8 {
+		for _, n := range c.Nodes {
+			n.Kill()
+			n.Start()
+		}
+		time.Sleep(10 * time.Second)
+	}
+	moved.PowerOff()
+	moved.Start()
+	time.Sleep(10 * time.Second)
+	if status := oldDisksCall(c, moved, "/v1/cluster/vouch", "{}"); status >= http.StatusBadRequest {
+		t.Fatalf("the story failed: the vouch is answered with %d", status)
+	}
+	for _, n := range c.Nodes[:4] {
+		n.PowerOff()
+	}
+	bringBack(c, originals, 1)
+	c.Net.Heal()
+	time.Sleep(30 * time.Second)
+	return original, moved
+}
+
+// A vouch that was given elsewhere says nothing of what the originals have.
+func TestBugRecoveryPrefersAVouchedCopy(t *testing.T) {
+	for name, allow := range map[string]bool{"left out": false, "allowed": true} {
+		t.Run(name, func(t *testing.T) {
+			memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+				original, moved := meetVouchedCopy(t, c)
+				refusesToRecover(t, c, original, "either of the two may be a copy")
+				if !allow {
+					moved.Kill()
+					time.Sleep(30 * time.Second)
+					recoversTo(t, c, original, 11, 0)
+					return
+				}
+				oldDisksCall(c, moved, "/v1/cluster/vouch", "{}")
+				oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
+				plan, err := staleSurvivorRecover(c, original)
+				if err != nil || len(plan.Shards) != 1 || plan.Shards[0].Keeper != "n5" || len(plan.Shards[0].Overwrites) != 1 || plan.Shards[0].Overwrites[0] != "n1" {
+					t.Errorf("the plan must say that n5 overwrites n1, and is %+v: %v", plan, err)
+				}
+			})
+		})
+	}
+}
