@@ -164,6 +164,11 @@ func (n Node) Run(ctx context.Context) error {
 	default:
 		e.Log.Warn("this node has no page in --run-dir, so each restart counts as a reboot", "err", err)
 	}
+	if e.Generation, err = env.OpenGeneration(env.VMClock); e.Generation != nil {
+		e.Log.Info("the hypervisor will tell this node if its machine is restored from a snapshot")
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		e.Log.Info("the hypervisor cannot tell this node if its machine is restored from a snapshot", "err", err)
+	}
 	return node.Run(ctx, node.Config{
 		Env: e, Types: types, Services: services, Sandbox: launch, Cores: runtime.GOMAXPROCS(0),
 		Name: n.Name, Data: n.Data, Page: page, Machine: n.Machine, Zone: n.Zone,

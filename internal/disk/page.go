@@ -24,6 +24,8 @@ type page struct {
 	// number, yet a copy from before one would grant a peer's number a second time. Only a
 	// disk that agrees with the page counts them, so that an old copy leaves no trace against the original.
 	rulings atomic.Uint64
+	// generation is the machine's as id was last checked, or zero. See generation.go.
+	generation atomic.Uint64
 }
 
 // WithPage keeps the disk's page in that file, which nothing else may use, and which
@@ -54,6 +56,8 @@ type lineage struct {
 	unmap func() // nil if the page is ordinary memory
 	node  uint64 // the disk's identity
 
+	generation uint64 // the machine's as the disk was opened; zero if unknown
+
 	origin  Origin
 	rulings uint64 // on the disk; changed only by [Disk.saveClaims], and only if the page agrees
 	unsaved []byte // the row; guarded by Disk.order
@@ -70,6 +74,7 @@ func (l *lineage) open(d *Disk, path string) error {
 		return err
 	}
 	l.mapPage(d.env, path)
+	l.noteGeneration(d.env)
 
 	p := l.page
 	l.node, l.origin.Claim = uint64(d.node), Claim{Syncs: d.Syncs(), Page: p.id.Load()}

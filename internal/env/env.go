@@ -45,6 +45,9 @@ type Env struct {
 	// it with zeros. What is stored there outlives the process, however that ends, at the
 	// cost of a store to memory. It need not outlive the machine's power. May be nil.
 	Map func(path string, size int) (memory []byte, unmap func(), err error)
+	// Generation changes before a virtual machine runs on from a snapshot of its memory, and not
+	// at a pause or a live migration. It is zero if that is not known. [System] leaves it nil.
+	Generation func() uint64
 	// KeepCrash is [KeepCrash] in a process that is the node's own, and otherwise nil.
 	KeepCrash func(path string) (last string, err error)
 }

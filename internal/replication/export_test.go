@@ -5,6 +5,13 @@ import "github.com/keelhaul/keelhaul/internal/ident"
 // Receive lets a test play a peer.
 func (s *Store) Receive(from ident.Node, payload []byte) { s.receive(from, payload) }
 
+// Fetch lets a test play a peer that asks for entries.
+func (s *Store) Fetch(from ident.Node, payload []byte) []byte {
+	answer := make(chan []byte, 1)
+	s.serveFetch(from, payload, func(reply []byte, gone func()) { gone(); answer <- reply })
+	return <-answer
+}
+
 // HandOver has a shard's leader begin a hand-over now, whatever its advisor says.
 func (s *Store) HandOver(shard ident.Shard, to ident.Node) {
 	g := s.group(shard)

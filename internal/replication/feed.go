@@ -169,7 +169,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	ifValid := func(f func()) (valid bool) {
 		g.do(func() {
 			p := g.peers[ask.From]
-			valid = g.role == raft.StateLeader && g.hard.term == ask.Term && g.epoch == ask.Epoch &&
+			valid = !s.Disk.Restored() && g.role == raft.StateLeader && g.hard.term == ask.Term && g.epoch == ask.Epoch &&
 				p != nil && p.node == from && ask.After >= g.entries.truncated() && ask.After <= g.entries.last
 			if valid {
 				f()

@@ -88,7 +88,7 @@ type poster interface {
 }
 
 func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
-	if s.MayPost != nil && !s.MayPost(to) || w.Shard != noShard && s.disputed() {
+	if s.Disk.Restored() || s.MayPost != nil && !s.MayPost(to) || w.Shard != noShard && s.disputed() {
 		return false
 	}
 	w.Syncs, w.Seen = s.Disk.Syncs(), s.Disk.Mark(to)
@@ -101,7 +101,7 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 
 // receive routes a peer's message to its replica.
 func (s *Store) receive(from ident.Node, payload []byte) {
-	if !s.started.Load() {
+	if !s.started.Load() || s.Disk.Restored() {
 		return
 	}
 	w, err := decodeMessage(payload)

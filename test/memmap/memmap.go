@@ -59,6 +59,22 @@ func (m *Machine) PowerOff() {
 	m.files = nil
 }
 
+// Snapshot returns a function that ends the process on a machine, and gives it this one's files as they are now.
+func (m *Machine) Snapshot() (restore func(*Machine)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	files := map[string][]uint64{}
+	for path, file := range m.files {
+		files[path] = copyOf(file, len(file))
+	}
+	return func(to *Machine) {
+		to.mu.Lock()
+		to.files = maps.Clone(files)
+		to.mu.Unlock()
+		to.Kill() // which copies each
+	}
+}
+
 // RemoveAll deletes the files under a folder, as wiping or replacing it would.
 func (m *Machine) RemoveAll(folder string) {
 	m.mu.Lock()

@@ -57,6 +57,8 @@ type Node struct {
 	Env   env.Env
 	Disk  *disk.Disk
 	Store *replication.Store
+	// Generation is what the hypervisor says: see [env.Env.Generation].
+	Generation atomic.Uint64
 
 	rig             *Rig
 	transport       *transport.Transport
@@ -243,7 +245,7 @@ func (n *Node) open() {
 	n.Env = env.Env{
 		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: slowCompactions{errorfs.Wrap(memdisk.Mount(n.FS), errorfs.InjectorFunc(n.delay)), &n.compactionDelay},
 		Log:     slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", n.IP),
-		Metrics: prometheus.NewRegistry(),
+		Metrics: prometheus.NewRegistry(), Generation: n.Generation.Load,
 	}
 	var err error
 	n.Disk, err = disk.Open(n.Env, "/data", n.IP, disk.WithMemory(cmp.Or(r.StoreMemory, 32<<20)))
