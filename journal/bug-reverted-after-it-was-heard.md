@@ -44,7 +44,7 @@ A revert that lost nothing used to pass, and now waits as a reboot does if anoth
 
 ## What is left
 
-The sync numbers are still the only evidence if, for every replica in reach:
+Unless [the hypervisor tells](bug-restored-machine-votes.md), the sync numbers are still the only evidence if, for every replica in reach:
 
 - it did not exchange Raft messages with the node for a second or so after the snapshot. It was cut off or down by then, or neither led a shard of the other;
 - or it has restarted since, as moments are kept in memory only;

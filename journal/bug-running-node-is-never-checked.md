@@ -26,7 +26,7 @@ The window is a little wider than was said: a reverted node that makes as many s
   is down, and is resumed with the clock running on, leaves B and C exactly as that restart does. The open test is this story.
 - A clock can help. If the revert sets B's monotonic clock back, C can see that less time has passed on B than on itself. No cut, restart or pause of a process does that.
   A pause of the whole machine does, and would have to count as a reboot. This would catch reverts under hypervisors that restore the clock, and none under the others.
-  It needs a clock that outlasts the process in every handshake, a bound on delay and drift, and a running node that can become unsure. It has not been built.
+  It needs a clock that outlasts the process in every handshake, a bound on delay and drift, and a running node that can become unsure. [It was built later](#comparing-monotonic-clocks), and not kept.
 
 **Narrowed.** A count that goes up only when the peer repeats it does without a clock: see [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md).
 It finds a revert that a replica in reach has heard past, also if no write was heard of or the syncs have been made up. The open test's story, a snapshot while the process is down, is untouched.
@@ -55,5 +55,29 @@ The open test's story ran on whole nodes in memory, with B's disk and page put b
 So evidence helps only if it is there before the node's first vote. A notice that comes later, as an event, an interrupt or a correction of the wall clock may, is a race.
 The counter was not read from a real device, since none was at hand, and no real machine was reverted. With the unit and the image as they are shipped, the code would never run.
 
-**What is left to try.** Where the hypervisor says nothing, and lets the clock run on, the proof above stands and there is nothing. Two partial fixes remain: this one, for someone who has
-a guest with `/dev/vmclock0` to test it on and operators who will open the device to the node, and the comparison of monotonic clocks above, which is still unbuilt and misses the open test's story.
+**Since kept,** with a reader for the device: see [`restored_machine_votes`](bug-restored-machine-votes.md). It has still not met a real one.
+
+## Comparing monotonic clocks
+
+**Built, and not kept.** It took about 45 lines and four fields on each Raft message. A node sent its machine's monotonic clock, which outlasts the process, with the id of its page.
+Its peer sent back the least that this clock could show by now: the reading, plus 99.9% of the time since it came. A delay only lowers that, so no cut or queue raises an alarm.
+A node whose clock was more than 1 s short started again as after a reboot. Each story ran 10 times on three whole nodes in memory, with made-up clocks and with one result. A pause was a cut during which the clock stood still.
+
+| Story | For two minutes, while A is down | Once A is back |
+| --- | --- | --- |
+| B is reverted, and its clock with it; its process was running | B waits | both payments are there |
+| The same, but its process was down | B waits | both are there |
+| The same as the first, but C restarts before they meet | they serve, and show one | **one is lost** |
+| B is reverted, and its clock runs on | they serve, and show one | **one is lost** |
+| B's process restarts, or is cut off for 5 s, or its machine is paused for 0.5 s | they serve | nothing is lost |
+| B's machine is paused for 2 s | **no answer** | nothing is lost |
+| C's clock jumps 2 s forward | **no answer** | nothing is lost |
+
+So it finds some reverts that nothing else does. But with one node of three down, a pause of a sound machine, or one wrong clock, stops the cluster until that node returns or an operator vouches.
+A live migration that stops the guest's clock for as long would do the same.
+
+No threshold mends that. A revert that sets B's clock back by some time, unseen by C, leaves B and C exactly as a pause of that length with a stopped clock does. Any rule treats the two alike:
+with a threshold of ten minutes it misses every revert to a younger snapshot, and still stops at every longer pause. Pauses and migrations happen without the operator's doing, and a revert is
+something that the documents tell operators never to do. The hypervisor's counter does not have this fault, since it stays the same through a pause.
+
+**What is left.** Where the hypervisor says nothing and lets the clock run on, the proof above stands. Where it says nothing and sets the clock back, the only fix is to count every pause of a machine as a reboot. We know of nothing else to try.
