@@ -20,5 +20,9 @@ gives another id with them, which all releases give. `TestBugStrangerAmongOldNod
 `TestRestoreKeepsToItsCluster` puts a cluster that waits for the same backup at a member's address. That held; without the header the restore succeeded and actors were missing.
 The audit's `backup` plan passed on real processes, before and after this change. By reading: a restore learns the id only after the founding, and a node in no cluster answers 503, which is retried.
 
-**What is left.** The command cannot know if `--url` itself leads to the wrong cluster. A stranger as old as `4401034` is still asked to cut, which fails the backup if it hides a replica that is asked before the host.
-It would also take a restore's rows, if it were itself waiting for that very backup.
+**A stranger as old as `4401034`** was still asked to cut, and took a restore's rows if it was itself waiting for that very backup. `TestBugOldStrangerTakesRows` showed the second: the restore succeeded, and 12 of 40 actors were missing.
+Now the command asks each address for its cluster before it sends anything else there, until an answer from it has named the cluster. An answer that stops naming it does not count.
+That costs a small request for each node, and one before every request to an old node. Old nodes were again played by removing the header.
+
+**What is left** breaks no promise. The command cannot know if `--url` itself leads to the wrong cluster, since that is how it is told which one is meant.
+An address that passes to an old stranger in the midst of a run gets the requests that are then under way. Their answers do not count, unless the member was old too and the address passed between the question and the request.

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"slices"
 	"sort"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +44,8 @@ type Cluster struct {
 	id     atomic.Pointer[string]
 	routes atomic.Pointer[api.Routes]
 	next   atomic.Int64 // which of the URLs anyNode asks; each failure moves it on
+	// heeding has the addresses whose nodes name the cluster, and so turn away what is meant for another.
+	heeding sync.Map
 }
 
 // post makes one request. A refusal is an [*api.Error].
@@ -49,8 +53,35 @@ func (c *Cluster) post(ctx context.Context, url string, in, out any) error {
 	return c.request(ctx, http.MethodPost, url, in, out)
 }
 
-// request sends and receives [api.Rows] as they are, and all else as JSON.
+// request makes one request, of this cluster only. A node of the first release serves whichever
+// cluster a request names, so any that may be so old is first asked for its own.
 func (c *Cluster) request(ctx context.Context, method, url string, in, out any) error {
+	base, _, _ := strings.Cut(url, "/v1/")
+	id := c.id.Load()
+	_, heeded := c.heeding.Load(base)
+	if id != nil && !heeded {
+		var standing api.Standing
+		if _, err := c.exchange(ctx, http.MethodGet, base+"/v1/cluster?brief=true", nil, &standing); err != nil {
+			return err
+		}
+		if standing.ID != *id {
+			return fmt.Errorf("%s is no node of this cluster", base)
+		}
+	}
+	named, err := c.exchange(ctx, method, url, in, out)
+	if named {
+		c.heeding.Store(base, true)
+	} else if heeded {
+		c.heeding.Delete(base) // it may be gone, and its address may pass to another
+		if err == nil {
+			return fmt.Errorf("%s no longer says which cluster it is in", base)
+		}
+	}
+	return err
+}
+
+// exchange sends and receives [api.Rows] as they are, and all else as JSON. It reports whether the answer named this cluster.
+func (c *Cluster) exchange(ctx context.Context, method, url string, in, out any) (named bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, isRows := in.(api.Rows)
@@ -61,7 +92,7 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 	}
 	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return false, err
 	}
 	request.Header.Set("Content-Type", contentType)
 	request.Header.Set(api.HeaderTimeout, fmt.Sprint(requestTimeout.Milliseconds()))
@@ -70,29 +101,32 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(io.LimitReader(response.Body, limits.Response))
 	if err != nil {
-		return err
+		return false, err
 	}
+	id := response.Header.Get(api.HeaderCluster)
+	if id != "" && response.StatusCode == http.StatusOK {
+		c.id.CompareAndSwap(nil, &id)
+	}
+	ours := c.id.Load()
+	named = ours != nil && *ours == id
 	if response.StatusCode != http.StatusOK {
 		if problem := api.DecodeError(answer); problem != nil && problem.Code == api.CodeWrongCluster {
-			return fmt.Errorf("%s is a node of another cluster", url) // which is not final: only the address is at fault
+			return named, fmt.Errorf("%s is a node of another cluster", url) // which is not final: only the address is at fault
 		} else if problem != nil {
-			return problem
+			return named, problem
 		}
-		return fmt.Errorf("%s answered %q", url, response.Status)
-	}
-	if id := response.Header.Get(api.HeaderCluster); id != "" {
-		c.id.CompareAndSwap(nil, &id)
+		return named, fmt.Errorf("%s answered %q", url, response.Status)
 	}
 	if rows, ok := out.(*api.Rows); ok {
 		*rows = answer
-		return nil
+		return named, nil
 	}
-	return json.Unmarshal(answer, out)
+	return named, json.Unmarshal(answer, out)
 }
 
 // final reports whether another try would fail too.
