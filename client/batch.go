@@ -24,8 +24,14 @@ var syntaxOnly = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.A
 // that is in flight. It counts in connecting until it has a connection.
 func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshake chan struct{}) (_ []outcome, waited time.Duration) {
 	var counted atomic.Int32
+	var over atomic.Bool
 	var connected atomic.Pointer[time.Time]
-	count := func(n int32) { connecting.Add(n - counted.Swap(n)) }
+	count := func(n int32) {
+		connecting.Add(n - counted.Swap(n))
+		if over.Load() { // a caller's transport may trace after it has returned
+			connecting.Add(-counted.Swap(0))
+		}
+	}
 	wanted := &need{handshake: handshake}
 	ctx := httptrace.WithClientTrace(context.WithValue(c.ctx, needKey{}, wanted), &httptrace.ClientTrace{
 		GetConn: func(string) { count(1); wanted.begin() },
@@ -42,6 +48,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	if err == nil {
 		answer, advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt)
 	}
+	over.Store(true)
 	count(0)
 	wanted.end()
 	// A node that has had all of a batch answers 200, whatever becomes of its sends.

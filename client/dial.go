@@ -128,7 +128,27 @@ func forTransport(open func(address string) (net.Conn, error)) dialFunc {
 func (d *dialer) plain(address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(d.life, d.connectWithin)
 	defer cancel()
-	return d.dial(ctx, address)
+	conn, err := d.dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return &link{Conn: conn}, nil
+}
+
+// link is a connection of the Client's own transport. net/http calls one reused even if
+// it was only dialled for another request, so it cannot say whether connections are kept.
+type link struct {
+	net.Conn
+	answered atomic.Bool
+}
+
+// linkOf returns nil for a connection of the caller's transport.
+func linkOf(conn net.Conn) *link {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	l, _ := conn.(*link)
+	return l
 }
 
 // secure is patient, since the next request can use what comes too late for this one.

@@ -79,8 +79,8 @@ func (c *Client) start(s *sender, b *batch) {
 	n := c.pick(c.routing.find(leader.slice), failures)
 	s.direct = s.direct || n.sender == s
 	unreached := !s.direct && s != c.routing.hostless
-	relays := n.seed && len(c.routing.nodes) > 0 && (unreached || !slices.Contains(c.routing.nodes, n))
-	s.balanced = relays || n.closes.Load() || c.ownTransport == nil // the caller's may keep no connections
+	relays := n.seed && len(c.routing.nodes) > 0 && (unreached || !slices.Contains(c.routing.nodes, n) || c.routing.mostlyLost())
+	s.balanced = relays || n.keepsNone() || c.ownTransport == nil // the caller's may keep no connections
 	var l lane
 	if s.balanced {
 		l = lane{s, b.retry}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -69,7 +70,11 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	})
 	defer watchdog.Stop()
 	// The time to connect is not silence, or a far node could never answer a first request.
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { watchdog.Reset(patience + upload) }})
+	var by atomic.Pointer[link]
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		watchdog.Reset(patience + upload)
+		by.Store(linkOf(got.Conn))
+	}})
 
 	req, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
 	if err != nil {
@@ -93,6 +98,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	}
 	if resp.StatusCode == http.StatusOK {
 		n.closes.Store(resp.Close)
+		n.noteAnswer(by.Load(), body != nil)
 		return answer.Bytes(), adviceOf(resp.Header), nil
 	}
 	return nil, adviceOf(resp.Header), c.failureOf(n, resp, answer.Bytes())

@@ -22,11 +22,29 @@ type node struct {
 
 	handshakes map[lane]chan struct{} // each is full while one is under way; see [inTurn]
 	closes     atomic.Bool            // its latest good answer ended the connection, as with some proxies
+	unshared   atomic.Int32           // good answers to batches since a connection last gave a second
 
 	probing   bool
 	failures  int // probes in a row
 	nextProbe time.Time
 }
+
+// keepsNone reports whether each batch seems to need a handshake. A proxy need not say that it closes.
+func (n *node) keepsNone() bool { return n.closes.Load() || n.unshared.Load() >= maxUnshared }
+
+// noteAnswer takes in a good answer. Reads do not count against a node, since a crowd of them opens a connection each.
+func (n *node) noteAnswer(by *link, batch bool) {
+	switch {
+	case by == nil:
+	case by.answered.Swap(true):
+		n.unshared.Store(0)
+	case batch && n.unshared.Load() < maxUnshared:
+		n.unshared.Add(1)
+	}
+}
+
+// maxUnshared is seldom reached where connections are kept, since each answer leaves one for the next batch.
+const maxUnshared = 4
 
 // maxProbeGap is the most that a node's return goes unnoticed, before jitter.
 const maxProbeGap = 2 * time.Second

@@ -21,6 +21,9 @@ const (
 	lifePerRoute = 250 * time.Microsecond
 )
 
+// manyLost is more senders than a far node's handshakes can serve in turn within a few seconds.
+const manyLost = 32
+
 // routing is the Client's copy of who hosts what.
 type routing struct {
 	shards   []*shard // by start; until the first fetch, one stands for all
@@ -39,6 +42,17 @@ func newRouting() routing {
 
 func (r *routing) find(slice ident.Slice) *shard {
 	return r.shards[max(sort.Search(len(r.shards), func(i int) bool { return r.shards[i].start > slice })-1, 0)]
+}
+
+// mostlyLost reports whether most nodes fail their probes, and so many that their senders would time out in one queue.
+func (r *routing) mostlyLost() bool {
+	lost := 0
+	for _, n := range r.nodes {
+		if n.failures > 0 {
+			lost++
+		}
+	}
+	return lost >= manyLost && 2*lost > len(r.nodes)
 }
 
 func (r *routing) doubt() { r.doubted = true }

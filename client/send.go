@@ -99,7 +99,9 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k.repeat = c.unsettled[m.messageID()] > 0
-	if err := c.admit(ctx, to, slice, patient); err != nil {
+	err := c.admit(ctx, to, slice, patient)
+	k.repeat = k.repeat || c.unsettled[m.messageID()] > 0 // another may have been taken while this waited
+	if err != nil {
 		return k.failure(err)
 	}
 	c.enqueue(k, to, slice)

@@ -52,5 +52,27 @@ Someone who did not write the fix ran the three cases that it had left. All were
 **Cost.** Until a client has reached a host, that host's batches take their own turns at a seed. A client that has the built-in transport, and has reached every host directly, behaves as it did at f0566ba.
 `overload_outlasts_heal.sh` was not run with this change.
 
-**What is left of the cost of 9ecf8fe.** By reading, a far client still queues at one node if it has reached many hosts and then loses them, and is still slow behind a proxy that closes each connection without saying so. Neither was run.
-To treat every batch as a balancer's would cure both, but is the first form above.
+## The last two
+
+A third reader ran the two cases that this had left. Both were real, and worse than at 4401034. The client was as above, and the figures are of one run unless they give a range.
+
+| | 4401034 | fa07731 | Now |
+| --- | --- | --- | --- |
+| It has reached 64 hosts, and then only its seed; dials are refused | 1.6 s | 8.2 s | 1.7 s |
+| 256 hosts | 2.0 s | 17 s | 2.5 s |
+| 256 hosts, and dials get no answer | 7.7 s | 23 s | 8.6 s |
+| 32 hosts, and dials get no answer | 4.2 s | 7.9 s | 7.4 s |
+| A proxy closes each connection without saying so, for 30 s | 3.1 s | 142 s | 4 to 23 s in 150 runs, 7 s in the median |
+
+**Fix.** A batch is also treated as a balancer's in these cases:
+
+- It goes by a seed, and most nodes, 32 at least, have failed their latest probe. `TestBugSendersOfLostHostsQueueAtTheSeed`
+- Four batches have been answered since any connection to that node last gave a second answer. `TestBugAProxyThatClosesInSilenceStarvesItsClient`
+
+`net/http`'s own word on reuse would not do for the second: it calls a connection reused that was only dialled for another request, and waits stayed over 100 s.
+
+**Cost.** In one run of `overload_outlasts_heal.sh` the second rule took 15 batches of 32,503, and the drill met its limits. Its 16 nodes are too few for the first rule, which was not tried on overwhelmed cores.
+
+**What is left.** With fewer hosts lost, their senders still share a queue, for up to 8 s. Behind a proxy that closes in silence, a batch that is handed a closed connection fails and is sent again, so
+waits are longer than at 4401034, but no longer grow with the stream. Neither breaks a promise: the first is within the 15 s, and the client promises only to get through a path that drops its requests.
+To stop keeping connections to such a node should cure the second. We did not build it, since a mistake would then cost an overloaded node a handshake for each batch.

@@ -17,3 +17,6 @@ in the Python and TypeScript suites.
 "unknown" needlessly. A client remembers no doubt about a message that it has stopped sending (`Forget`, `AnyOrder`); an error then speaks of its own call only.
 
 **Attacked.** The test fails with the fix undone, and repeats in the [run behind a faulty proxy](bug-proxy-timeout-is-not-applied.md) got true answers. `ErrUnknown` said that any repeat settles the question, which is untrue after `Forget` or with `AnyOrder`; it now says which answers do.
+
+**Attacked again, and broken.** A call looked for an earlier one only before it waited for room. If two with one id both waited, and one was taken, the other could end with a plain error while the first was in doubt.
+It now looks again after the wait (`TestBugRepeatThatWaitedForRoomSaysNotApplied`), at the cost of one more look-up in a map.
