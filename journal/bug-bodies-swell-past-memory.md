@@ -13,3 +13,4 @@ The same floods now peak at 218 MiB. Floods of one long unknown field, of 100,00
 **Cost.** One scan of a body of over 1 KiB, if its type has a list, a map, a pointer or an unmarshaler. Not measured. Fewer bodies with many small elements run at once.
 
 **What is left.** One body is always let through, so a message whose elements are very large structs can still take much memory. Mail and states are charged by their length.
+That is the open bug [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md).

@@ -22,6 +22,7 @@ A binary state grows by 10 bytes and 9 for each field, at any depth, and is walk
 value of the same type, such as cents to dollars, shows nowhere.
 
 **What is left.** A string that a marshaler writes has no mark unless the value holds it, as text or as bytes but not both. Nor has a value that its marks would take over the limit for an item, a message or a turn.
+These, and the values from before the marks, are the open bug [`unmarked_string_is_retyped`](bug-unmarked-string-is-retyped.md).
 
 **Rejected.** A hash of the Go type: it flags harmless changes, and misses a change to the code of a form. Requiring that a binary form be written again byte for byte: `gob` does not
 do that even for one type, and two swapped fields do.

@@ -25,3 +25,6 @@ Nor could a node join such a cluster. The directory's calls now get the slack to
 | 5 nodes | 5 s | 7 s | 14 s | 16 s | 20 s |
 
 The lease lasts 4 s whatever the network, so near that round trip no node serves.
+
+That breaks promise 5, and is the open bug `failover_outlasts_on_slow_links`. `TestBugFailoverOutlastsOnSlowLinks` has round trips of 2.4 s. It took 19.6 s in seven runs of ten and 14.8 s in the others, so it is marked `sometimes`.
+Fewer round trips would only move the limit: an election and a commit need some, however slow they are.

@@ -1,0 +1,29 @@
+//go:build openbugs
+
+package schema
+
+import "testing"
+
+// hold is a number that is written as a word, so no value holds that word.
+type hold int
+
+func (hold) MarshalJSON() ([]byte, error) { return []byte(`"HELD"`), nil }
+
+func (h *hold) UnmarshalJSON([]byte) error {
+	*h = 1
+	return nil
+}
+
+// A word may also be base64. With no mark on it, a release that makes its field a []byte reads it as other bytes.
+func TestBugUnmarkedStringIsRetyped(t *testing.T) {
+	marshaled, err := Encode(of[hold]{1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, stored := range map[string][]byte{"before there were marks": []byte(`{"V":"HELD"}`), "by a marshaler": marshaled} {
+		var retyped of[[]byte]
+		if Decode(stored, &retyped) == nil && string(retyped.V) != "HELD" {
+			t.Errorf("a word that was stored %s is read as the bytes %x", name, retyped.V)
+		}
+	}
+}
