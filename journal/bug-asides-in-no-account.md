@@ -15,3 +15,6 @@ The shard fell behind, but the caller was told of no delay, so it was not held b
 
 **Its test could have hung,** like `TestCallerAnswersForTheLargeStatesThatItsTurnsKeep`. A flush waits for a delayed sync; if the write buffers fill meanwhile, a second writer waits for a mutex, and virtual time stops.
 With 24 actors for its 8, that test hung in its first run. The host's three tests with slow syncs now have buffers of 128 MiB, and write a tenth of one. With those, 24 actors passed 38 of 38 runs.
+
+**Attacked** later with `TestAsidesLeaveTheirAccountsWhetherSavedOrLost`: mail is parked, and then a settled failure, a retry of that mail and an attempt at a call wait on a host that is cut off.
+They are counted while they wait, and all accounts are empty once they are saved or lost. It found nothing.

@@ -11,3 +11,6 @@
 **Cost.** None that we know of. The test that follows a crash still runs to its end, since the crash must be judged whoever waits for it.
 
 **Read** by someone else, who found nothing: on each early return the idle child is killed and the test's place given up.
+
+**Attacked** later with real children, under the race detector. Twenty callers gave up within 90 ms while the shared child was killed. In 8 runs none was told that it had settled, its end was reported each time,
+and every child was waited for. That test depends on real time, and was not kept.

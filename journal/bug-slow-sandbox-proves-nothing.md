@@ -15,6 +15,8 @@ So **we have not shown that this was its cause.** The runs that logged did show 
 
 **Not taken.** To go by one death, or by two of different calls. A sound handler that waits for something which only a node starts looks the same, and after a kill all its messages would fail for an hour.
 So on starved processors each new message can still kill a node, if it does so before its turn overruns and the node is restarted before a second host has tried it.
-That is the open bug [`each_message_kills_one_node`](bug-each-message-kills-one-node.md).
+That is the bug [`each_message_kills_one_node`](bug-each-message-kills-one-node.md).
 
 **Attacked,** by someone else. The cost is higher than it says above: the call need only be running at the kills, and a handler that hangs in a sandbox then [fails for that hour](bug-two-kills-bar-a-handler.md).
+
+**Since then** that proof has become a remand of 3 minutes, in which the call is given time to crash. Those two files describe it.

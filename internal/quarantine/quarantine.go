@@ -18,7 +18,8 @@
 // Two rules cover the ways in which a sandbox is not the node. A call that fails there
 // without a crash is tried in the node as well, so a kill costs sound code only time. And
 // code returns to the node only once the sandbox has stopped crashing under it, and later
-// each time that it goes on to crash the node (suspects.go).
+// each time that it goes on to crash the node (suspects.go). A call that overruns there is
+// given minutes to crash another child, while nobody waits for it (inquest.go).
 package quarantine
 
 import (
@@ -121,6 +122,11 @@ type Quarantine struct {
 	proved          chan struct{} // there is proof that peers may lack
 	hung            chan struct{} // a call has been abandoned, or has returned after all
 
+	launch    sandbox.Launch  // for inquests
+	inquiring chan struct{}   // held by the inquest that is under way
+	life      context.Context // ends with Close
+	end       context.CancelFunc
+
 	firstWarning []byte      // what there was to warn of at the start, or nil
 	warned       sync.Map    // ident.Node to whether it has answered a warning; false while one is under way
 	hangsUntold  atomic.Bool // a peer may have missed the news of hung calls
@@ -132,6 +138,7 @@ type Quarantine struct {
 	mu       sync.Mutex
 	suspects *suspects
 	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
+	inquests inquests
 }
 
 // crash is a call that has ended a sandbox of its own.
@@ -148,10 +155,12 @@ func Open(c Config) *Quarantine {
 	q := &Quarantine{
 		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{},
 		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
+		launch: c.Launch, inquiring: make(chan struct{}, 1), inquests: inquests{map[callID]int64{}, map[uint64]int{}},
 		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
 		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were made in a child process."}),
 		crashed:  metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_crashes_total", Help: "Those of them that crashed it."}),
 	}
+	q.life, q.end = context.WithCancel(context.Background())
 	if c.Launch != nil {
 		q.pool, q.providers = sandbox.NewPool(c.Launch), sandbox.NewPool(c.Launch)
 		q.pool.Crashed, q.providers.Crashed = q.sandboxCrashed, q.sandboxCrashed
@@ -205,6 +214,7 @@ func mapFile(c Config) []byte {
 
 // Close notes that the node has ended in good order.
 func (q *Quarantine) Close() {
+	q.end()
 	q.recorder.clear()
 	q.archive.close()
 	q.mu.Lock()
@@ -281,8 +291,8 @@ func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration)
 				q.tryReader(ctx, c, timeout)
 			case v == suspected && !deadlyState && ctx.Err() == nil && q.blamesSandbox(ctx, c, failure):
 				return sandbox.Return{}, false, nil
-			case failure.Kind == sandbox.Overran && !failure.Starved && q.diedTwiceUnproven(id):
-				q.prove(id) // on starved processors a sandbox is stopped before it can crash
+			case failure.Kind == sandbox.Overran && !failure.Starved:
+				q.overranInSandbox(c)
 			}
 			return r, true, err
 		}
@@ -309,15 +319,6 @@ func (q *Quarantine) blamesSandbox(ctx context.Context, c *Call, failure *sandbo
 	blames, wary := q.suspects.blamesSandbox(id, failure, now), q.suspects.longPast(id.code, now)
 	q.mu.Unlock()
 	return blames && (!wary || q.poolOf(c).Settles(ctx))
-}
-
-// diedTwiceUnproven reports whether two nodes have lately died while they ran this very call, and nothing is proven against its code.
-func (q *Quarantine) diedTwiceUnproven(id callID) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	now := q.env.Now()
-	deaths, _ := recent(q.suspects.calls[id.call], now)
-	return deaths >= 2 && !q.suspects.proven(id.code, now)
 }
 
 // sandboxCrashed keeps the code that was in a crashed sandbox from returning to the node,
@@ -370,7 +371,12 @@ func (q *Quarantine) prove(id callID) {
 	if id.call == 0 {
 		proof = ^proof
 	}
-	q.learn(&pb.Death{Id: proof, TimeMs: q.env.Now().UnixMilli(), Proven: true, Codes: []uint64{id.code}, Calls: []uint64{id.call}})
+	q.tell(&pb.Death{Id: proof, TimeMs: q.env.Now().UnixMilli(), Proven: true, Codes: []uint64{id.code}, Calls: []uint64{id.call}})
+}
+
+// tell adds a finding of this node's to the history, and has peers warned.
+func (q *Quarantine) tell(finding *pb.Death) {
+	q.learn(finding)
 	wake.Up(q.proved)
 }
 

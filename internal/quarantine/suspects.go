@@ -137,7 +137,7 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 	switch abandoned := s.abandoned[id.code]; {
 	case serving(s.calls[id.call], refuseDeaths, now), abandoned >= refuseAbandoned:
 		return convicted
-	case s.calls[id.call] != nil, proven, s.hangs.suspect(id), abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code):
+	case s.calls[id.call] != nil, proven, s.hangs.suspect(id), abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code), s.remanded(id.code, now):
 		return suspected
 	}
 	return trusted
@@ -150,7 +150,7 @@ func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.T
 	// What has crashed nodes twice may have left a goroutine that is about to do so again. If the node
 	// tried it too, it would die together with the sandbox, and never learn of that.
 	crashes := s.crashes[id.code]
-	if s.proven(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) && !s.longPast(id.code, now) || serving(crashes, 2, now)) {
+	if s.proven(id.code, now) || s.remanded(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) && !s.longPast(id.code, now) || serving(crashes, 2, now)) {
 		return false
 	} else if failure.Kind != sandbox.Overran {
 		return failure.Kind != sandbox.Crashed // it has run to its end, and harmed nothing

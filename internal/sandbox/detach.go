@@ -1,0 +1,54 @@
+package sandbox
+
+import (
+	"errors"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+)
+
+// Detach copies a call, so that it can be made when its actor has moved on. The copy has
+// the actor's first rows, as far as wholeBytes go, and calls lacking if it is asked for others.
+func (c *Call) Detach(lacking func()) *Call {
+	copied := *c
+	copied.Input.MayEncode = nil
+	if c.Input.Rows == nil {
+		return &copied
+	}
+	first := read(c.Input.Rows, &scan{To: app.AfterKeys, Bytes: wholeBytes})
+	rows := copiedRows{span{to: app.AfterKeys, rows: first.Rows}, lacking}
+	if first.Full || first.Err != "" {
+		if rows.to = ""; len(first.Rows) > 0 {
+			rows.to = after(first.Rows[len(first.Rows)-1].Name)
+		}
+	}
+	copied.Input.Rows = rows
+	return &copied
+}
+
+type copiedRows struct {
+	span
+	lacking func()
+}
+
+var errNotCopied = errors.New("the row was not copied")
+
+func (c copiedRows) Get(name string) (value []byte, err error) {
+	err = c.Scan(name, after(name), func(r app.Row) bool {
+		value = r.Value
+		return false
+	})
+	return value, err
+}
+
+func (c copiedRows) Scan(from, to string, visit func(app.Row) bool) error {
+	for _, r := range c.rows {
+		if r.Name >= to || r.Name >= from && !visit(r) {
+			return nil
+		}
+	}
+	if to <= c.to || c.to == app.AfterKeys {
+		return nil
+	}
+	c.lacking()
+	return errNotCopied
+}
