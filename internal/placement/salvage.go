@@ -56,7 +56,7 @@ type Rescue struct {
 // The plan seats them, so that they can keep the shards that they salvage.
 func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.Node, successors ...Member) Salvage {
 	survives := func(n ident.Node) bool { _, ok := survivors[n]; return ok && t.Seated(n) }
-	left := count(t.Members, func(m Member) bool { return survives(m.ID) })
+	leased := t.Quorum(survives)
 	var replaced []ident.Node
 	for _, m := range successors {
 		if old := t.Named(m.Name); old != nil && !survives(old.ID) && t.Member(m.ID) == nil {
@@ -80,7 +80,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 	holders, returning := t.holders(all), t.mayReturn(all)
 	mayKeep := func(n ident.Node) bool { return survives(n) || slices.Contains(returning, n) }
 
-	plan := Salvage{Replace: replaced, Rows: t.Since(t.Version), Forced: 2*left <= len(t.Members)}
+	plan := Salvage{Replace: replaced, Rows: t.Since(t.Version), Forced: !leased}
 	implicated, anyone := make(map[ident.Node]bool), false
 	for s := range t.Groups {
 		usable := slices.DeleteFunc(slices.Clone(holders[s.ID]), func(f survivor) bool { return !survives(f.node) })
