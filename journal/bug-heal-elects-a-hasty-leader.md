@@ -31,3 +31,13 @@ Now each node adds up the time for which it has led during an absence, and the w
 - `remaining` counts a lost replica for up to 15 s longer. If every safe disk is nearly full, that can aim a move at one of them; a later round takes it back. A dead target is given up as much later.
 - Draining and retired nodes leave whatever their absence. A forced recovery's first leader waits like any other, and no step of the recovery reads these times.
 - The harness's `unfit` is false unless a test sets it, so no older test is looser.
+
+## A second attempt
+
+**What broke.** The sum brought the first bug back for a cut that spreads. One node is cut off, and the leader goes on for 18 s. Then two more go, and the directory has no majority for longer than any grace.
+The heal elects the same leader, which has already led for long enough during the first node's absence, and gives that node's replicas away at once.
+
+Past spells now count only while gossip shows a majority of the directory's voters as willing. If it does not, the leader's own election suggests that gossip is out of date.
+`TestBugHealAfterTwoCutsElectsAHastyLeader` failed 10 runs of 10 without that.
+
+**Cost.** A directory that keeps changing its leader, and also has a majority only by voters that are unwilling, repairs nothing until one spell lasts 15 s.

@@ -55,11 +55,17 @@ func (a *absences) observe(t *placement.Table, view *membership.View) map[ident.
 
 // doubt shortens the absences for a leader that has only just begun. A heal may be what let
 // it be elected, and gossip then shows as long gone the very nodes that voted for it.
-func (a *absences) doubt(absent map[ident.Node]time.Duration, led time.Duration) {
+//
+// Its past spells count too, unless gossip shows too few of the directory's voters to have elected it.
+func (a *absences) doubt(absent map[ident.Node]time.Duration, led time.Duration, quorate bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for id, absence := range absent {
-		if total := led + a.led[id]; total < min(a.grace/2, gossipLag) {
+		total := led
+		if quorate {
+			total += a.led[id]
+		}
+		if total < min(a.grace/2, gossipLag) {
 			absent[id] = min(absence, total)
 		}
 	}

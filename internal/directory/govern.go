@@ -143,7 +143,7 @@ func (g *governor) run(ctx context.Context) error {
 		if g.members.InMajority() {
 			view := g.members.View()
 			absent := g.absences.observe(g.state, view)
-			g.absences.doubt(absent, time.Since(began))
+			g.absences.doubt(absent, time.Since(began), g.state.Directory.Quorate(view.Willing))
 			if err := g.round(ctx, view, absent); err != nil {
 				return err
 			}
