@@ -282,13 +282,14 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 	case *pb.Request_Admit:
 		m := decodeMember(r.Admit)
 		m.ID = from
+		former := holder(g.Table(), m.Name) // before the call, which shows that the newcomer ran later than this one was admitted
 		calling, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
 		defer cancel()
 		if err := g.callBack(calling, m); err != nil {
 			return err
 		}
 		present := g.callFellows(calling, m)
-		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m, present) })
+		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m, former, present) })
 	case *pb.Request_SetState:
 		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState) })
 	case *pb.Request_Amend:
@@ -388,13 +389,24 @@ func (g *governor) callFellows(ctx context.Context, m placement.Member) map[iden
 	return present
 }
 
-func (g *governor) admit(t *placement.Table, m placement.Member, present map[ident.Node]bool) (placement.Rows, error) {
+// holder is the disk that has a seat under that name, or zero.
+func holder(t *placement.Table, name string) ident.Node {
+	if m := t.Named(name); m != nil {
+		return m.ID
+	}
+	return 0
+}
+
+func (g *governor) admit(t *placement.Table, m placement.Member, former ident.Node, present map[ident.Node]bool) (placement.Rows, error) {
 	view := g.members.View()
 	rows, err := conflictIf(t.Admit(m, view.Alive))
 	if err != nil || rows.Empty() {
 		return rows, err
 	}
 	if old := t.Named(m.Name); old != nil {
+		if old.ID != former { // the newcomer may have died while its request waited, and this be its successor
+			return placement.Rows{}, api.Errorf(api.CodeOverloaded, "another disk has just been admitted as %s", m.Name)
+		}
 		// Gossip's reason first, since nobody has been called if it has one.
 		if err := cmp.Or(checkSpare(t, view, old, view.Willing), checkSpare(t, view, old, func(n ident.Node) bool { return present[n] })); err != nil {
 			return placement.Rows{}, err

@@ -1,0 +1,15 @@
+# The request of a newcomer that had died retired the one that ran in its place
+
+Fixed. Found by [random faults on a growing cluster](167-the-core-reviewed-and-eight-fixes-attacked.md), in one run of 120.
+
+**How it showed.** A new node was restarted twice within a second, before it was admitted, and so had three identities. All three requests were waiting at the directory's leader.
+The third was granted, and then the second. That retired the disk that ran, which was set aside as out of date. The node joined once more, half a second later. No turn was lost.
+
+**Cause.** The leader calls a newcomer back before its request waits, and not afterwards. Requests that wait for [the roster's last change](bug-both-sides-hold-the-lease.md) are taken in any order,
+and a new disk replaces any that has its name and address.
+
+**Fix.** A request may replace only the disk that had the name before the call back. Otherwise it is refused, and a newcomer that lives asks again.
+
+**Test.** `TestBugDeadNewcomerRetiresItsSuccessor` failed 10 runs of 10 without the fix.
+
+**Cost.** If the dead one's request comes first, the living one is admitted about half a second later than it was. No format changed.
