@@ -2,7 +2,7 @@
 
 `missing_half_counts_as_whole`
 
-**How it showed.** It was [noted](22-repair-without-a-to-do-list.md#what-churn-found) and left. A node that is down during a split may get the lower half by a snapshot. It is then a voter of the
+**How it showed.** It was [noted](22-repair.md#what-churn-found) and left. A node that is down during a split may get the lower half by a snapshot. It is then a voter of the
 upper half with no replica of it, and `status` counted that shard as whole.
 
 **Cause.** A node asked only the replicas that it had whether they had caught up.
