@@ -209,7 +209,11 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 	case h.shed[to] && !b.overloaded(rateSamples, from):
 		return false // it has room only because it was relieved, and that is kept for real need
 	case b.slower(from, to):
-		return h.load[to] <= maxTaken*meanOf(h.usual, s.Replicas)
+		usual := meanOf(h.usual, s.Replicas)
+		if b.overloaded(slowSamples, from) {
+			usual = max(usual, h.usual[to]) // the overload holds down its shards' rates, and so the mean
+		}
+		return h.load[to] <= maxTaken*usual
 	}
 	// After the move the two must be nearer than before, by enough to be worth it.
 	return b.reported(rateSamples, s.Replicas...) && !narrow.slower(latest[to], latest[from]) &&
