@@ -247,7 +247,7 @@ var safeguards = []safeguard{
 		file: "internal/replication/group.go",
 		find: "if voted ||", put: "if voted && !BROKEN ||",
 		test:   "TestVoteSurvivesLossOfPower",
-		unseen: "it takes a restart between two ballots of one term",
+		unseen: "in the seeds from 3,000,000 on, a replica finds that it has diverged before a client can tell",
 	},
 	{
 		name: "id record",

@@ -18,7 +18,7 @@ import (
 // are the same with the hostile workload as they would be without.
 const hostileStream = 1<<20 + 2
 
-// From hugeSeeds on, each large plot has a turn save as much as it may, or more. Such a run needs up to 2.3 GiB.
+// From hugeSeeds to ballotSeeds, each large plot has a turn save as much as it may, or more. Such a run needs up to 2.3 GiB.
 const hugeSeeds = 2_000_000
 
 // Hostility is the part of a scenario that comes by the front door.

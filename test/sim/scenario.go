@@ -95,6 +95,8 @@ func Draw(seed uint64) Scenario {
 	}
 	s.Hostility = drawHostility(seed, s.Nodes)
 	switch {
+	case seed >= ballotSeeds:
+		s.aimAtBallots(env.Seeded(seed, rollbackStream))
 	case seed >= hugeSeeds:
 		s.Huge, s.FullTurns = true, true
 	case seed >= rollbackSeeds:
