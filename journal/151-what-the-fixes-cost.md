@@ -36,3 +36,14 @@ And after those of cluster version 5:
 | p99 at 20,000 a second, ms | 8.1 (7.9-9.0) | 8.5 (7.8-8.8) |
 
 The medians are 8% apart. Four of the five pairs were slower, by 8 to 14%, and one was 16% faster. So the whole costs about a tenth, and nothing shows that versions 4 and 5 have added to it.
+
+## From a reboot to serving
+
+At `9946fe3`, with real processes on four cores of a busy machine. A node is killed, loses its page as in a reboot, and is started at once; the machine's own boot comes on top. Medians of five runs, with ranges, in seconds.
+
+| | Three nodes | Seven |
+| --- | --- | --- |
+| All reboot: until 32 actors have each taken a send | 0.36 (0.29-0.44) | 0.45 (0.42-0.51) |
+| One reboots: until it is ready | 0.18 (0.16-0.53) | 0.49 (0.48-0.57) |
+
+The stores were nearly empty. [Before the fix for old disks](bug-snapshot-during-a-cut.md#the-cost) the first row was 0.34 and 0.46. With a replica down, a shard [waits for it](bug-reboot-on-three-nodes.md).

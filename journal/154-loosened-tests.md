@@ -15,7 +15,7 @@ The test still gives each sync 2 ms, since the present pacer gathers only what o
 A slow node still sheds all of its shards, by design. In one run each of `join` and `drain`, at 1,200 events a second, the figure was 0.85 of 1.48 allowed and 1.55 of 1.73.
 Those 13 nodes shared three cores with an audit. They kept every promise, but missed the aims for waits by far, and `drain` the bound on how *many* shards a node hosts, with 2.45.
 
-**Simulated seeds have turns of 8 MiB,** from 2,000,000 on, where every large plot tries the limit of a turn. `make sim` runs eight of them, for about a minute of one processor. No other seed has changed.
+**Simulated seeds have turns of 8 MiB,** from 2,000,000 to 2,999,999, where every large plot tries the limit of a turn. `make sim` runs eight of them, for about a minute of one processor. No other seed has changed.
 Of the first 40, 31 had such a plot and all kept every promise. The largest needed 2.3 GiB, of the 3 that a run may have without a collector.
 We first tried all kinds of large plot, four times as often. One seed of 30 then needed 3.4 GiB, and kept every promise when given that.
 The room for this came from [less garbage](../test/sim/thrift.go), and from a copy of Pebble that [uses its buffers again](../test/sim/sweep/pebble.go). Seeds 94 and 4081 had outgrown the limit, and fell to 2.0 GiB.
@@ -44,11 +44,31 @@ A row of 8 MiB is still too large for a small node's cache, so every read beside
 
 | Test | How it is loose | What strictness needs |
 | --- | --- | --- |
-| The balancer's transcript for a flood of reads | The flooded node keeps its two other shards, which used to flee. | It came with `7fb0fee`, which limits what one node takes from slow ones, since the fastest of nine had ended with 2.5 times its share. We found no time to seek a rule that does both. |
-| `keelhaul drill flood` on reads | It failed, because [its load cannot make the flood](147-the-final-figures.md#a-flood-that-the-load-cannot-make). | A load that keeps no goroutine for each read that waits. Not attempted, and not run again. |
+| `keelhaul drill flood` on reads | It fails, at first because [its load cannot make the flood](147-the-final-figures.md#a-flood-that-the-load-cannot-make). | More than a better load: [with one](#later-attempts) it still misses both aims. |
 | `split-starved`, `pause` and the audit's `flood` on two cores | They miss an aim for speed in some runs. No limit of theirs was raised. | Not run again. |
-| `make race` | It leaves out seven tests of sheer volume, which `make test` runs. | Minutes more. Under the race detector, on busy cores, those of `host` and of `replication` had not ended after 200 s, and had shown no race. |
-| The simulator | It does not notice every broken safeguard, such as the sync before a vote. `make sabotage` names those, and each has a test of its own. | Faults aimed at each, such as a restart between two ballots of one term. Not attempted. |
+| `make race` | It leaves out the tests of sheer volume that the Makefile lists as `BULKY`, which `make test` runs. | Minutes more. Under the race detector, on busy cores, those of `host` and of `replication` had not ended after 200 s, and had shown no race. |
+| The simulator | It does not notice every broken safeguard. `make sabotage` names those, and each has a test of its own. | Faults aimed at each. That was [done for the sync before a vote](#later-attempts), and for no other. |
+
+## Later attempts
+
+Nobody else has checked these.
+
+**A node that is flooded with reads gives up its other shards again,** and the transcript is just as it was before `7fb0fee`. That commit lets a node take shards up to 1.5 times the replicas' mean load.
+But an overloaded host takes few turns, so the mean fell until a peer with its ordinary load was over the limit. Beside a node that has been overloaded for 12 s, the limit is now at least 1.5 times the peer's own usual load.
+No other transcript changed. The cost: a peer that is usually busier than its fellows may then take more than it did. This was run in the balancer's model, and not on real nodes.
+
+**The simulator notices a vote that was not saved.** Its seeds from 3,000,000 on [restart a voter between two ballots](../test/sim/ballots.go) of one term. The first 30 hold.
+With that safeguard broken, 7 of them fail. In the three that we looked at, a replica found that its rows had diverged, and its node stopped. No client saw a wrong answer, which is what `make sabotage` asks for, so its row still goes by the aimed test.
+`make sim` plays these seeds only if they are named.
+
+**The flood of reads, with a load that keeps no goroutine for a read that waits.** Two workers for each connection took the reads from a queue. Each row is one run, with all three nodes on one core and the load on three, of a busy machine.
+
+| The load | Requests a second | Goodput (aim: 90%) | The light caller's p99 (aim: 50 ms) |
+| --- | --- | --- | --- |
+| As it is | 6,100 | 25% | 539 ms |
+| With the queue | 11,300 | 76% | 949 ms |
+
+Neither had a wrong or late answer, and no node passed 210 MiB. So much of the loss is the load's, but the drill would still fail. The queue was not kept: a worker that waits to retry holds back new reads, so it is a milder flood than the drill's.
 
 ## The check of these changes
 
