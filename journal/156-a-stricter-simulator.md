@@ -27,3 +27,4 @@ A wait of the directory's replicas excuses no actor.
 
 Seeds 210001 to 210800 and 1201001 to 1201080 held. With about 2,800 at the commits before it, that makes about 3,700 new seeds since `8ebcda1`, where we had aimed at 5,000.
 Seeds 311001 to 311450 and 1301001 to 1301450 held at `aab71a6`, which makes about 4,600.
+Seeds 312001 to 312200 and 1302001 to 1302200 held at `9946fe3`, which makes about 5,000.

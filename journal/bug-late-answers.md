@@ -26,3 +26,5 @@ and that is no answer. It would also cut off callers who allow the default of 5 
 Cheaper handshakes would only raise the size of that crowd.
 
 **Meanwhile.** Keep connections open, and give the client a time-out of its own that includes connecting.
+
+**Not every late answer in the audit is this bug.** In [check 166](166-the-rest-of-the-promises-checked-at-version-5.md), those of `contract` that had a connection at once were delayed after the node had written them.
