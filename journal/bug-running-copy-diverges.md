@@ -1,6 +1,6 @@
 # A running copy went on among the originals with another history
 
-`running_copy_diverges`, which is fixed, and `running_copy_outruns_its_original`, which is **open**.
+`running_copy_diverges`, which is fixed, and `running_copy_outruns_its_original`, which is [fixed in part](bug-running-copy-outruns-its-original.md), and **open**.
 They are the other half of [`running_copy_at_the_same_address`](bug-copy-at-the-same-address.md), where the originals stop.
 
 ## How it showed
@@ -81,7 +81,7 @@ If it tells only the peers that are up and in reach, all tests of `internal/repl
 
 The copy passes if it owns to every number, or if nobody asks:
 
-- Before it rebooted it made more syncs than its original was ever heard to, in the boot that they shared. That takes a copy of the memory too, and is the open test, `TestBugRunningCopyOutrunsItsOriginal`. It failed 20 times of 20.
+- Before it rebooted it made more syncs than its original was ever heard to, in the boot that they shared. That takes a copy of the memory too. As of cluster version 6, [stamps](bug-running-copy-outruns-its-original.md) find most such copies out.
 - An original backs the copy if the copy's own original asked it as it started, and no higher number came over a minute later. A restart no longer has that effect, since [the kept marks are saved](bug-recovery-prefers-a-copy.md).
 - Either side runs an earlier release, or an operator has vouched for the copy since it started.
 
@@ -108,7 +108,7 @@ So it finds a fork only if the replica that is ahead still has a value for the o
 Once all replicas have an entry it is truncated with the next 32 KiB. A copy that has written that much among its own has nothing to compare, and an original that is behind it looks like a replica that needs a snapshot.
 To keep values for ever costs a row for each entry ever written. Sparse ones leave a fork after the last of them unseen.
 
-**What is left to try.** That narrower fix is possible, and unfinished. It needs an entry that starts the chain once all nodes can keep it, a rule for a rollback, a check before the first append of a leader that is ahead, and tests of
-snapshots, splits, remnants and `recover`, none of which the attempt had. It would not close this bug, and a slip in it sets sound disks aside in clusters that nobody ever copied. That was judged worse than what it catches.
+**Why it was not finished.** It needs an entry that starts the chain once all nodes can keep it, a rule for a rollback, a check before the first append of a leader that is ahead, and tests of
+snapshots, splits, remnants and `recover`, none of which the attempt had. It would not close this bug, and a slip in it sets sound disks aside in clusters that nobody ever copied. That was judged worse than what it catches. The stamps were built instead, which depend on no log.
 
-**The way out.** Never move a running copy onto the originals' network. One that is restarted there is checked. Make staging clusters from backups.
+**The way out.** Never move a running copy onto the originals' network. One that is restarted there is checked, but passes as a running one would if it has outrun its original. Make staging clusters from backups.

@@ -43,6 +43,8 @@ var (
 	claimPrefix = []byte{KindDisk, 'c'} // followed by a peer's identity
 	markPrefix  = []byte{KindDisk, 'w'} // followed by a peer's identity
 	owedPrefix  = []byte{KindDisk, 'u'} // followed by a peer's identity; see [Disk.Unowned]
+	stampPrefix = []byte{KindDisk, 'x'} // followed by a sync number; see [Stamp]
+	heardPrefix = []byte{KindDisk, 'y'} // followed by a peer's identity; see [Disk.HearStamp]
 	homePrefix  = []byte{KindDisk, 'o'} // followed by a peer's identity
 	passedKey   = []byte{KindDisk, 'T'} // see [Disk.Passed]
 	placesKey   = []byte{KindDisk, 'm'} // see [Disk.Arrive]
@@ -87,6 +89,7 @@ type Disk struct {
 	homes    homes
 	passed   passed
 	marks    marks
+	stamps   stamps
 	claims   claims
 	lineage  lineage
 	boots    boots
@@ -255,7 +258,7 @@ func (d *Disk) load() error {
 	for d.node == 0 {
 		d.node = ident.Node(d.env.Rand.Uint64())
 	}
-	return errors.Join(d.marks.load(d.db), d.claims.load(d.db), d.boots.load(d))
+	return errors.Join(d.marks.load(d.db), d.stamps.load(d.db), d.claims.load(d.db), d.boots.load(d))
 }
 
 // get decodes the row at key, if there is one.

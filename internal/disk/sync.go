@@ -44,12 +44,14 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 		return nil, err
 	}
 	d.marks.drain(b)
+	d.stamps.drain(b)
 	d.homes.drain(b)
 	d.passed.drain(b)
 	if numbered {
 		d.numbered = max(d.numbered, d.boots.drain(b)) + 1
 		d.lineage.drain(b, d.member.Load())
 		b.Set(syncsKey, binary.BigEndian.AppendUint64(nil, d.numbered))
+		d.stamps.stamp(b, d.numbered, d.env.Now)
 	}
 	at, err := d.DB.commit(b)
 	if err != nil {

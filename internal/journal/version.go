@@ -37,8 +37,11 @@ const (
 	// UnownedVersion has a disk save the marks that a peer has not owned to.
 	UnownedVersion = 5
 
+	// StampsVersion has a disk stamp its syncs, and Raft's messages repeat the stamps.
+	StampsVersion = 6
+
 	// Version is the newest cluster version that this program speaks.
-	Version = 5
+	Version = 6
 )
 
 // VersionFor is the cluster version that a turn's entry needs.

@@ -97,6 +97,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(err, d.Close())
 	}
 	d.SaveUnownedIf(l.savesUnowned)
+	d.StampIf(l.stamps)
 	l.members, err = membership.Start(membership.Config{
 		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d, Passed: d,
 		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, NoLease: cfg.NoLease, Lie: cfg.Lie,
@@ -214,6 +215,11 @@ func (l *life) tellsMoments() bool {
 func (l *life) savesUnowned() bool {
 	t := l.directory.Table()
 	return t != nil && t.ClusterVersion >= journal.UnownedVersion
+}
+
+func (l *life) stamps() bool {
+	t := l.directory.Table()
+	return t != nil && t.ClusterVersion >= journal.StampsVersion
 }
 
 // warnPeers tells the nodes that may host this one's actors which code is suspect.

@@ -49,9 +49,15 @@ func (s *Store) bothCurrent(from ident.Node, w *pb.Message) bool {
 	case moment(w.SeenMoment).after(with.ours):
 		s.Disk.Fail(fmt.Errorf("%w: node %v has heard from it at a moment that it has yet to reach", disk.ErrReverted, from))
 	case w.Refused:
+		s.estranged(from, w)
 	case w.Syncs < s.bar(from), with.bar.after(moment(w.Moment)):
 		s.post(from, &pb.Message{Refused: true})
+	case s.estranged(from, w):
+		s.post(from, &pb.Message{Refused: true, Disowns: true})
+		s.Disk.Witness(from, w.Syncs) // the questions of descent.go may yet tell which is the copy
+		return w.Shard == noShard
 	default:
+		s.hearStamp(from, w, with.ours)
 		s.moments.hear(from, moment(w.Moment), moment(w.SeenMoment), s.now())
 		return true
 	}

@@ -71,16 +71,17 @@ type Config struct {
 // Store is all of a node's replicas.
 type Store struct {
 	Config
-	self    ident.Node
-	writer  *writer
-	cork    *transport.Cork // on proposals' appends
-	pacer   pacer
-	lazy    lazyAppliers
-	bars    bars
-	moments *moments
-	dispute dispute
-	reach   reach
-	metrics metrics
+	self      ident.Node
+	writer    *writer
+	cork      *transport.Cork // on proposals' appends
+	pacer     pacer
+	lazy      lazyAppliers
+	bars      bars
+	moments   *moments
+	dispute   dispute
+	strangers strangers
+	reach     reach
+	metrics   metrics
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -133,6 +134,7 @@ func New(c Config) *Store {
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		bars:       bars{marks: map[ident.Node]uint64{}},
 		moments:    newMoments(),
+		strangers:  strangers{at: map[ident.Node]tick{}},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.ticks.Store(1)

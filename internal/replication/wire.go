@@ -96,6 +96,8 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 	if w.SeenMoment = uint64(with.theirs); s.TellsMoments == nil || s.TellsMoments() {
 		w.Moment = uint64(with.ours)
 	}
+	own, theirs := s.Disk.Stamps(to)
+	w.StampSyncs, w.StampTime, w.SeenStampSyncs, w.SeenStampTime = own.Syncs, own.Time, theirs.Syncs, theirs.Time
 	return by.Post(to, transport.KindRaft, codec.Encode(w))
 }
 

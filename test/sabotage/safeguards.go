@@ -922,6 +922,20 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "old disk: a peer that knew another life is refused",
+		file: "internal/replication/revert.go",
+		find: "case s.estranged(from, w):", put: "case !BROKEN && s.estranged(from, w):",
+		test:   "TestCopyThatOutranItsOriginalIsRefused",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
+		name: "old disk: a stamp of a sync that was only lost is not disowned",
+		file: "internal/disk/stamps.go",
+		find: "|| !d.used(stamp.Syncs)", put: "|| !BROKEN && !d.used(stamp.Syncs)",
+		test:   "TestDiskDisownsOnlyTheStampsOfNumbersThatWereUsedTwice",
+		unseen: "a simulated disk seldom loses a stamp and is kept",
+	},
+	{
 		name: "old disk: a running node is told of a later moment",
 		file: "internal/replication/revert.go",
 		find: "case moment(w.SeenMoment)", put: "case !BROKEN && moment(w.SeenMoment)",

@@ -843,8 +843,15 @@ type Message struct {
 	// On a vote: the latest boots that the sender knows of the other replicas' disks.
 	Boots []*Boot `protobuf:"bytes,44,rep,name=boots,proto3" json:"boots,omitempty"`
 	// From cluster version 4 on: the sender's moment, and the latest that it has heard of the receiver's. See moments.go.
-	Moment        uint64 `protobuf:"fixed64,45,opt,name=moment,proto3" json:"moment,omitempty"`
-	SeenMoment    uint64 `protobuf:"fixed64,46,opt,name=seen_moment,json=seenMoment,proto3" json:"seen_moment,omitempty"`
+	Moment     uint64 `protobuf:"fixed64,45,opt,name=moment,proto3" json:"moment,omitempty"`
+	SeenMoment uint64 `protobuf:"fixed64,46,opt,name=seen_moment,json=seenMoment,proto3" json:"seen_moment,omitempty"`
+	// From cluster version 6 on: the latest stamp of the sender's disk, and the latest that it has of the receiver's. See stamps.go.
+	StampSyncs     uint64 `protobuf:"varint,47,opt,name=stamp_syncs,json=stampSyncs,proto3" json:"stamp_syncs,omitempty"`
+	StampTime      uint64 `protobuf:"fixed64,48,opt,name=stamp_time,json=stampTime,proto3" json:"stamp_time,omitempty"`
+	SeenStampSyncs uint64 `protobuf:"varint,49,opt,name=seen_stamp_syncs,json=seenStampSyncs,proto3" json:"seen_stamp_syncs,omitempty"`
+	SeenStampTime  uint64 `protobuf:"fixed64,50,opt,name=seen_stamp_time,json=seenStampTime,proto3" json:"seen_stamp_time,omitempty"`
+	// On a refusal: the sender disowns the stamp that the receiver has of it.
+	Disowns       bool `protobuf:"varint,51,opt,name=disowns,proto3" json:"disowns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1122,41 @@ func (x *Message) GetSeenMoment() uint64 {
 		return x.SeenMoment
 	}
 	return 0
+}
+
+func (x *Message) GetStampSyncs() uint64 {
+	if x != nil {
+		return x.StampSyncs
+	}
+	return 0
+}
+
+func (x *Message) GetStampTime() uint64 {
+	if x != nil {
+		return x.StampTime
+	}
+	return 0
+}
+
+func (x *Message) GetSeenStampSyncs() uint64 {
+	if x != nil {
+		return x.SeenStampSyncs
+	}
+	return 0
+}
+
+func (x *Message) GetSeenStampTime() uint64 {
+	if x != nil {
+		return x.SeenStampTime
+	}
+	return 0
+}
+
+func (x *Message) GetDisowns() bool {
+	if x != nil {
+		return x.Disowns
+	}
+	return false
 }
 
 type Boot struct {
@@ -1749,7 +1791,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\x89\b\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xb5\t\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1788,7 +1830,14 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x05boots\x18, \x03(\v2\x1a.keelhaul.replication.BootR\x05boots\x12\x16\n" +
 	"\x06moment\x18- \x01(\x06R\x06moment\x12\x1f\n" +
 	"\vseen_moment\x18. \x01(\x06R\n" +
-	"seenMoment\"6\n" +
+	"seenMoment\x12\x1f\n" +
+	"\vstamp_syncs\x18/ \x01(\x04R\n" +
+	"stampSyncs\x12\x1d\n" +
+	"\n" +
+	"stamp_time\x180 \x01(\x06R\tstampTime\x12(\n" +
+	"\x10seen_stamp_syncs\x181 \x01(\x04R\x0eseenStampSyncs\x12&\n" +
+	"\x0fseen_stamp_time\x182 \x01(\x06R\rseenStampTime\x12\x18\n" +
+	"\adisowns\x183 \x01(\bR\adisowns\"6\n" +
 	"\x04Boot\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xbe\x01\n" +

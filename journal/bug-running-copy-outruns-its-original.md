@@ -1,0 +1,60 @@
+# A copy that had outrun its original went on among the originals
+
+`running_copy_outruns_its_original`. Its first case is fixed as of cluster version 6. The rest is **open**. It is what was left of [`running_copy_diverges`](bug-running-copy-diverges.md).
+
+## How it showed
+
+Three machines are copied with their memory, and the copies run elsewhere at the same addresses. The third copy makes more syncs than its original, and the other two fewer than theirs,
+as when the third original has long been down. That copy is then put in its original's place. All three went on, with different rows under the same terms.
+It made no difference whether the copy was restarted among the originals: that check compares the same numbers.
+
+## Cause
+
+A copy with its memory goes on in its original's boot. Both use the same sync numbers, so each owns to all that was heard of the other.
+
+## Fix
+
+A disk *stamps* its first sync after a start, and then one every 30 s: that sync also saves its own number and the time in nanoseconds (`internal/disk/stamps.go`). Times are only compared for equality.
+Each Raft message carries the sender's latest stamp, and the latest that it has of the receiver. Those of peers are saved with the next sync.
+
+A disk *disowns* a stamp if it has used that number, remembers so far back, and has no such stamp. It then refuses the message and says why, and both nodes log an error (`internal/replication/stamps.go`).
+One side's evidence is enough, and no log is needed. A disk that is thus apart from a majority of the members is set aside. With fewer, both keep their disks, and do not work together.
+A node takes a peer's new stamp only once that peer has accepted a message of its process, or the first contact could wipe out the evidence. `keelhaul vouch` on both nodes overrules a refusal.
+
+**Why no sound disk is refused by another.** A stamp is saved by the sync that it names, and leaves the node after that. A disk that may have lost syncs begins a new boot, and so has not used their numbers.
+A disowned stamp thus shows that two lives of one disk made the same sync. Unlike the chained hash, nothing has to be kept up: a program that makes no stamps leaves none to disown.
+
+The stamps do not say which life is the true one. If most members are such copies, the one original among them is set aside, with its data kept, as their marks could do before.
+
+## Tests
+
+`TestBugRunningCopyOutrunsItsOriginal` is the first case, unchanged, and `...OnWholeNodes` has whole nodes that never reboot. In `TestCopyThatOutranItsOriginalIsRefused` the copy has later terms and a longer, truncated log,
+which the chained hash could not see through. One original refuses it, and two convict it. `internal/disk/stamps_test.go` has lost, forgotten and held-back stamps. `make sabotage` breaks the refusal, and the exception for lost syncs.
+
+To look for false refusals, a build was made to record every one. **It recorded none** in these runs:
+
+| Run | Result |
+| --- | --- |
+| Simulator, seeds 1 to 72, 94, 4081, and 1,000,001 to 1,000,100, whose disks lose their last writes | All 174 passed. Their upgrades change the program, not the cluster's version. |
+| The recorder with `-disks -faults upgrade:1`, from `9946fe3` (seed 601, three nodes) and `4401034` (seed 602, five) | 72 faults, 54,564 messages, no violation. |
+| The same with a stamp every 100 ms, and then `tempest`, `power-all` and `rewind`, and on five nodes `old-most` (seeds 603 and 604) | Stamps were exchanged, and in both runs a disk was told of one that it had lost. Both had a `crash`, and 603 did not become `whole`: see below. |
+
+In both, the node that `rewind` had restored stopped after its next power cut. `rewind` copies the folder without syncing it, so under `-disks` the cut empties its tables.
+Seed 603 gave the same two violations on `9946fe3` itself, where the node's log names a table of size 0.
+
+## Cost
+
+- Cluster version 6, from which there is no way back. `--cluster-version 5` holds it off.
+- Up to 42 bytes on each Raft message. Sending and checking one took 107 to 117 ns more, and a sync 63 to 65 ns, in a loop on one core, three times. Throughput was not measured.
+- No further syncs. Up to 65,536 rows on each disk: 1.9 MB before compression, 1 MiB of memory, and 10 to 13 ms at a start.
+- A copy that too few members can tell from its original stays up, and refused by those that can, until an operator stops it. Only the log says why.
+
+## What is left
+
+- No stamp from after the snapshots is in reach. The cluster has not reached version 6, or neither side made one in the 30 s that follow, or both have made 65,536 since, which takes three weeks at least.
+  `TestBugRunningCopyOutrunsItsOriginalUnstamped` stands for these. A stamp on every sync, kept for ever, would close the last two at the cost of a row for each sync.
+- The only original in reach has been away since before the snapshots (`TestBugRunningCopyMeetsAnOriginalThatWasAway`). It and the copy have just what they would have if the copies were the cluster. **No fix is possible.**
+- By reading: an original that was vouched for since it started refuses nobody, and gossip is not checked.
+- A copy whose marks are ahead of the originals [still convicts them](bug-copy-at-the-same-address.md), since that check comes first. It must: a machine that was reverted hears the same.
+
+Both open tests failed 40 times of 40.
