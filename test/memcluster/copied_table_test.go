@@ -219,14 +219,17 @@ func TestOriginalsThatACopyRebuiltAreRecovered(t *testing.T) {
 	})
 }
 
+// After this many payments a log no longer has the entries from before them.
+const beyondTheLog = 500
+
 // meetVouchedCopy is [meetCopy] on five nodes, with a copy that was vouched for among the copies, and so owns to any mark.
-func meetVouchedCopy(t *testing.T, c *memcluster.Cluster) (original, moved *memcluster.Node) {
+func meetVouchedCopy(t *testing.T, c *memcluster.Cluster, payments int) (original, moved *memcluster.Node) {
 	c.Found(5, `"shards": 1`, `"replicas": 5`)
 	original, moved = c.Nodes[0], c.Nodes[4]
 	twinsPay(t, c, original, 1, "before")
 	copies := copyDisks(c)
 	originals := bootAndPay(t, c, copyDisks(c), 1, 10)
-	bootAndPay(t, c, copies, 2, 30)
+	bootAndPay(t, c, copies, 2, payments)
 	for range 8 {
 		for _, n := range c.Nodes {
 			n.Kill()
@@ -254,7 +257,7 @@ func TestBugRecoveryPrefersAVouchedCopy(t *testing.T) {
 	for name, allow := range map[string]bool{"left out": false, "allowed": true} {
 		t.Run(name, func(t *testing.T) {
 			memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-				original, moved := meetVouchedCopy(t, c)
+				original, moved := meetVouchedCopy(t, c, beyondTheLog)
 				refusesToRecover(t, c, original, "either of the two may be a copy")
 				if !allow {
 					moved.Kill()
@@ -271,4 +274,17 @@ func TestBugRecoveryPrefersAVouchedCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// meetUnknownCopy goes on to restart the copy, which forgets that it was ever accused.
+// It is then vouched for like any survivor that has too few peers left.
+func meetUnknownCopy(t *testing.T, c *memcluster.Cluster, payments int) (original, moved *memcluster.Node) {
+	original, moved = meetVouchedCopy(t, c, payments)
+	moved.Kill()
+	moved.Start()
+	time.Sleep(20 * time.Second)
+	oldDisksCall(c, moved, "/v1/cluster/vouch", "{}")
+	oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
+	time.Sleep(10 * time.Second)
+	return original, moved
 }
