@@ -67,19 +67,22 @@ Let two of three machines hang, and the third be restored from a snapshot, vouch
 They are a majority of their own roster, so they must stop, or two clusters would serve for ever. Without the recovery, a vouch is likewise the only thing that lets a restored disk go on, and nothing says on which network it was given.
 What can be had is that they delete nothing, and [can be recovered](../docs/cluster.md#if-a-copy-has-removed-the-originals).
 
-**`recover` still prefers a running copy of which no mark tells** (`make bugs BUGS=recovery_prefers_a_copy`). In the test the copy has owned to the mark, has restarted, which forgets that, and has been vouched for again.
+**`recover` still prefers a running copy of which neither a mark nor its log tells** (`make bugs BUGS=recovery_prefers_a_copy`). In the test the copy has owned to the mark, has restarted, which forgets that, and has been vouched for again.
 A copy that [outran its original](bug-running-copy-diverges.md#what-is-left) is never accused at all. And where all disks were set aside as out of date, they are still ranked by their terms.
 
-**Tried, and not kept: to compare the logs.** The coordinator took the entry at each overwritten replica's commit index, from that replica and from the keeper. It read them directly from the stores of one process, in place of a new question. Three runs each, on five nodes:
+**The logs are compared, as far as they reach.** From cluster version 6 the coordinator asks each replica that would be overwritten, and the keeper, for hashes of the last 16 entries that the former has committed.
+If any differs there is no plan, until one of the two nodes is stopped (`TestBugRecoveryPrefersACopyWithOtherEntries`, `TestRecoveryOverwritesAReplicaThatLags`). That costs one more call to each such node.
+A first trial with one entry, three runs each on five nodes, shows its limit:
 
 | The keeper | Its payments since | Has the entry | Same term | Same bytes |
 | --- | --- | --- | --- | --- |
-| the copy of the open test | 30 | yes | yes | **no** |
+| a copy | 30 | yes | yes | **no** |
 | the same | 1,000 | **no** | | |
 | sound, beside a replica that was cut off | 30 or 1,000 | yes | yes | yes |
 
-So terms tell nothing, and bytes tell only while the copy has written next to nothing: its log is truncated 32 KiB after all the copies have an entry. To refuse whenever the entry is gone would also stop
-every recovery beside a replica that needs a snapshot, and the operator's word that ends that refusal is the one that the open test has already given. The narrow check takes a new question, and so a new cluster version.
+So terms tell nothing, and bytes tell only while the copy has written little: its log is truncated 32 KiB after all the copies have an entry. The open test makes 500 payments.
+Such a copy has a later term and a log that begins after the original's ends, just like a sound replica beside one that needs a snapshot. To refuse then would stop sound recoveries,
+and the operator's word that ends that refusal is the one that the open test has already given.
 
 **The way out.** Before `recover`, stop every node whose disk may be a copy. With the copy of the first row stopped, all 11 cents were kept, 9 times of 9.
 

@@ -73,6 +73,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		a.Counters = d.counters()
 	case *pb.Request_Keeps:
 		a.Kept, err = d.keeps(mapped(r.Keeps.GetReports(), decodeReport))
+	case *pb.Request_Sum:
+		a.Sums = d.sums(r.Sum.GetEntries())
 	case *pb.Request_Survey:
 		err = d.describeHoldings(ctx, &a, request.Page)
 	default:

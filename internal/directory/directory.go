@@ -53,6 +53,8 @@ type Config struct {
 	// that of the node which leads the directory.
 	RepairAfter time.Duration
 	Load        Load // may be nil
+	// SumsVersion is the cluster version from which every node can hash the entries of its logs.
+	SumsVersion uint32
 }
 
 // Load is the work that a node does as a host.

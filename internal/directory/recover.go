@@ -42,6 +42,9 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 	if err := checkForks(next, salvage); err != nil {
 		return api.Recovery{}, err
 	}
+	if err := d.compareLogs(ctx, next, salvage, found.survivors); err != nil {
+		return api.Recovery{}, err
+	}
 	plan := describeSalvage(next, salvage)
 	switch {
 	case request.Confirm == "":

@@ -34,6 +34,9 @@ const (
 	// answersVersion has the stub of a number of mail say that it was no answer's.
 	answersVersion = 5
 
+	// SumsVersion has a forced recovery compare the survivors' logs.
+	SumsVersion = 6
+
 	// UnownedVersion has a disk save the marks that a peer has not owned to.
 	UnownedVersion = 5
 

@@ -1,6 +1,7 @@
 package memcluster_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -287,4 +288,41 @@ func meetUnknownCopy(t *testing.T, c *memcluster.Cluster, payments int) (origina
 	oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
 	time.Sleep(10 * time.Second)
 	return original, moved
+}
+
+// Its log still shows what it is.
+func TestBugRecoveryPrefersACopyWithOtherEntries(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		original, moved := meetUnknownCopy(t, c, 30)
+		refusesToRecover(t, c, original, "has other entries than those that n1 knows to be committed")
+		moved.Kill()
+		time.Sleep(30 * time.Second)
+		recoversTo(t, c, original, 11, 0)
+	})
+}
+
+// A replica that merely lags has the same entries, whether they are read from memory or from the disk.
+func TestRecoveryOverwritesAReplicaThatLags(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(5, `"shards": 1`, `"replicas": 5`)
+		lagging, keeper := c.Nodes[0], c.Nodes[4]
+		for i := range 11 {
+			twinsPay(t, c, keeper, 1, fmt.Sprint("before-", i))
+		}
+		time.Sleep(time.Second)
+		c.Net.Cut([]string{lagging.IP}, twinsIPs(c.Nodes[1:]))
+		time.Sleep(15 * time.Second)
+		twinsPay(t, c, keeper, 2, "after")
+		time.Sleep(time.Second)
+		keeper.Kill()
+		keeper.Start()
+		time.Sleep(15 * time.Second)
+		for _, n := range c.Nodes[1:4] {
+			n.PowerOff()
+		}
+		time.Sleep(15 * time.Second)
+		c.Net.Heal()
+		time.Sleep(40 * time.Second)
+		recoversTo(t, c, lagging, 11, 1)
+	})
 }

@@ -908,6 +908,13 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "old disk: no recovery overwrites committed entries with others",
+		file: "internal/directory/compare.go",
+		find: "&& a != b {", put: "&& a != b && !BROKEN {",
+		pkg: "test/memcluster", test: "TestBugRecoveryPrefersACopyWithOtherEntries",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "old disk: a dispute outlasts the accuser's restart",
 		file: "internal/disk/marks.go",
 		find: "&& m.mayOwe() {", put: "&& m.mayOwe() && !BROKEN {",

@@ -636,6 +636,7 @@ type Request struct {
 	//	*Request_Survey
 	//	*Request_Count
 	//	*Request_Keeps
+	//	*Request_Sum
 	//	*Request_Admit
 	//	*Request_Report
 	//	*Request_SetState
@@ -747,6 +748,15 @@ func (x *Request) GetKeeps() *Reports {
 	return nil
 }
 
+func (x *Request) GetSum() *Entries {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Sum); ok {
+			return x.Sum
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAdmit() *Member {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Admit); ok {
@@ -832,6 +842,10 @@ type Request_Keeps struct {
 	Keeps *Reports `protobuf:"bytes,20,opt,name=keeps,proto3,oneof"` // say which of these you vote in, by a descriptor that is no older and is fsynced
 }
 
+type Request_Sum struct {
+	Sum *Entries `protobuf:"bytes,21,opt,name=sum,proto3,oneof"` // hash these entries of your logs
+}
+
 type Request_Admit struct {
 	// To the directory's leader.
 	Admit *Member `protobuf:"bytes,6,opt,name=admit,proto3,oneof"`
@@ -867,6 +881,8 @@ func (*Request_Count) isRequest_Kind() {}
 
 func (*Request_Keeps) isRequest_Kind() {}
 
+func (*Request_Sum) isRequest_Kind() {}
+
 func (*Request_Admit) isRequest_Kind() {}
 
 func (*Request_Report) isRequest_Kind() {}
@@ -876,6 +892,110 @@ func (*Request_SetState) isRequest_Kind() {}
 func (*Request_Amend) isRequest_Kind() {}
 
 func (*Request_FinishRestore) isRequest_Kind() {}
+
+type Entries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entries) Reset() {
+	*x = Entries{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entries) ProtoMessage() {}
+
+func (x *Entries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entries.ProtoReflect.Descriptor instead.
+func (*Entries) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Entries) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type Entry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Entry) Reset() {
+	*x = Entry{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Entry) ProtoMessage() {}
+
+func (x *Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Entry.ProtoReflect.Descriptor instead.
+func (*Entry) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Entry) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Entry) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Entry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
 
 // Cursor is a place among the members' rows, in order of stamp and then of id.
 type Cursor struct {
@@ -888,7 +1008,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1020,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1033,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cursor) GetStamp() uint64 {
@@ -940,7 +1060,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1072,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1085,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateChange) GetName() string {
@@ -991,6 +1111,7 @@ type Answer struct {
 	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"`                  // for survey
 	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                  // for count
 	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                 // for keeps: the shards
+	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                // for sum: zero for an entry that it lacks
 	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"` // if set, update has only some members' rows, and the rest begin here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -998,7 +1119,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1131,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1144,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Answer) GetCode() string {
@@ -1075,6 +1196,13 @@ func (x *Answer) GetKept() []uint32 {
 	return nil
 }
 
+func (x *Answer) GetSums() []uint64 {
+	if x != nil {
+		return x.Sums
+	}
+	return nil
+}
+
 func (x *Answer) GetNextPage() *Cursor {
 	if x != nil {
 		return x.NextPage
@@ -1098,7 +1226,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1238,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1251,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -1187,7 +1315,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1327,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1340,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -1255,7 +1383,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1395,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1408,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1363,7 +1491,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1503,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1516,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1471,7 +1599,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x01(\bR\blearners\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x95\x04\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xc6\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1479,7 +1607,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\arelease\x18\x04 \x01(\x06H\x00R\arelease\x12\x18\n" +
 	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x16\n" +
 	"\x05count\x18\v \x01(\bH\x00R\x05count\x123\n" +
-	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x122\n" +
+	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x12/\n" +
+	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x122\n" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
@@ -1487,13 +1616,19 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04pageB\x06\n" +
-	"\x04kind\".\n" +
+	"\x04kind\">\n" +
+	"\aEntries\x123\n" +
+	"\aentries\x18\x01 \x03(\v2\x19.keelhaul.directory.EntryR\aentries\"I\n" +
+	"\x05Entry\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\".\n" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xc2\x02\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xd6\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
@@ -1501,7 +1636,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06update\x18\x04 \x01(\v2\x1a.keelhaul.directory.UpdateR\x06update\x127\n" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
-	"\x04kept\x18\x14 \x03(\rR\x04kept\x127\n" +
+	"\x04kept\x18\x14 \x03(\rR\x04kept\x12\x12\n" +
+	"\x04sums\x18\x15 \x03(\x06R\x04sums\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\"\xe9\x01\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
@@ -1549,7 +1685,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
@@ -1558,13 +1694,15 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Report)(nil),      // 4: keelhaul.directory.Report
 	(*Reports)(nil),     // 5: keelhaul.directory.Reports
 	(*Request)(nil),     // 6: keelhaul.directory.Request
-	(*Cursor)(nil),      // 7: keelhaul.directory.Cursor
-	(*StateChange)(nil), // 8: keelhaul.directory.StateChange
-	(*Answer)(nil),      // 9: keelhaul.directory.Answer
-	(*Counters)(nil),    // 10: keelhaul.directory.Counters
-	(*Tally)(nil),       // 11: keelhaul.directory.Tally
-	(*Holding)(nil),     // 12: keelhaul.directory.Holding
-	(*Range)(nil),       // 13: keelhaul.directory.Range
+	(*Entries)(nil),     // 7: keelhaul.directory.Entries
+	(*Entry)(nil),       // 8: keelhaul.directory.Entry
+	(*Cursor)(nil),      // 9: keelhaul.directory.Cursor
+	(*StateChange)(nil), // 10: keelhaul.directory.StateChange
+	(*Answer)(nil),      // 11: keelhaul.directory.Answer
+	(*Counters)(nil),    // 12: keelhaul.directory.Counters
+	(*Tally)(nil),       // 13: keelhaul.directory.Tally
+	(*Holding)(nil),     // 14: keelhaul.directory.Holding
+	(*Range)(nil),       // 15: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -1572,23 +1710,25 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	3,  // 2: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
 	4,  // 3: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
 	5,  // 4: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
-	2,  // 5: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	4,  // 6: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	8,  // 7: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 8: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	7,  // 9: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	0,  // 10: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	12, // 11: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	10, // 12: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	7,  // 13: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	11, // 14: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	4,  // 15: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	13, // 16: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 5: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
+	2,  // 6: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	4,  // 7: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	10, // 8: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 9: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	9,  // 10: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	8,  // 11: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	0,  // 12: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	14, // 13: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	12, // 14: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	9,  // 15: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	13, // 16: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	4,  // 17: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	15, // 18: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1604,6 +1744,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 		(*Request_Survey)(nil),
 		(*Request_Count)(nil),
 		(*Request_Keeps)(nil),
+		(*Request_Sum)(nil),
 		(*Request_Admit)(nil),
 		(*Request_Report)(nil),
 		(*Request_SetState)(nil),
@@ -1616,7 +1757,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,39 @@
+package replication
+
+import (
+	"github.com/cespare/xxhash/v2"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// EntrySum is a hash of one entry of a replica's log, by which two replicas can find out that they are of
+// two histories. It is zero if the log does not have the entry, or that is large or cannot be read just now.
+func (s *Store) EntrySum(shard ident.Shard, epoch uint32, index uint64) uint64 {
+	g := s.group(shard)
+	if g == nil || g.epoch != epoch {
+		return 0
+	}
+	var e *raftpb.Entry
+	g.mu.Lock()
+	log := g.entries
+	if index > log.truncated() && index <= log.last {
+		if _, bytes := log.piece(index); bytes <= pieceBytes {
+			e = log.entry(index)
+		}
+	}
+	g.mu.Unlock()
+	if e == nil {
+		return 0
+	}
+	if isStub(e) {
+		loaded, err := log.load(index, index+1, pieceBytes)
+		if err != nil || loaded[0].GetTerm() != e.GetTerm() { // it may have been truncated or replaced meanwhile
+			return 0
+		}
+		e = loaded[0]
+	}
+	sum := xxhash.NewWithSeed(e.GetTerm())
+	_, _ = sum.Write(e.Data)
+	return sum.Sum64()
+}
