@@ -12,6 +12,7 @@ Seeds from 701 are new, and have several faults at once.
 
 | Options of `test/record/run.sh` | Faults | Messages | Violations |
 | --- | --- | --- | --- |
+| `-seed 1 -nodes 3 -seconds 480` | 104 | 369,074 | none |
 | `-seed 3 -nodes 5 -shards 20 -tls -seconds 480` | 104 | 363,904 | none |
 | `-seed 4 -nodes 7 -shards 28 -replicas 5 -seconds 420` | 106 | 299,936 | none |
 | `-seed 11 -nodes 3 -seconds 160 -faults slow-disk:400,slow-disk:2000,stammer:200,pause,dark,kill,term` | 7 | 139,414 | none |
@@ -19,6 +20,7 @@ Seeds from 701 are new, and have several faults at once.
 | `-seed 14 -nodes 3 -tls -pin CORE -bulk 3000 -seconds 10 -faults shatter:50 -flags "--memory 256MiB"` | 3 | 178,851 | none |
 | `-seed 701 -clocks -disks -nodes 5 -shards 20 -tls -odd -hold 6 -seconds 110 -faults tempest-grow,old-most,mix:3,power-all,tempest-drain,rewind-cold,tempest-backup` | 58 | 95,777 | none |
 | `-seed 702 -disks -nodes 4 -hold 5 -seconds 110 -faults with:full+power+cut,old-cold,tempest-grow,kill-all-empty,with:bad-sync=3+jitter=100+pause,move-kill:100,tempest-drain,old` | 28 | 123,751 | none |
+| `-seed 703 -clocks -disks -nodes 3 -tls -bulk 300 -hold 5 -seconds 100 -faults mix:3,empty,tempest-backup,old-all,tempest,power-all,chase` | 56 | 223,041 | none |
 
 Seed 12 aims at the open [`late_answers`](bug-late-answers.md), and its latest answer came 3.0 s after its time-out. Seed 14 aims at `heal_with_backlog`, which shows only sometimes, and stays open.
 
