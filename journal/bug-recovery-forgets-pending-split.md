@@ -9,8 +9,8 @@ They then elected a leader and committed the split. The table took no report of 
 
 **Fix.** A survey tells of a split that is in a replica's log and not applied. The plan orders it again, under the same number, so the table is right whether the entry is committed or dropped.
 
-**What is left.** The survey cannot see the log of a silent voter that keeps its seat. If only that one had the split, and it came back within the seconds before the others had elected a leader, it could still commit it. We have not seen that.
+**What is left.** The survey cannot see the log of a silent voter that keeps its seat. If only that one had the split, and it came back within the seconds before the others had elected a leader, it could still commit it. That [was real](bug-silent-voter-commits-a-split.md), and is fixed.
 
-**Test.** `TestBugRecoveryForgetsPendingSplit`.
+**Tests.** `TestBugRecoveryForgetsPendingSplit`, which either fix now passes, and `TestSalvageOrdersAgainASplitThatIsInALog`, which needs this one.
 
 **Cost.** One byte of each log entry is looked at. A survey has one more field.

@@ -57,6 +57,22 @@ func (t *Table) Absorb(r Report) []Shard {
 	return []Shard{s}
 }
 
+// AbsorbUnordered is for the report of an upper half that the table has no row for and did not order.
+// A forced recovery of the directory can lose the order while the split is in the log of a silent voter,
+// which may yet commit it. It returns both halves, or nothing if the report is not of exactly that.
+func (t *Table) AbsorbUnordered(r Report) []Shard {
+	ordered := func(s Shard) bool { return s.SplitTo == r.Shard }
+	if t.Directory.Epoch == 0 || r.Range.Start >= ident.Slices || t.Shard(r.Shard) != nil || slices.ContainsFunc(t.Shards, ordered) {
+		return nil
+	}
+	s := *t.Locate(r.Range.Start)
+	if s.SplitTo != 0 || s.Recovering || r.Epoch != s.Epoch || r.Generation != s.Generation+1 || r.Range.Start == s.Range.Start {
+		return nil
+	}
+	s.SplitTo = r.Shard
+	return s.absorbSplit(r)
+}
+
 // absorbSplit makes both rows from the report of either half. The group splits
 // only while its generation is the row's, so the halves are known exactly.
 func (s *Shard) absorbSplit(r Report) []Shard {

@@ -1143,7 +1143,14 @@ var safeguards = []safeguard{
 		name: "a recovery orders again a split that is in a log",
 		file: "internal/placement/salvage.go",
 		find: "f.SplitTo != 0 && row != nil", put: "!BROKEN && f.SplitTo != 0 && row != nil",
-		pkg: "internal/directory", test: "TestBugRecoveryForgetsPendingSplit",
+		pkg: "internal/placement", test: "TestSalvageOrdersAgainASplitThatIsInALog",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "and the table takes one that only a silent voter had",
+		file: "internal/placement/report.go",
+		find: "if t.Directory.Epoch == 0 ||", put: "if BROKEN || t.Directory.Epoch == 0 ||",
+		pkg: "internal/directory", test: "TestBugSilentVoterCommitsASplit",
 		unseen: "it never recovers by force",
 	},
 	{
