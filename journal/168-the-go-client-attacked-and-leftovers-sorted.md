@@ -27,9 +27,11 @@ Many files on fixed bugs end with what is left. We read those passages, and ran 
 | Is outside what the guarantees assume | A recovery during a cut, a wrong `vouch`, and the return of every disk that had a turn to an earlier state. |
 | Is a clear error, or a wait that promise 6 asks for | `convert_skipped`, `hung_message_blocks_its_sender`, `manifest_forfeits_disk`, `salvage_drops_surviving_turns`, `true_disk_waits_for_retired_disk`. |
 
-**Not settled.** These may break a promise, but are known only by reading or from rare runs, and have no test:
+Twelve more were known only by reading or from rare runs, and were looked at later:
 
-- Memory that is estimated or outside the budget: `binary_views_outgrow_memory`, `compaction_debt_outgrows_memory`, `retired_rows_block_recovery`.
-- A further death of a node by a handler: `repeating_timer_kills`, `power_cut_forgets_warning`, `cut_loses_news_of_a_hang`.
-- Disks that are nearly full: `snapshot_fills_a_disk`, `rebuild_waits_at_a_full_disk`.
-- Narrow windows: `recovery_forgets_pending_split`, `unreachable_replica_counts_as_whole`, `split_changes_host_four_times`, and a pause that is hidden from every clock in `lease_outlasts_suspension`.
+| Verdict | Files |
+| --- | --- |
+| Broke a promise, and is fixed | `recovery_forgets_pending_split` left [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md). |
+| Breaks a promise, and is now an open bug with a test | `repeating_timer_kills`, `power_cut_forgets_warning` and `cut_loses_news_of_a_hang` left [`untold_death_repeats`](bug-untold-death-repeats.md). `lease_outlasts_suspension` left [`hidden_pause_keeps_lease`](bug-hidden-pause-keeps-lease.md). `binary_views_outgrow_memory` left [`slow_views_outgrow_memory`](bug-slow-views-outgrow-memory.md). `retired_rows_block_recovery` left [`retired_rows_outgrow_memory`](bug-retired-rows-outgrow-memory.md). |
+| Breaks none, as its file now says | [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md), [`split_changes_host_four_times`](bug-split-changes-host-four-times.md), [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md). |
+| **Not settled.** The README tells of it as suspected and untested | [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md), [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md), and what the fix in the first row leaves. |

@@ -13,7 +13,7 @@ Only a few make JSON at once, so that the others learn of a surprise before they
 
 **Cost.** Reads of binary states pass a channel more; not measured. States that are stored as JSON are read as before.
 
-**What is left.** The few reads that meet a surprise overdraw the workspace, as a handler's first large runs do. So do more, if those few take over 250 ms and earlier states were small.
+**What is left.** The few reads that meet a surprise overdraw the workspace, as a handler's first large runs do. So do more, if those few take over 250 ms and earlier states were small. That is [an open bug](bug-slow-views-outgrow-memory.md).
 
 **Attacked.** By reading only. Who has a place never waits for the workspace, and the place comes back after an overrun or `runtime.Goexit` too.
 If all of a type's first views hang, its other reads wait until those overrun, once in a process's life.

@@ -17,6 +17,7 @@ The same follower now takes 212 MiB, and the hosts are no slower (one run each).
 **Cost.** Such a replica falls behind instead. On a host, a shard with large rows waits, with all its actors, and so do other shards whose states need the room that it holds.
 
 **What is left.** The store's working memory is now bounded by the flushes that may wait, but it is still an estimate, and no budget is charged with it.
+If the estimate is too low, that breaks P82. No run has shown it since the fix, and we know of no load to write a test with. The README tells of it as suspected.
 
 **Attacked.** We slowed compaction on all three replicas, and made 30 writes that were each twice replication's memory, and so waited for a debt of zero.
 All committed and the replicas agreed, in 20 runs. That test was too slow to keep.

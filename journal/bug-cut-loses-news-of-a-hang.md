@@ -13,4 +13,4 @@ After the heal their peers still trusted the handler, and further messages kille
 
 **Cost.** Beside a dead peer, a node with such a call sends its peers about 1 KB at most every 10 s, for 3 minutes. Each report counts for 3 minutes, so if the node then dies, the call can stay a suspect for 6 in all.
 
-**What is left.** A node can tell nobody while it is out of reach, nor for up to 10 s after that.
+**What is left.** A node can tell nobody while it is out of reach, nor for up to 10 s after that. That is [an open bug](bug-untold-death-repeats.md).

@@ -13,4 +13,4 @@ Our first version took any jump of the wall clock for sleep. But [wrong clocks a
 
 **Cost.** One more reading of the clock each time that the lease is read; not measured.
 
-**What is left.** Other systems than Linux, and a hypervisor that hides a pause from all of its guest's clocks. Such a node stops within 4 s of its own time, and commits only what a majority of replicas accepts.
+**What is left.** Other systems than Linux, and a hypervisor that hides a pause from all of its guest's clocks. Such a node stops within 4 s of its own time, and commits only what a majority of replicas accepts. That is [an open bug](bug-hidden-pause-keeps-lease.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Two fsyncs for each piece of news, and a file of at most 192 KiB. A slow disk delays the answer, and so the restarted peer's votes for this node. Not measured.
 
-**What is left.** A node that loses power between its own death and its restart may not know of that death. To prevent that, every call would need an fsync.
+**What is left.** A node that loses power between its own death and its restart may not know of that death. To prevent that, every call would need an fsync. That is [an open bug](bug-untold-death-repeats.md).

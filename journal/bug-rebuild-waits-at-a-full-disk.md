@@ -40,6 +40,10 @@ with one dead and one full and behind, repaired all 48 shards with no help, and 
 **What is left,** by reading. The one replica that is rebuilt in a less safe place may share a machine with another, as it would if the safe node were dead. A turn can then be on that machine alone.
 A copy that would fit, but only in the second half of the reserve, is turned towards another node if there is one, and so wasted.
 
+Neither breaks a promise. The wasted copy costs time. The shard with two replicas on one machine has had one loss, and is not yet mended: it still counts as under-replicated
+(`TestAReplicaRebuiltBesideAnotherCountsAsMisplaced`), so `status --check` does not say that another machine may go. If that one does, the shard stops, as it would have without the rebuild.
+If its disks are gone too, only `recover` goes on, and may then lose turns that a shard which had waited for room would have kept.
+
 ## The mends, attacked in turn
 
 Four more faults were found in the planner's model. Each test fails without its fix, and none changes a format. They were not run on real nodes.

@@ -23,7 +23,7 @@ calls are repeated after each crash. Rule 2 isolates such handlers too, and outl
 field, which is absent from older histories.
 
 **What is left.** A handler that has been clean for an hour is trusted again, so a rare crash still costs deaths, ever more seldom if Go reports it.
-`os.Exit` on a goroutine that has outlived its handler leaves no trace at all.
+`os.Exit` on a goroutine that has outlived its handler leaves no trace at all. Both break P72. The second is shown by a test of [an open bug](bug-untold-death-repeats.md), whose file tells of the first too.
 
 **Not built.** A child for each piece of code would blame exactly, but two kills would then start dozens of processes on a node.
 

@@ -27,7 +27,7 @@ Once, by hand, a node also joined a cluster with 64 MiB of such rows. That took 
 
 **Cost.** Three bytes in each pull, and a round trip for each 4 MiB. The sender looks through all the rows for each page. Cluster version 4 has two more fields. An earlier program skips them, and sends or gets the table whole.
 
-**What is left.** Every node still keeps all the rows in memory, outside its budget, and copies them at each change of the table.
+**What is left.** Every node still keeps all the rows in memory, outside its budget, and copies them at each change of the table. That is [an open bug](bug-retired-rows-outgrow-memory.md).
 
 **Attacked.** No torn table was found. In 3,000 drawn fetches, members and shards changed between pages, the sender began to answer as version 3 does, or a forced recovery went back to earlier rows.
 2,610 gave exactly the sender's last table, and 390 were refused. That was at the level of pages, with no real node of version 3. A fetch stays with one peer, so to it a new leader is only a later version.

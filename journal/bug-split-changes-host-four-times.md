@@ -28,7 +28,8 @@ The third test passes without the beat at once; see below for one that does not.
 **Cost.** A new leader keeps a shard from the preferred replica for as long as news of a majority takes, which is under a lease, and on a sound network less than it waited anyway.
 A node whose lease is renewed only in its last 250 ms begins to host that much later. No message or format changed.
 
-**What is left.** Over links so slow that two neighbours' leases end over 250 ms apart, the second way is still open.
+**What is left.** Over links so slow that two neighbours' leases end over 250 ms apart, the second way is still open. That breaks no promise: none names a number of changes, each is fenced like any other,
+and the change too many comes on the smaller side just as its leases end, when its actors are to stop anyway.
 
 **Attacked** by someone else, and it held.
 

@@ -126,6 +126,17 @@ func TestAShortGroupGivesUpNoMoreSafetyThanItMust(t *testing.T) {
 	}
 }
 
+// The status counts such a shard as under-replicated, so nobody is told that any machine may be lost.
+func TestAReplicaRebuiltBesideAnotherCountsAsMisplaced(t *testing.T) {
+	w := crowded(t)
+	w.absent[2] = testGrace
+	w.cramped = map[ident.Node]bool{6: true}
+	w.settle()
+	if s := &w.table.Shards[0]; slices.Contains(s.Replicas, 2) || !w.table.Exposure(w.up).Misplaced(s) {
+		t.Errorf("the shard is on %v, and is not misplaced", s.Replicas)
+	}
+}
+
 // A group that needs the vote of a replica which cannot catch up cannot move either.
 func TestGroupsThatWaitForAFullDiskHoldUpNoRepair(t *testing.T) {
 	w := newWorld(t, nodes(5, 1), Charter{Shards: 120})

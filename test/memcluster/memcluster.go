@@ -172,6 +172,9 @@ func (n *Node) Start() {
 	}()
 }
 
+// Died reports whether the node has ended by [fatal.Die] since it last started.
+func (n *Node) Died() bool { return n.died.Load() }
+
 // Kill is SIGKILL: the node keeps all that it wrote, synced or not, and its mapped files.
 // The process winds down out of sight, on a disk and memory that the next does not share.
 func (n *Node) Kill() {
