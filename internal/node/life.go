@@ -124,7 +124,7 @@ func begin(cfg Config) (*life, error) {
 		TellsMoments: l.tellsMoments,
 		MayPost:      func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory:    directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
-		Leased: l.members.InMajority, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
+		Leased: l.leased, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
 		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
 	})
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
@@ -199,6 +199,9 @@ func (l *life) live(ctx context.Context) error {
 	}
 	return l.disk.Err()
 }
+
+// leased also asks the hypervisor, since a group's only voter commits and reads without any Raft message.
+func (l *life) leased() bool { return !l.disk.Restored() && l.members.InMajority() }
 
 func (l *life) roster() (ids []ident.Node) {
 	for _, m := range l.directory.Table().Members {

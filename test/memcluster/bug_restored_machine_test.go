@@ -109,3 +109,47 @@ func TestNoRestartIsTakenForARestore(t *testing.T) {
 		}
 	})
 }
+
+// The snapshot is of a cluster of one, which commits and reads without any Raft message. The cluster has grown since.
+func TestBugRestoredLoneNodeAnswers(t *testing.T) {
+	for _, first := range []string{"read", "payment"} {
+		t.Run(first, func(t *testing.T) {
+			memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+				var generation atomic.Uint64
+				generation.Store(1)
+				snapshot := c.Add()
+				snapshot.Tune = func(e *env.Env) { e.Generation = generation.Load }
+				c.Found(1, `"shards": 1`)
+				neverCheckedPay(t, c, snapshot, "before")
+				time.Sleep(2 * time.Second)
+
+				// As above, another node plays the machine's life after the snapshot.
+				grown := []*memcluster.Node{c.Add(), c.Add(), c.Add()}
+				later := grown[0]
+				c.Net.Cut([]string{snapshot.IP}, twinsIPs(grown))
+				later.Config.Name, later.FS = snapshot.Config.Name, snapshot.CopyDisk()
+				snapshot.Mapped.Snapshot()(&later.Mapped)
+				for _, n := range grown {
+					n.Start()
+				}
+				time.Sleep(time.Minute)
+				neverCheckedPay(t, c, grown[1], "on three nodes")
+				later.PowerOff()
+				time.Sleep(15 * time.Second)
+
+				generation.Add(1)
+				c.Net.Heal()
+				want := int64(2)
+				if first == "payment" && oldDisksPay(c, snapshot) {
+					want++
+				} else if paid, ok := neverCheckedPaid(c, snapshot); ok && paid < want {
+					t.Errorf("it reads %d cents of the %d that were acknowledged", paid, want)
+				}
+				time.Sleep(30 * time.Second)
+				if paid, ok := neverCheckedPaid(c, grown[1]); !ok || paid < want {
+					t.Errorf("the cluster has %d cents of the %d that were acknowledged (answered: %v)", paid, want, ok)
+				}
+			})
+		})
+	}
+}
