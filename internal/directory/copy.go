@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/transport"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
@@ -101,6 +104,7 @@ func (d *Directory) follow() {
 			peer = d.anyEnrolled()
 		}
 		if peer == 0 {
+			d.askTheRemoved()
 			continue
 		}
 		t, err := d.fetch(d.ctx, peer, d.Table())
@@ -110,6 +114,27 @@ func (d *Directory) follow() {
 		if err != nil {
 			d.Env.Log.Debug("could not pull the table", "from", peer, "error", err)
 		}
+	}
+}
+
+// askTheRemoved has the directory's leader find out whether a removed node that still runs was recovered by force, and
+// gave this cluster up. Neither side then sends the other a beat, so both would serve for ever. It never blocks.
+func (d *Directory) askTheRemoved() {
+	if d.governor.Load() == nil {
+		return
+	}
+	t := d.Table()
+	for _, m := range d.members.View().Members() {
+		if t.Seated(m.ID) || t.Member(m.ID) == nil {
+			continue
+		}
+		versionOnly := codec.Encode(&pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
+		d.Transport.Go(m.ID, transport.KindDirectory, versionOnly, time.Now().Add(callTimeout), func(payload []byte, err error) {
+			// Within a lineage, a higher version there may be of another history.
+			if a := new(pb.Answer); err == nil && a.UnmarshalVT(payload) == nil && lineage(a.Version) > lineage(t.Version) {
+				d.Heard(m.ID, a.Version)
+			}
+		})
 	}
 }
 
@@ -177,6 +202,9 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		}
 		if err != nil {
 			return err
+		}
+		if old != nil && old.Seated(d.Self.ID) && !t.Seated(d.Self.ID) && lineage(old.Version) == lineage(t.Version) {
+			d.vouched.Store(false)
 		}
 		d.table.Store(t)
 		d.store.StopObsolete(d.obsolete)

@@ -72,6 +72,7 @@ type Directory struct {
 	store   *replication.Store
 	started atomic.Bool // set once those two are
 	created time.Time
+	vouched atomic.Bool // see [Directory.Vouch]
 
 	table   atomic.Pointer[placement.Table]
 	changed atomic.Pointer[chan struct{}]

@@ -140,6 +140,10 @@ func (d *Directory) mayCoordinate(living []membership.Member) error {
 	return nil
 }
 
+// Vouch lets this node lead a recovery although it was removed. That ends if it then learns of a removal
+// by its own cluster, of which the operator's word said nothing.
+func (d *Directory) Vouch() { d.vouched.Store(true) }
+
 // mayCoordinateUnseated lets a removed node lead a recovery if no member is left. Those that removed it may have
 // been copies, or be lost in their turn. It cannot tell that they do not work on elsewhere, so that takes a vouch.
 func (d *Directory) mayCoordinateUnseated(t *placement.Table, living []membership.Member) error {
@@ -147,7 +151,7 @@ func (d *Directory) mayCoordinateUnseated(t *placement.Table, living []membershi
 		return api.Errorf(api.CodeConflict, "%s was removed from the cluster; ask %s, at %s, or stop that node if it is a copy which has run elsewhere",
 			d.Self.Name, living[i].Name, living[i].URL)
 	}
-	if !d.store.Vouched() {
+	if !d.vouched.Load() {
 		return api.Errorf(api.CodeConflict, "%s was removed from the cluster, and cannot tell whether that works on elsewhere; "+
 			"if all its members are gone for good, or were copies, run `keelhaul vouch` against this node first", d.Self.Name)
 	}

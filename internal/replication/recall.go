@@ -310,9 +310,6 @@ func (s *Store) Vouch() {
 	s.dispute.settle()
 }
 
-// Vouched reports whether an operator has done so since the node started.
-func (s *Store) Vouched() bool { return s.vouched.Load() }
-
 // Wait is a voter that cannot go on without word from other replicas.
 type Wait struct {
 	Shard ident.Shard
