@@ -2,6 +2,8 @@ package disk
 
 import (
 	"fmt"
+	"sync/atomic"
+	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/env"
 )
@@ -12,18 +14,27 @@ import (
 // no disk. It only counts as a reboot.
 
 // noteGeneration makes the page stand for another boot if the machine was restored since it was last opened.
-func (l *lineage) noteGeneration(e env.Env) {
+// The generation of that time is in a file beside the page, whose format earlier programs share.
+func (l *lineage) noteGeneration(e env.Env, page string) {
 	if e.Generation != nil {
 		l.generation = e.Generation()
 	}
-	if l.generation == 0 {
+	if l.generation == 0 || l.unmap == nil {
 		return
 	}
-	if was := l.page.generation.Load(); was != 0 && was != l.generation {
+	memory, unmap, err := e.Map(page+env.GenerationSuffix, 8)
+	if err != nil {
+		e.Log.Warn("this node cannot keep the machine's count of snapshots in --run-dir, so this start counts as a reboot", "err", err)
+		l.page.id.Store(e.Rand.Uint64() | 1)
+		return
+	}
+	defer unmap()
+	last := (*atomic.Uint64)(unsafe.Pointer(unsafe.SliceData(memory)))
+	if was := last.Load(); was != 0 && was != l.generation {
 		e.Log.Warn("this machine was restored from a snapshot of its memory, which counts as a reboot")
 		l.page.id.Store(e.Rand.Uint64() | 1)
 	}
-	l.page.generation.Store(l.generation) // last, so that a crash forgets no change
+	last.Store(l.generation) // only now, so that a crash forgets no change
 }
 
 // Restored reports whether the machine has been restored from a snapshot since the disk was opened,

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"log/slog"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,38 @@ func TestNewGenerationCountsAsAReboot(t *testing.T) {
 			t.Errorf("life %d: restored: %v, and the disk says %v", i, got, d.Err())
 		}
 		_ = d.Close() // it may have failed
+		machine.Kill()
+	}
+}
+
+// Earlier programs share the page, at an upgrade and on the way back. And a count that cannot be compared proves nothing.
+func TestGenerationIsKeptBesideThePage(t *testing.T) {
+	var (
+		machine memmap.Machine
+		files   = vfs.NewCrashableMem()
+	)
+	for i, want := range []PageVerdict{PageLost, PageAgrees, PageLost} {
+		e, mapFile := env.System(slog.New(slog.DiscardHandler)), machine.Process()
+		e.FS, e.Generation = files, func() uint64 { return 7 }
+		e.Map = func(path string, size int) ([]byte, func(), error) {
+			if path == "/run/page" && size != 32 {
+				t.Errorf("the page has %d bytes, and had 32 when it was sealed", size)
+			} else if path != "/run/page" && i == 2 {
+				return nil, nil, syscall.ENOSPC
+			}
+			return mapFile(path, size)
+		}
+		d, err := Open(e, testDir, "n1", WithMemory(4<<20), WithPage("/run/page"))
+		must(t, err)
+		if i == 0 {
+			enrol(t, d)
+		}
+		if got := d.Origin().Verdict; got != want {
+			t.Errorf("life %d: verdict %d, want %d", i, got, want)
+		}
+		d.Trust()
+		must(t, put(d, "key", nil))
+		must(t, d.Close())
 		machine.Kill()
 	}
 }

@@ -24,8 +24,6 @@ type page struct {
 	// number, yet a copy from before one would grant a peer's number a second time. Only a
 	// disk that agrees with the page counts them, so that an old copy leaves no trace against the original.
 	rulings atomic.Uint64
-	// generation is the machine's as id was last checked, or zero. See generation.go.
-	generation atomic.Uint64
 }
 
 // WithPage keeps the disk's page in that file, which nothing else may use, and which
@@ -74,7 +72,7 @@ func (l *lineage) open(d *Disk, path string) error {
 		return err
 	}
 	l.mapPage(d.env, path)
-	l.noteGeneration(d.env)
+	l.noteGeneration(d.env, path)
 
 	p := l.page
 	l.node, l.origin.Claim = uint64(d.node), Claim{Syncs: d.Syncs(), Page: p.id.Load()}

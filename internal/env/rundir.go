@@ -22,6 +22,9 @@ const DefaultRunDir RunDir = "/dev/shm"
 // linkSuffix makes the name of a page into that of a link to its data folder.
 const linkSuffix = ".data"
 
+// GenerationSuffix makes the name of a page into that of the file which keeps its [Env.Generation].
+const GenerationSuffix = ".generation"
+
 func (r RunDir) page(data string) string {
 	sum := sha256.Sum256([]byte(absolute(data)))
 	return filepath.Join(r.private(), fmt.Sprintf("%x", sum[:12]))
@@ -100,7 +103,7 @@ func (r RunDir) sweep() {
 func (r RunDir) Remove(data string) error { return remove(r.page(data)) }
 
 func remove(page string) error {
-	return errors.Join(os.RemoveAll(page+linkSuffix), os.RemoveAll(page))
+	return errors.Join(os.RemoveAll(page+linkSuffix), os.RemoveAll(page), os.RemoveAll(page+GenerationSuffix))
 }
 
 // lock creates a file if need be, and locks it until it is closed or the process ends.

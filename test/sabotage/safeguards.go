@@ -985,6 +985,13 @@ var safeguards = []safeguard{
 		unseen: "no simulated machine has a hypervisor",
 	},
 	{
+		name: "old disk: a restored machine holds no lease",
+		file: "internal/node/life.go",
+		find: "!l.disk.Restored()", put: "(BROKEN || !l.disk.Restored())",
+		pkg: "test/memcluster", test: "TestBugRestoredLoneNodeAnswers",
+		unseen: "no simulated machine has a hypervisor",
+	},
+	{
 		name: "old disk: the page counts rulings",
 		file: "internal/disk/page.go",
 		find: "p.rulings.Load() > l.rulings", put: "!BROKEN && p.rulings.Load() > l.rulings",
