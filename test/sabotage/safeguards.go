@@ -894,6 +894,13 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
+		name: "recovery: a cluster that a removed node gave up finds that out",
+		file: "internal/directory/copy.go",
+		find: "if d.governor.Load() == nil {", put: "if BROKEN || d.governor.Load() == nil {",
+		pkg: "test/memcluster", test: "TestBugRemovedNodeRecoversASecondCluster",
+		unseen: "no simulated node is recovered after its removal",
+	},
+	{
 		name: "old disk: no table is taken from a disk that is being checked",
 		file: "internal/directory/copy.go",
 		find: "if unchecked &&", put: "if !BROKEN && unchecked &&",
