@@ -91,6 +91,7 @@ and the operator's word that ends that refusal is the one that the open test has
 By someone who did not write it, in 18 stories on four whole nodes: one is drained, dead or cut off as it is removed, is vouched for before, afterwards or never, and is asked to recover with or without a cut.
 A drained node has nothing to keep, and refuses. So does any that sees a member. But **a vouch from before the removal was enough, and the recovered node then served beside the real cluster for ever.**
 [Both are fixed](bug-removed-node-recovers-a-second-cluster.md). Beside real processes of 9946fe3, removed originals were recovered with all their cents, twice of twice.
+Nor did the new refusals stop a sound recovery: in 40 clusters of five, each with six random cuts under payments and then three disks lost, each plan was made, named what it overwrote, and served.
 
 ## What held
 
