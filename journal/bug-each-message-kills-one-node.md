@@ -20,7 +20,6 @@ A crash there is proof, and so are the repeated kills that count as one elsewher
 3 deaths before, and 1 now. One run each.
 
 **Cost.** One more child, for up to 3 minutes after a death, or longer if inquests queue. It may take a processor and as much memory as any sandbox. Further messages can still kill until it has crashed.
-A sandbox that ends by itself, after more than a second and within 3 minutes, now counts against a call that hangs in it.
 
 **Tried before, and failed.** To go by one death would make [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) follow from any single kill. So we took one death for proof only if the sandbox had grown by 8 MiB; that file has the figures.
 In real, starved children this caught a hoard (3 runs of 3) and a runaway recursion (2 of 2). But a sound handler that holds 16 MiB while it waits was then barred by one kill (2 of 2).
@@ -28,3 +27,11 @@ And the test still counted 21 deaths, since its handler, like a real one that wa
 
 **On starved processors** `TestRealFatalMessageUnderLoadGets500AndLeavesNoChild` passed 4 runs of 4 with all its nodes on one core, and 4 of 4 on two, with 2 or 3 deaths.
 On one core its overflow case took 69 to 91 s, and 72 to 81 s without the fix.
+
+**Attacked,** by someone else, in virtual time, and broken twice. The test of this bug is unchanged but for its tag. The runs on real nodes above were made before these repairs.
+
+- A program whose set-up ended every sandbox after 20 s had a sound handler barred for an hour by a single kill. A crash now counts only if an idle child then lasts as long, and an eighth more.
+  That about doubles the time to a proof, in which further messages can kill, and can take it past the end of a remand. A sandbox that ends at random times can still convict. `TestBugASandboxThatEndsByItselfConvicts`
+- The queue had a limit only for each handler: calls of twelve held 192 MiB of rows, outside every budget. None is now taken while 16 MiB wait; it can have its inquest at a later try. `TestBugQueuedInquestsOutgrowMemory`
+
+By reading, an inquest has no way to commit, since only its error is kept, and `Close` does not wait for one. The tests' rig checks that no child outlives that.

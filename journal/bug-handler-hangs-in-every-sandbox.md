@@ -20,3 +20,5 @@ the two leave the same record. So a rule that bounds the deaths by the second mu
 To hold the other calls during a remand, and not fail them, would block their actors for minutes.
 
 **To avoid it,** have the handler do without that work when `keelhaul.Sandboxed()`, or fail at once there. What fails there is tried in the node.
+
+**Attacked.** It is less than the two bugs before it, but no other bug: their tests pass because their handlers end or crash in a sandbox, or are asked only after half an hour. The README now says so, and names the limits of an inquest.

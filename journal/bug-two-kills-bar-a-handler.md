@@ -13,8 +13,8 @@ and only the call itself fails for an hour, and the handler's others for 10 s. B
 **Fix.** Two deaths and an overrun only *remand* the code: it stays out of the node for 3 minutes. Meanwhile the call has [an inquest](bug-each-message-kills-one-node.md), and a crash there is proof.
 If the code comes back, and within the hour a call overruns that was running at two further deaths, that is proof as before. Otherwise code that is deadly only in a node would kill two nodes every 3 minutes.
 
-A remand is in the history as a death that is not proven and names no call. So it is saved and told to peers as a proof is, lapses by itself, and needs no new field or message.
-By reading, an earlier release takes it for a death at which that code ran, gives the code a probation, and goes by its own rule.
+A remand is in the history as a proof that is dated 57 minutes back. So it is saved and told to peers, lapses by itself, and keeps the code out of a node of any release. No field changes its meaning, and no version is raised.
+An earlier release still goes by its own rule, and bars the code for the hour if the call overruns in its sandbox.
 
 **On real nodes.** Of three, two were killed while they ran the same timer, whose handler blocks in a sandbox. A new timer was set every 10 s. Before, none had fired in its 10 s when the run ended after 250 s.
 Now the first did between 180 and 190 s, and so did all after it. One run each.
@@ -37,3 +37,12 @@ A starved child ran at nice 19 on one core beside a busy loop.
 
 It mended the test of this bug, and `TestRealFatalMessageUnderLoadGets500AndLeavesNoChild` passed twice, with 2 deaths of three nodes and 3 of five. But it let three kinds of deadly handler back into the node, which is the worse bug,
 and `TestBugSlowSandboxProvesNothing` failed. No threshold helps: the handler that exits grows less than the one that waits. And a sound handler that holds memory was barred by a single kill. It was taken out.
+
+**Attacked,** by someone else, in virtual time, and broken twice. The test of this bug is unchanged but for its tag. The run on real nodes above was made before these repairs.
+
+- The remand was first written as an unproven death that names no call. That was a new meaning under a sealed version: given such a history, the code of 9946fe3 ran the handler in the node after 19 s, where it used to be sent a proof.
+  Given the present form, it does after 199 s. `TestBugEarlierReleasesIgnoreARemand`
+- If the remanding node's clock was 20 s behind those that dated the kills, the call's next try counted the same two again, and the hour was back. That proof now also needs four deaths of the code within two hours. `TestBugASlowClockCountsKillsTwice`
+
+A record that is dated back is the first that a full history drops. So after more than 32 deaths in an hour, or deaths with some 4,000 calls in all, two deaths and an overrun are proof as before (`TestWhatKillsOnlyANodeIsContainedInACrowdedHistory`).
+By reading, a peer whose clock is behind keeps a remand for that much longer, and one that is over 3 minutes ahead does not keep it.

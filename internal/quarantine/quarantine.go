@@ -155,7 +155,7 @@ func Open(c Config) *Quarantine {
 	q := &Quarantine{
 		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{},
 		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
-		launch: c.Launch, inquiring: make(chan struct{}, 1), inquests: inquests{map[callID]int64{}, map[uint64]int{}},
+		launch: c.Launch, inquiring: make(chan struct{}, 1), inquests: inquests{settled: map[callID]int64{}, queued: map[uint64]int{}},
 		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
 		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were made in a child process."}),
 		crashed:  metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_crashes_total", Help: "Those of them that crashed it."}),
@@ -353,7 +353,7 @@ func (q *Quarantine) convict(c *Call, failure *sandbox.Failure) {
 // the type's other messages, and each read, would otherwise have deaths of its own.
 func (q *Quarantine) tryReader(ctx context.Context, c *Call, timeout time.Duration) {
 	q.mu.Lock()
-	known := q.suspects.proven(c.reader(), q.env.Now())
+	known := q.suspects.shown(c.reader(), q.env.Now())
 	q.mu.Unlock()
 	if known || c.Role != sandbox.Handler || c.Input.State.Version == 0 {
 		return

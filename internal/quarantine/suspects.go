@@ -133,7 +133,7 @@ func recent(deaths []*pb.Death, now time.Time) (count int, proven bool) {
 // judge is given the wall clock, by which deaths are dated. If that is wrong, a term
 // ends too soon, and a call that was running at a death is still a suspect.
 func (s *suspects) judge(id callID, now time.Time) verdict {
-	proven := s.proven(id.code, now)
+	proven := s.shown(id.code, now) // a remand comes last, so that the probation passes within it
 	switch abandoned := s.abandoned[id.code]; {
 	case serving(s.calls[id.call], refuseDeaths, now), abandoned >= refuseAbandoned:
 		return convicted
@@ -150,7 +150,7 @@ func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.T
 	// What has crashed nodes twice may have left a goroutine that is about to do so again. If the node
 	// tried it too, it would die together with the sandbox, and never learn of that.
 	crashes := s.crashes[id.code]
-	if s.proven(id.code, now) || s.remanded(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) && !s.longPast(id.code, now) || serving(crashes, 2, now)) {
+	if s.proven(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) && !s.longPast(id.code, now) || serving(crashes, 2, now)) {
 		return false
 	} else if failure.Kind != sandbox.Overran {
 		return failure.Kind != sandbox.Crashed // it has run to its end, and harmed nothing

@@ -8,11 +8,13 @@ import (
 
 // Detach copies a call, so that it can be made when its actor has moved on. The copy has
 // the actor's first rows, as far as wholeBytes go, and calls lacking if it is asked for others.
-func (c *Call) Detach(lacking func()) *Call {
+// size is about how many bytes it keeps alive.
+func (c *Call) Detach(lacking func()) (_ *Call, size int) {
 	copied := *c
+	size = len(c.Input.Body) + len(c.Input.State.Data) + len(c.Input.Result.Data) + sizeOf(c.Items)
 	copied.Input.MayEncode = nil
 	if c.Input.Rows == nil {
-		return &copied
+		return &copied, size
 	}
 	first := read(c.Input.Rows, &scan{To: app.AfterKeys, Bytes: wholeBytes})
 	rows := copiedRows{span{to: app.AfterKeys, rows: first.Rows}, lacking}
@@ -22,7 +24,14 @@ func (c *Call) Detach(lacking func()) *Call {
 		}
 	}
 	copied.Input.Rows = rows
-	return &copied
+	return &copied, size + sizeOf(first.Rows)
+}
+
+func sizeOf(rows []app.Row) (size int) {
+	for _, r := range rows {
+		size += rowOverhead + len(r.Name) + len(r.Value)
+	}
+	return size
 }
 
 type copiedRows struct {

@@ -157,6 +157,24 @@ func (p *Pool) Settles(ctx context.Context) bool {
 	return ctx.Err() == nil && (!closed(s.ended) || s.exit.Killed)
 }
 
+// Lasts reports whether a child with no call in it lives for somewhat longer than d. One that is killed
+// counts as if it had, or whoever kills children could keep any crash from being believed.
+func (p *Pool) Lasts(ctx context.Context, d time.Duration) bool {
+	idle, err := start(p.launch)
+	if err != nil {
+		return false
+	}
+	defer idle.process.Kill()
+	select {
+	case <-time.After(d + d/8):
+		return true
+	case <-idle.ended:
+		return idle.exit.Killed
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // checkSound fails if a child ends with no call in it, as it does when the program's set-up
 // goes on in the background to open a port that the node has.
 func (p *Pool) checkSound(ctx context.Context) error {
