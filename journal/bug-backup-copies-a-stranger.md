@@ -26,3 +26,7 @@ That costs a small request for each node, and one before every request to an old
 
 **What is left** breaks no promise. The command cannot know if `--url` itself leads to the wrong cluster, since that is how it is told which one is meant.
 An address that passes to an old stranger in the midst of a run gets the requests that are then under way. Their answers do not count, unless the member was old too and the address passed between the question and the request.
+
+**Attacked again,** for harm to sound clusters, with three real nodes and 200 actors, without TLS, one run each. The new command backed up a cluster of `4401034`, and one that mixed `9946fe3` with this build, whole and with a node just killed.
+The first was restored into new nodes and the second into mixed ones, and every state was equal. Nodes of `4401034` refuse the new command's restore at the founding, for its field `lineage`, which is older than this change.
+They form no cluster with new nodes, so there is no such mix to back up.

@@ -76,3 +76,6 @@ A third reader ran the two cases that this had left. Both were real, and worse t
 **What is left.** With fewer hosts lost, their senders still share a queue, for up to 8 s. Behind a proxy that closes in silence, a batch that is handed a closed connection fails and is sent again, so
 waits are longer than at 4401034, but no longer grow with the stream. Neither breaks a promise: the first is within the 15 s, and the client promises only to get through a path that drops its requests.
 To stop keeping connections to such a node should cure the second. We did not build it, since a mistake would then cost an overloaded node a handshake for each batch.
+
+**Attacked,** by someone else. Waits of over 20 s behind a silent proxy are a bug, whatever is promised: it is listed as [`silent_proxy_delays_sends`](bug-silent-proxy-delays-sends.md), with an attempt at it.
+The new tests are far from their limits, with `-cpu` 1 and 4 on busy cores. The silent proxy's had at most 22 s of its 60 in 304 runs, and the lost hosts' at most 2.0 s of its 5 in 77.

@@ -10,3 +10,5 @@ After that no message for that host left. The test passes at 4401034, whose send
 **Fix.** A batch that is over takes back whatever it is counted for (`post` in [batch.go](../client/batch.go)).
 
 **Cost.** None to speak of.
+
+**Attacked,** by someone else, who found nothing by reading. The test passed over 70 runs, with `-cpu` 1 and 4, and five under the race detector.

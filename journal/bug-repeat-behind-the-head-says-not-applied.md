@@ -20,3 +20,5 @@ in the Python and TypeScript suites.
 
 **Attacked again, and broken.** A call looked for an earlier one only before it waited for room. If two with one id both waited, and one was taken, the other could end with a plain error while the first was in doubt.
 It now looks again after the wait (`TestBugRepeatThatWaitedForRoomSaysNotApplied`), at the cost of one more look-up in a map.
+
+**Attacked a third time,** by reading, with nothing found: the second look is under the same lock as the queueing, and can only add `ErrUnknown`. The test passed over 70 runs, and five under the race detector.
