@@ -13,3 +13,7 @@ and a new disk replaces any that has its name and address.
 **Test.** `TestBugDeadNewcomerRetiresItsSuccessor` failed 10 runs of 10 without the fix.
 
 **Cost.** If the dead one's request comes first, the living one is admitted about half a second later than it was. No format changed.
+
+**Attacked**, by someone else. A newcomer, or a member, was wiped two to four times at random gaps of under a second, with the leader's links slowed by up to 300 ms. In all 24 runs the last disk had its seat within 3 s, and kept it.
+By reading, a refusal cannot last, since each request reads the name's holder afresh. A newcomer of `9946fe3` has the same code for joining, and asks again after any refusal; a leader of that release still has the bug. No mixed cluster was run.
+The fix's test passed 142 runs of 142, and its requests took at most 150 ms, where it allows 3 s.

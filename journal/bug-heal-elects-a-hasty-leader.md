@@ -41,3 +41,7 @@ Past spells now count only while gossip shows a majority of the directory's vote
 `TestBugHealAfterTwoCutsElectsAHastyLeader` failed 10 runs of 10 without that.
 
 **Cost.** A directory that keeps changing its leader, and also has a majority only by voters that are unwilling, repairs nothing until one spell lasts 15 s.
+
+**Attacked**, by someone else. The directory lost as many voters as it can spare, and each leader in turn was unfit for 3 s. With 0.5 or 3 s of rest in between, repair began after 25 to 30 s.
+With no rest it began after 40 to 50 s on seven nodes. On four it took 30 to 200 s (12 runs), against 25 to 155 s without this change (10 runs). It always began.
+The new test passed 140 runs of 140, and `TestMinorityRepairsNothing` 64 of 64.
