@@ -14,4 +14,7 @@ While a machine of three is down the count can reach zero by repair, but `status
 
 **Cost.** The wait between two machines of a rolling reboot is longer, by the time that the copying takes.
 
-**What is left.** Zones are not judged in this way. Before you take a whole zone away, wait also until no shard is moving.
+**Zones** were at first not judged, which broke P30 and P48 in the same way. A group now also counts while a zone that may be lost has half of its voters, or of those that it is moving to, and the planner's safest set has no such zone.
+`TestBugHealthyWithMajorityInOneZone` fails without that, and `TestNothingStaysMisplaced` shows on random layouts that the count comes back to zero. The wait between two zones is longer by the copying.
+
+**What is left.** Zones are not judged if there are several machines and one of them is said to be in two zones. No real machine is, and the planner might then never end the count.

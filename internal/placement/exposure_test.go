@@ -1,0 +1,36 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// An operator waits for the count to reach zero, so whatever it counts the planner must mend.
+func TestNothingStaysMisplaced(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		members := topology(t)
+		if rapid.Bool().Draw(t, "machines ignore zones") {
+			machines := rapid.IntRange(1, 6).Draw(t, "machines in all")
+			for i := range members {
+				members[i].Machine = fmt.Sprint("m", i%machines)
+			}
+		}
+		w := newWorld(t, members, Charter{Shards: 8, Replicas: rapid.SampledFrom([]int{1, 3, 5}).Draw(t, "replicas")})
+		away := rapid.SampledFrom(members).Draw(t, "away").Zone
+		for _, m := range members {
+			if m.Zone == away {
+				w.absent[m.ID] = 20 * testGrace
+			}
+		}
+		w.settle()
+		clear(w.absent)
+		w.settle()
+		exposure := w.table.Exposure(w.up)
+		if i := slices.IndexFunc(w.table.Shards, func(s Shard) bool { return exposure.inOneZone(&s) }); i >= 0 || exposure.inOneZone(&w.table.Directory) {
+			t.Fatalf("a group is misplaced for good: %+v", w.table)
+		}
+	})
+}
