@@ -27,6 +27,8 @@ Many files on fixed bugs end with what is left. We read those passages, and ran 
 | Is outside what the guarantees assume | A recovery during a cut, a wrong `vouch`, and the return of every disk that had a turn to an earlier state. |
 | Is a clear error, or a wait that promise 6 asks for | `convert_skipped`, `hung_message_blocks_its_sender`, `manifest_forfeits_disk`, `salvage_drops_surviving_turns`, `true_disk_waits_for_retired_disk`. |
 
+Two of those verdicts were too kind, and are now the open bugs [`every_disk_goes_back`](bug-every-disk-goes-back.md) and [`damaged_log_is_not_replayed`](bug-damaged-log-is-not-replayed.md).
+
 Twelve more were known only by reading or from rare runs, and were looked at later:
 
 | Verdict | Files |

@@ -8,7 +8,7 @@ first one's id, got 200 and `duplicate` where it was owed 409, and was never app
 **Fix.** Both hashes have 128 bits, so such a search takes 2^64 tries, and can still harm only the searcher's own messages. A receipt keeps the second half in a new field.
 A parked message's id has 32 digits, of which the old id is the first 16. A row under an old name is found by either id, after a check that it holds that very message.
 
-**What stays.** A receipt that an earlier version wrote has only its 64 bits, and is judged by those: the body that would give the rest may have expired.
+**What stays.** A receipt that an earlier version wrote has only its 64 bits, and is judged by those: the body that would give the rest may have expired. That is [an open bug](bug-old-receipt-knows-64-bits.md).
 
 **Tests.** `TestBugShortDigestsOfBodies` and `TestBugShortDigestsOfParkedMessages` have those pairs. `TestGoldenFolders` repeats an old id and retries an old parked message.
 

@@ -56,7 +56,7 @@ two disks of three would then go on in silence without their turns.
 
 ## What is left
 
-- If every disk that had a turn goes back and reboots, and no mark convicts any, nothing is left to tell.
+- If every disk that had a turn goes back and reboots, and no mark convicts any, nothing is left to tell. That is [an open bug](bug-every-disk-goes-back.md).
 - [A machine reverted with its memory](bug-running-node-is-never-checked.md) and [a copy from a cluster of one](bug-copy-from-one-node.md)
   each have a case with no evidence in reach.
 

@@ -6,6 +6,7 @@
 or written by a marshaler from a number. By reading, the same goes for a value so near its limit that it is saved without marks.
 
 **No fix is possible for the old values.** The text `"HELD"` and those three bytes were stored alike, so a reader that refused the one would refuse every sound `[]byte` of that age.
+The same goes for a binary form of that age whose layout a release changes (`TestBugUnmarkedFormIsMisread`): the stored bytes are a sound value in both layouts.
 
 **Tried, for marshalers.** We marked as text every string that a value does not hold. The test's second case then got its error. But a marshaler that writes a `[3]byte` as base64 was marked as text too:
 a release that rightly made it a `[]byte` was refused, where it reads it today, and one that made it a `string` still misread it. One test of the package also failed, for its stored bytes had changed.

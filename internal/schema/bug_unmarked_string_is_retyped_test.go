@@ -27,3 +27,12 @@ func TestBugUnmarkedStringIsRetyped(t *testing.T) {
 		}
 	}
 }
+
+// Likewise, a binary form from before there were digests is misread by a release that has changed the form.
+func TestBugUnmarkedFormIsMisread(t *testing.T) {
+	stored, _ := (&books{900, 7}).MarshalBinary()
+	var read booksSwapped
+	if DecodeState(stored, &read) == nil && read.owed != 900 {
+		t.Errorf("900 owed, stored before there were digests, is read as %d", read.owed)
+	}
+}
