@@ -79,3 +79,7 @@ To stop keeping connections to such a node should cure the second. We did not bu
 
 **Attacked,** by someone else. Waits of over 20 s behind a silent proxy are a bug, whatever is promised: it is listed as [`silent_proxy_delays_sends`](bug-silent-proxy-delays-sends.md), with an attempt at it.
 The new tests are far from their limits, with `-cpu` 1 and 4 on busy cores. The silent proxy's had at most 22 s of its 60 in 304 runs, and the lost hosts' at most 2.0 s of its 5 in 77.
+
+We also ran the drill of `overload_outlasts_heal.sh` in four pairs, side by side on two cores each, with these last two rules and without. Every shard had served 13, 58, 27 and 38 s after the heal with them, and 8, 27, 25 and 22 s without.
+So **it was slower with them in each pair**, though within that drill's usual spread. Three more runs with them took 29, 18 and 33 s. In the last two the second rule took 17 of 21,791 batches and 25 of 13,070, which seems too few to be the cause.
+We kept the rules, and have not shown that they cost nothing there. No run gave a wrong answer to the load. Two with the rules reported `minority`, as [others of this drill have](bug-overload-outlasts-heal.md) when their cuts came late; we did not date these cuts.
