@@ -32,3 +32,28 @@ func TestBugUnmarshalerOnly(t *testing.T) {
 		t.Errorf("%s was stored, and a turn that does not touch the field saves %s", stored, saved)
 	}
 }
+
+// lenientCode is the same as a number. Without a marshaler, a key is written as its digits.
+type lenientCode int
+
+func (c *lenientCode) UnmarshalText(text []byte) error {
+	*c = map[string]lenientCode{"1": 1, "2": 2}[string(text)]
+	return nil
+}
+
+type lenientByte uint8
+
+func (b *lenientByte) UnmarshalText(text []byte) error {
+	*b = map[string]lenientByte{"1": 1, "2": 2}[string(text)]
+	return nil
+}
+
+func TestBugUnmarshalerOnlyAsKey(t *testing.T) {
+	for stored, fits := range map[string]bool{`{"Fees":{"0":5,"1":10,"2":20}}`: true, `{"Fees":{"3":30}}`: false, `{"Fees":{"0":5,"3":30}}`: false} {
+		for _, state := range []any{new(struct{ Fees map[lenientCode]int }), new(struct{ Fees map[lenientByte]int })} {
+			if err := schema.DecodeState([]byte(stored), state); (err == nil) != fits {
+				t.Errorf("%s is read as %+v: %v", stored, state, err)
+			}
+		}
+	}
+}

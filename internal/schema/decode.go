@@ -335,6 +335,10 @@ func keepsKey(t reflect.Type, key []byte) bool {
 	case custom && t.Implements(textMarshaler):
 		again, err := read.Interface().(encoding.TextMarshaler).MarshalText()
 		return err == nil && bytes.Equal(again, key)
+	case custom && read.Elem().CanInt(): // it is written as its number
+		return strconv.FormatInt(read.Elem().Int(), 10) == string(key)
+	case custom && read.Elem().CanUint():
+		return strconv.FormatUint(read.Elem().Uint(), 10) == string(key)
 	}
 	digits := bytes.TrimPrefix(key, []byte("-"))
 	return string(key) == "0" || len(digits) > 0 && digits[0] != '0' && digits[0] != '+'
