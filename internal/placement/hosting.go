@@ -56,6 +56,15 @@ type HostBalancer struct {
 	calm    map[ident.Shard]int // how much of the probation each shard with a stand-in has served
 	slow    map[ident.Node]bool // those that have lost shards for that, and not for their load
 	records map[ident.Node]record
+	back    map[ident.Shard]homecoming // those that were given back, for as long as nothing has changed
+}
+
+// A homecoming keeps a shard from leaving again for a load that it was given back to. The
+// moves of other shards shift the means, and can make that same load stand out a moment later.
+type homecoming struct {
+	at    int
+	first ident.Node
+	usual float64 // that node's load
 }
 
 // A record is a node's history of losing shards soon after it got them back.
@@ -89,10 +98,14 @@ func (changes StandIns) Rows(t *Table) (rows Rows) {
 func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	if b.now++; b.records == nil {
 		b.slow, b.records = make(map[ident.Node]bool), make(map[ident.Node]record)
+		b.back = make(map[ident.Shard]homecoming)
 	}
 	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSamples):], sample)
 	h := b.survey(t)
 	maps.DeleteFunc(b.slow, func(n ident.Node, _ bool) bool { return !h.shed[n] })
+	maps.DeleteFunc(b.back, func(_ ident.Shard, c homecoming) bool {
+		return b.now-c.at >= relapseWithin || narrow.busier(h.usual[c.first], c.usual) || narrow.busier(c.usual, h.usual[c.first])
+	})
 	changes := make(StandIns)
 	b.dismiss(t, h, changes)
 	for _, m := range t.Members {
@@ -214,6 +227,8 @@ func (b *HostBalancer) hostsBetter(s *Shard, to ident.Node, h hosting) bool {
 			usual = max(usual, h.usual[to]) // the overload holds down its shards' rates, and so the mean
 		}
 		return h.load[to] <= maxTaken*usual
+	case b.back[s.ID].first == from:
+		return false
 	}
 	// After the move the two must be nearer than before, by enough to be worth it.
 	return b.reported(rateSamples, s.Replicas...) && !narrow.slower(latest[to], latest[from]) &&
@@ -252,6 +267,7 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 			changes[s.ID] = 0
 			h.move(s, s.StandIn, s.Replicas[0])
 			b.records[s.Replicas[0]] = record{r.relapses, b.now}
+			b.back[s.ID] = homecoming{b.now, s.Replicas[0], h.usual[s.Replicas[0]]}
 		}
 	}
 	b.calm = calm
