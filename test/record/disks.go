@@ -43,9 +43,16 @@ func bareMajority(r *rand.Rand) (key string, majority []*node, loser *node) {
 	return key, majority, loser
 }
 
-func (n *node) copyDisk()    { sh("rm -rf %s.old; cp -a %[1]s %[1]s.old", n.data()) }
-func (n *node) restoreDisk() { sh("rm -rf %s; mv %[1]s.old %[1]s", n.data()) }
-func (n *node) reboot()      { sh("rm -rf %s/run/%s/*", *dir, n) } // its page is gone
+func (n *node) copyDisk() { sh("rm -rf %s.old; cp -a %[1]s %[1]s.old", n.data()) }
+func (n *node) reboot()   { sh("rm -rf %s/run/%s/*", *dir, n) } // its page is gone
+
+// restoreDisk puts the copy in place. Where power can be lost it syncs the copy, or the next
+// cut would take files that n had synced. It syncs nothing that n wrote itself.
+func (n *node) restoreDisk() {
+	if sh("rm -rf %s; mv %[1]s.old %[1]s", n.data()); *ownDisks {
+		sh("find %s -exec sync {} +; sync %s", n.data(), n.disk())
+	}
+}
 
 // files waits until n has opened its store, and lists what is in its data folder.
 func (n *node) files() (paths []string) {
