@@ -16,9 +16,11 @@ import (
 func FuzzMessage(f *testing.F) {
 	f.Add(codec.Encode(&pb.Message{Type: int32(raftpb.MsgApp), From: 1, To: 2, Term: 3, Index: 4, Entries: []*pb.Entry{{Term: 3, Index: 5}}}))
 	f.Add(codec.Encode(&pb.Message{Type: int32(raftpb.MsgProp), From: 1, To: 2, Term: 3}))
+	f.Add(codec.Encode(&pb.Message{Refused: true, Disowns: true}))
+	f.Add(codec.Encode(&pb.Message{From: 1, To: 2, Recall: 3}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		w, err := decodeMessage(payload)
-		if err != nil || w.Missing {
+		if err != nil || w.Missing || w.Refused || w.Recall != 0 { // these never reach Raft
 			return
 		}
 		m := raftMessage(w)
