@@ -39,13 +39,16 @@ To look for false refusals, a build was made to record every one. **It recorded 
 | The recorder with `-disks -faults upgrade:1`, from `9946fe3` (seed 601, three nodes) and `4401034` (seed 602, five) | 72 faults, 54,564 messages, no violation. |
 | The same with a stamp every 100 ms, and then `tempest`, `power-all` and `rewind`, and on five nodes `old-most` (seeds 603 and 604) | Stamps were exchanged, and in both runs a disk was told of one that it had lost. Both had a `crash`, and 603 did not become `whole`: see below. |
 
-In both, the node that `rewind` had restored stopped after its next power cut. `rewind` copies the folder without syncing it, so under `-disks` the cut empties its tables.
+In both, the node that `rewind` had restored stopped after its next power cut. `rewind` copied the folder without syncing it, so under `-disks` the cut emptied its tables.
 Seed 603 gave the same two violations on `9946fe3` itself, where the node's log names a table of size 0.
+The same commands empty a synced file on ext4 with no node running. The recorder now syncs the copy as it puts that in place, and both seeds pass: see [below](#attacked).
+A node syncs only what it writes, and the log that it replays. So a folder that an operator copies must be synced too.
 
 ## Cost
 
 - Cluster version 6, from which there is no way back. `--cluster-version 5` holds it off.
 - Up to 42 bytes on each Raft message. Sending and checking one took 107 to 117 ns more, and a sync 63 to 65 ns, in a loop on one core, three times. Throughput was not measured.
+- A process that began a new boot also copies the list of its boots for each message that it checks: one allocation, of up to 1 KiB. On a busy machine that check took 0.2 µs after one reboot, and 3 µs after 70.
 - No further syncs. Up to 65,536 rows on each disk: 1.9 MB before compression, 1 MiB of memory, and 10 to 13 ms at a start.
 - A copy that too few members can tell from its original stays up, and refused by those that can, until an operator stops it. Only the log says why.
 
@@ -58,3 +61,17 @@ Seed 603 gave the same two violations on `9946fe3` itself, where the node's log 
 - A copy whose marks are ahead of the originals [still convicts them](bug-copy-at-the-same-address.md), since that check comes first. It must: a machine that was reverted hears the same.
 
 Both open tests failed 40 times of 40.
+
+## Attacked
+
+By someone who did not write it. No sound disk was refused, and the fix was not changed. In the first three rows a build stamped every 20 ms, kept 1,024 stamps, and recorded every one that it disowned.
+
+| Attack | Result |
+| --- | --- |
+| The recorder with `-disks`: seeds 603 (from `9946fe3`) and 604 (from `4401034`) again, and 611 with `-clocks`, `old`, `old-most`, `old-all`, `rewind`, `rewind-cold` and a backup. Seed 612 under the race detector. | 255 faults and 315,626 messages. None disowned, no race, and no violation. |
+| Simulator, seeds 1,000,101 to 1,000,160 | All passed, and none disowned. |
+| The 226 tests of `test/memcluster` and `internal/replication` | Nine disowned a stamp, and in each a number is truly used twice. With so many stamps `TestBugRevertedAfterItWasHeard` fails, since the witness goes on refusing the reverted node after its reboot. |
+| `TestDiskNeverDisownsWhatItHasSaid`: stops, kills and cuts between a stamp and its sync, a full disk, and old copies, through 85 boots | Passed, as did 12 other seeds. It fails without any of the three conditions in `used`, or if a stamp leaves before its sync. |
+| 140,000 real stamps in 48 days of virtual time, with four starts and a clock that steps by centuries | None disowned, forgotten or not. The list stays at 65,536. |
+| 20,000 messages with hostile stamps and refusals, from one member and from five nodes that are none, five times | The other two kept their disks, and served. The member that lied about its stamps was set aside. |
+| Take-back, vouch, recovery, the hypervisor's counter, rollback, 300 nodes (read) | A disk that may have lost syncs begins a boot, or has a new identity. An earlier program adds no stamps and removes none. A peer costs one row, written once in 30 s with a sync that is made anyway. |
