@@ -194,8 +194,7 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 	}
 	var reported placement.Rows
 	for _, shard := range slices.Sorted(maps.Keys(reports)) {
-		reported.Shards = append(reported.Shards, draft.Absorb(reports[shard])...)
-		reported.Shards = append(reported.Shards, draft.AbsorbUnordered(reports[shard])...)
+		reported.Shards = append(reported.Shards, draft.AbsorbReported(reports[shard])...)
 	}
 	write(reported)
 	write(refresh(draft, view))

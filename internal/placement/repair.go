@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -198,12 +199,33 @@ func (p *planner) split() {
 	for _, s := range p.shards {
 		last = max(last, s.ID, s.SplitTo)
 	}
+	recovered := p.table.Directory.Epoch > 0 || last > ident.Slices
+	taken := func(n ident.Shard) bool {
+		return slices.ContainsFunc(p.shards, func(s *Shard) bool { return s.ID == n || s.SplitTo == n })
+	}
 	begun := count(p.shards, splitting)
 	for _, s := range p.shards {
 		if begun < maxSplits && !busy(s) && s.Range.End-s.Range.Start > widest {
 			last++
 			begun++
-			s.SplitTo = last
+			if recovered {
+				s.SplitTo = numberAt(s.Middle(), taken)
+			} else {
+				s.SplitTo = last
+			}
 		}
 	}
+}
+
+// numberAt is the number that a recovery, or a table after one, gives a new shard whose first slice is at.
+//
+// A table that was never recovered counts up from 1. A recovered one cannot know what the lost tables
+// gave out, and a silent voter may yet commit it. So it goes by the slice, at which only one shard ever
+// starts, and keeps above all that counting can reach. With the bits reversed, halves get close numbers.
+func numberAt(at ident.Slice, taken func(ident.Shard) bool) ident.Shard {
+	n := ident.Slices + ident.Shard(bits.Reverse32(uint32(at))>>(32-bits.Len(ident.Slices-1)))
+	for taken(n) { // by an earlier release, which always counts up
+		n--
+	}
+	return n
 }

@@ -60,17 +60,27 @@ func (t *Table) Absorb(r Report) []Shard {
 // AbsorbUnordered is for the report of an upper half that the table has no row for and did not order.
 // A forced recovery of the directory can lose the order while the split is in the log of a silent voter,
 // which may yet commit it. It returns both halves, or nothing if the report is not of exactly that.
+// If the table has since ordered that split under another number, the group will refuse that as stale.
 func (t *Table) AbsorbUnordered(r Report) []Shard {
 	ordered := func(s Shard) bool { return s.SplitTo == r.Shard }
 	if t.Directory.Epoch == 0 || r.Range.Start >= ident.Slices || t.Shard(r.Shard) != nil || slices.ContainsFunc(t.Shards, ordered) {
 		return nil
 	}
 	s := *t.Locate(r.Range.Start)
-	if s.SplitTo != 0 || s.Recovering || r.Epoch != s.Epoch || r.Generation != s.Generation+1 || r.Range.Start == s.Range.Start {
+	if s.Recovering || r.Epoch != s.Epoch || r.Generation != s.Generation+1 || r.Range.Start == s.Range.Start {
 		return nil
 	}
 	s.SplitTo = r.Shard
 	return s.absorbSplit(r)
+}
+
+// AbsorbReported is what the directory's leader makes of a report. After a forced recovery it takes a split only
+// from the upper half, since the lower does not tell whether it split by this table's order or by a lost one's.
+func (t *Table) AbsorbReported(r Report) []Shard {
+	if s := t.Shard(r.Shard); t.Directory.Epoch > 0 && s != nil && s.Range != r.Range {
+		return nil
+	}
+	return append(t.Absorb(r), t.AbsorbUnordered(r)...)
 }
 
 // absorbSplit makes both rows from the report of either half. The group splits

@@ -75,8 +75,8 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 			all = append(all, survivor{&survivors[n][i], n})
 		}
 	}
-	numbers := t.lastNumber(all)
-	t, guessed := t.caughtUp(all, &numbers)
+	numbers := t.takenNumbers(all)
+	t, guessed := t.caughtUp(all, numbers)
 	holders, returning := t.holders(all), t.mayReturn(all)
 	mayKeep := func(n ident.Node) bool { return survives(n) || slices.Contains(returning, n) }
 
@@ -117,7 +117,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 				r.PartOf = s.ID
 			}
 			if i > 0 {
-				r.Shard = numbers.next()
+				r.Shard = numbers.next(p.slices.Start)
 			}
 			plan.Rescues = append(plan.Rescues, r)
 			plan.Rows.Shards = append(plan.Rows.Shards, Shard{
@@ -200,30 +200,31 @@ func (s *Shard) canElect(usable []survivor, survives func(ident.Node) bool) (vot
 	return voters, s.Quorate(survives) && 2*count(newest.Voters, votes) > len(newest.Voters)
 }
 
-// shardNumbers gives out the numbers of new shards. It is the last that is taken.
-type shardNumbers ident.Shard
+// shardNumbers gives out the numbers of new shards. It has those that are taken.
+type shardNumbers map[ident.Shard]bool
 
-func (n *shardNumbers) next() ident.Shard {
-	*n++
-	return ident.Shard(*n)
+func (taken shardNumbers) next(at ident.Slice) ident.Shard {
+	n := numberAt(at, func(n ident.Shard) bool { return taken[n] })
+	taken[n] = true
+	return n
 }
 
-func (t *Table) lastNumber(all []survivor) shardNumbers {
-	var last ident.Shard
+func (t *Table) takenNumbers(all []survivor) shardNumbers {
+	taken := make(shardNumbers)
 	for _, s := range t.Shards {
-		last = max(last, s.ID, s.SplitTo)
+		taken[s.ID], taken[s.SplitTo] = true, true
 	}
 	for _, f := range all {
-		last = max(last, f.Shard, f.SplitTo)
+		taken[f.Shard], taken[f.SplitTo] = true, true
 	}
-	return shardNumbers(last)
+	return taken
 }
 
 // caughtUp adds to the table what the survivors' replicas know and it does not. The directory may
 // have been unable to record the groups' last changes, and the tables that ordered a split may all
 // be lost. Such a row is cut to fit the replicas. A part that none of them names is guessed.
 // A split that is only in their logs is ordered again, since the group may still commit it.
-func (t *Table) caughtUp(all []survivor, numbers *shardNumbers) (_ *Table, guessed map[ident.Shard]bool) {
+func (t *Table) caughtUp(all []survivor, numbers shardNumbers) (_ *Table, guessed map[ident.Shard]bool) {
 	write := func(rows []Shard) {
 		if len(rows) > 0 {
 			t = t.With(t.Version, Rows{Shards: rows}.Stamped(t.Version+1))
@@ -251,7 +252,7 @@ func (t *Table) caughtUp(all []survivor, numbers *shardNumbers) (_ *Table, guess
 			if i := slices.IndexFunc(replicas, func(o survivor) bool { return o.Range.Start == at && t.Shard(o.Shard) == nil && o.Compare(row) >= 0 }); i >= 0 {
 				upper.ID = replicas[i].Shard
 			} else {
-				upper.ID = numbers.next()
+				upper.ID = numbers.next(at)
 				guessed[upper.ID] = true
 			}
 			write([]Shard{lower, upper})
