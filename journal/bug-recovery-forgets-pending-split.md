@@ -11,6 +11,6 @@ They then elected a leader and committed the split. The table took no report of 
 
 **What is left.** The survey cannot see the log of a silent voter that keeps its seat. If only that one had the split, and it came back within the seconds before the others had elected a leader, it could still commit it. That [was real](bug-silent-voter-commits-a-split.md), and is fixed.
 
-**Tests.** `TestBugRecoveryForgetsPendingSplit`, which either fix now passes, and `TestSalvageOrdersAgainASplitThatIsInALog`, which needs this one.
+**Tests.** `TestBugRecoveryForgetsPendingSplit`, which follows the split from the logs through the survey into the plan, and `TestSalvageOrdersAgainASplitThatIsInALog`.
 
 **Cost.** One byte of each log entry is looked at. A survey has one more field.

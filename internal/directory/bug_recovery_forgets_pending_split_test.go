@@ -40,6 +40,12 @@ func TestBugRecoveryForgetsPendingSplit(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 
+		found, err := followers[0].survey(c.Context())
+		c.must(err)
+		planned := found.table.With(found.table.Version, found.table.Salvage(found.survivors, followers[0].Self.ID).Rows)
+		if got := planned.Shard(row.ID); got.SplitTo != 2 {
+			c.Errorf("the plan does not order the split again: %+v", *got)
+		}
 		if plan := c.recoverOn(followers[0]); len(plan.Shards) > 0 {
 			c.Errorf("a shard with a majority is restarted: %+v", plan.Shards)
 		}

@@ -1157,7 +1157,7 @@ var safeguards = []safeguard{
 		name: "a recovery orders again a split that is in a log",
 		file: "internal/placement/salvage.go",
 		find: "f.SplitTo != 0 && row != nil", put: "!BROKEN && f.SplitTo != 0 && row != nil",
-		pkg: "internal/placement", test: "TestSalvageOrdersAgainASplitThatIsInALog",
+		pkg: "internal/directory", test: "TestBugRecoveryForgetsPendingSplit",
 		unseen: "it never recovers by force",
 	},
 	{
