@@ -14,7 +14,9 @@ the upper half of a row, one generation later, and under a number that is free. 
 
 **Cost.** No format changes. A directory's leader of an earlier build does not take the report.
 
-**What is left,** by reading, and untested. The recovered table may have numbered a split of its own first. The planner orders none while that voter is away, so it has only the moment
-between its return and the report; or else the recovery itself restarted some shard in parts. If that split is of the same shard under another number, the upper half stays out of reach.
-If it gave the same number to another shard, two groups have one number, and a node that keeps both would overwrite what it knows of one. The report is also refused if the row has missed a change of voters.
-The README tells of this as suspected. It cannot happen once the shard's other voters have elected a leader and committed, so start a node that was down during a recovery only when no shard is unavailable.
+**Attacked,** by someone who did not write it. Its author suspected that the recovered table might number a split of its own first. That was real, and both stranded half of a shard and
+overwrote a replica of another. It is [fixed too](bug-recovered-table-reuses-a-number.md), and what is left of both is told there.
+
+The sabotage row "a recovery orders again a split that is in a log" had been aimed at a unit test, because this fix let `TestBugRecoveryForgetsPendingSplit` pass without that safeguard.
+The sabotage was the same, but the way from the log through the survey was no longer tested: with the field dropped from the survey, the directory's tests of splits all passed.
+That test now looks at the plan as well, fails with the field dropped, and is the row's aim again.

@@ -1168,6 +1168,20 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "a recovered table gives no number that a lost one may have",
+		file: "internal/placement/repair.go",
+		find: "if recovered {", put: "if recovered && !BROKEN {",
+		pkg: "internal/directory", test: "TestBugRecoveredTableReusesANumber",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "a recovered table takes a split only from its upper half",
+		file: "internal/placement/report.go",
+		find: "t.Directory.Epoch > 0 && s != nil", put: "!BROKEN && t.Directory.Epoch > 0 && s != nil",
+		pkg: "internal/placement", test: "TestARecoveredTableTakesASplitUnderTheGroupsNumber",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "a removed node may be the keeper",
 		file: "internal/placement/salvage.go",
 		find: "if s.ID != ident.Directory && slices.Contains(returning, f.node) {", put: "if !BROKEN && s.ID != ident.Directory && slices.Contains(returning, f.node) {",

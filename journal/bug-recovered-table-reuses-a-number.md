@@ -1,0 +1,24 @@
+# A recovered table gave out a shard number that a lost one had given
+
+`recovered_table_reuses_a_number`. It is what [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md) left.
+
+**How it showed.** In a test of eight nodes, only a silent leader's log had a split of shard 1, with 4 as the new number. The directory was recovered by force, and ordered shard 1 to split off 3,
+and shard 2 to split off 4. The leader returned and committed its own. The table then listed a shard 3 that no node had, and the nodes that kept the other shard 4 opened a second group in its place.
+The test runs the planner's round by hand. A cluster has only the moment between the voter's return and its report, or a recovery that restarts a shard in parts.
+
+**Cause.** Every table counted up from the highest number that it knew. And it took a lower half's report as proof that the upper half had the number which it had ordered.
+
+**Fix.**
+
+- A recovery, and every table after one, numbers a new shard by its first slice, from 16,385 to 32,767 (`numberAt`). Counting never gets there, and two recovered tables give one number only to the same place.
+- Once the directory has been recovered, its leader takes a split only from the upper half's report, and under that half's number, whatever it had ordered (`Table.AbsorbReported`).
+
+Skipping a fixed amount at each recovery would not do: a directory takes no report of a number above 32,768, and a lost table may itself have been a recovered one.
+
+**Tests.** `TestBugRecoveredTableReusesANumber` fails without it. See also `TestARecoveredTableTakesASplitUnderTheGroupsNumber` and `TestNumbersAfterARecoveryAreNoOtherShards`.
+
+**Cost.** No format changes, and a cluster that was never recovered is as before. In one that was, new shards have numbers of five digits, and a split shows in the table only when its upper half has
+elected a leader. The set of shards in which a node has no vote takes about a byte for each in gossip, where it took a bit, and so is sooner folded into its rougher form.
+
+**What is left,** by reading, and untested. The upper half's report is refused if the row has missed a change of voters. A second recovery, between the commit and the report, still goes by the number
+that its table ordered. An earlier release that leads the directory, or plans the recovery, counts up as before. The README tells of these as suspected.
