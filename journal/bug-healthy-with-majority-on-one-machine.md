@@ -18,3 +18,9 @@ While a machine of three is down the count can reach zero by repair, but `status
 `TestBugHealthyWithMajorityInOneZone` fails without that, and `TestNothingStaysMisplaced` shows on random layouts that the count comes back to zero. The wait between two zones is longer by the copying.
 
 **What is left.** Zones are not judged if there are several machines and one of them is said to be in two zones. No real machine is, and the planner might then never end the count.
+
+**Attacked.** The judging of zones was run against the planner's model on random clusters: up to four uneven zones, one of them unnamed, with 1, 3 or 5 replicas, through joins, drains, absences and changes of zone.
+In 35,000 the count always came back to zero. With three zones or more, each under half of the nodes, no group counted as whole, even halfway through its moves, that the loss of one would have stopped.
+In 35,000 more with nearly full nodes, 123 kept a count: the only safe place had no room, or a move was waiting for some. A zone could indeed stop those groups, so the count stands, and a rolling restart waits until room is made. `doctor` and the documents now say so.
+One older fault turned up. If half of the nodes or more had no `--zone`, beside two named zones, `doctor` did not warn of them, since their zone's empty name stood for none. It is now called `(unnamed)` (`TestNodesWithoutAZoneCanBeIndispensable`).
+A zone with half of the nodes still gets only that warning, and does not fail `status --check`.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -97,7 +98,7 @@ func (e Exposure) indispensable(domain func(*Member) string) string {
 	}
 	for name, size := range sizes {
 		if 2*size >= len(t.Members) { // of three, only one can
-			return name
+			return cmp.Or(name, "(unnamed)")
 		}
 	}
 	return ""

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // An operator waits for the count to reach zero, so whatever it counts the planner must mend.
@@ -33,4 +35,15 @@ func TestNothingStaysMisplaced(t *testing.T) {
 			t.Fatalf("a group is misplaced for good: %+v", w.table)
 		}
 	})
+}
+
+// The nodes that were given no zone are one zone to the planner, and an empty answer means that all is well.
+func TestNodesWithoutAZoneCanBeIndispensable(t *testing.T) {
+	members := nodes(6, 3)
+	for i := range 4 {
+		members[i].Zone = ""
+	}
+	if zone := found(t, members, Charter{}).Exposure(func(ident.Node) bool { return true }).Zone(); zone == "" {
+		t.Error("four of six nodes are in one of three zones, and it is not named")
+	}
 }

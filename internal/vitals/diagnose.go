@@ -120,7 +120,7 @@ func (d *diagnosis) shards() {
 			"A failover takes seconds, so look again. If it lasts, check that the replicas reach each other on the port after --listen.")
 	case c.Shards.UnderReplicated > 0:
 		d.add("under_replicated", api.Warning, nil, fmt.Sprintf("A replica is missing for %d of %d shards.", c.Shards.UnderReplicated, c.Shards.Total),
-			"Stop no other node now. A replica that is behind, or shares a machine with another, counts too; both mend by themselves. Replicas are rebuilt after --repair-after, if there is a node to take them.")
+			"Stop no other node now. A replica that is behind, or shares a machine or zone with another, counts too; both mend by themselves, unless a disk lacks room. Replicas are rebuilt after --repair-after, if there is a node to take them.")
 	}
 	d.stalls()
 	d.about("diverged", api.Critical, d.reporting(func(r *api.Report) bool { return r.Divergences > 0 }),
