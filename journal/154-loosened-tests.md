@@ -51,11 +51,11 @@ A row of 8 MiB is still too large for a small node's cache, so every read beside
 
 ## Later attempts
 
-Nobody else has checked these.
+The first two have [been checked](170-three-test-changes-the-balancer-and-listings.md) by somebody else.
 
 **A node that is flooded with reads gives up its other shards again,** and the transcript is just as it was before `7fb0fee`. That commit lets a node take shards up to 1.5 times the replicas' mean load.
 But an overloaded host takes few turns, so the mean fell until a peer with its ordinary load was over the limit. Beside a node that has been overloaded for 12 s, the limit is now at least 1.5 times the peer's own usual load.
-No other transcript changed. The cost: a peer that is usually busier than its fellows may then take more than it did. This was run in the balancer's model, and not on real nodes.
+No other transcript changed. The cost: a peer that is usually busier than its fellows may then take more than it did. This was run in the balancer's model, and [checked later](170-three-test-changes-the-balancer-and-listings.md#the-balancer-after-6c9203f).
 
 **The simulator notices a vote that was not saved.** Its seeds from 3,000,000 on [restart a voter between two ballots](../test/sim/ballots.go) of one term. The first 30 hold.
 With that safeguard broken, 7 of them fail. In the three that we looked at, a replica found that its rows had diverged, and its node stopped. No client saw a wrong answer, which is what `make sabotage` asks for, so its row still goes by the aimed test.

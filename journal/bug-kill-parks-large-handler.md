@@ -13,3 +13,6 @@ would otherwise end the node with it.
 `TestAContainerIsFullByWhatItCannotDrop` reads made-up files; we have not tried a real container.
 
 **Cost.** A runaway takes up to four times as much memory, and time, before it is ended. A handler that needs more than all of `--memory` still fails as a suspect.
+
+**Attacked.** It held, in real children with a limit of 64 MiB. A handler that kept 20, 30, 40 or 48 MiB while it made garbage as fast as it could was never ended.
+Six at once with 20 MiB each, which is too much for the child that they share, all returned. A real container has still not been tried.

@@ -12,3 +12,6 @@ like this is [tried in the node](bug-suspect-call-never-acquitted.md).
 **Tests.** `TestBugSandboxHoldsActor`, `TestWaitingForRowsEarnsHalfAsMuchTimeAgain`.
 
 **Cost.** While its handler is proven deadly, a sound turn that needs over 6 s of round trips fails. That takes tens of thousands of reads in no order, in a collection of over 2 MiB.
+
+**Attacked.** It held, in real children with 2 s for a call and 1,200 rows of 32 KiB. Endless gets in no order over 12 collections, endless whole scans, endless scans of one row,
+and eight goroutines that scanned at once were each ended after 3.02 s.

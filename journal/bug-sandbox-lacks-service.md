@@ -12,3 +12,6 @@
 
 **Cost.** One round trip for each suspect call. A call that an earlier release has parked like this still bears its crash, so it is made only once
 `Setup` provides the service in the sandbox too.
+
+**Attacked.** It held. A provider, a handler and both kinds of read were each suspected of one, two and three kills, with sandboxes that had no code, or had the type and the service with nothing in them.
+None was taken to crash. After one or two kills all ran in the node. After three the first try failed and the next, 10 s later, ran. The sandboxes were goroutines, not processes.

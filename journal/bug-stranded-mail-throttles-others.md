@@ -21,3 +21,5 @@ before, and wake with their shard. Backlogs may still have all of it, and the to
 **What was left.** Backlogs could still [use up the room among themselves](bug-backlogs-use-up-their-memory.md).
 
 **Repeated.** The test passed 70 more runs on a busy machine, and 9 under the race detector. In the 31 that were measured the burst took 11 ms, of 15 s allowed.
+
+**Attacked.** It held. The 13,000 that wait were made mail of the burst's own kind, of both kinds, mail for one receiver, and mail whose deliveries fail and are retried. The burst took 11 ms each time, and 42 ms when the shard came back just as it began.

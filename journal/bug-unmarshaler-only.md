@@ -12,3 +12,6 @@ At first the check decoded each such value a second time. That doubled the time 
 whole value is written once, and its parts are decoded again only if that differs from what was stored.
 
 **Cost.** An encode for each decode of such a type. Not measured. An unmarshaler that was used to migrate stored values now fails the turn, and needs a `Migrate` or a `Convert`.
+
+**Attacked.** Of 30 lossy types, in pointers, lists, arrays, maps, keys, embedded structs and fields with `omitempty` or `string`, 29 failed the turn as they should. One did not: an integer with only `UnmarshalText`
+as a map's key, where `{"3":1}` was saved as `{"0":1}`. Such a key is written as its number, so it must now read as that number (`keepsKey`, `TestBugUnmarshalerOnlyAsKey`). A turn that used to renumber such keys now fails.
