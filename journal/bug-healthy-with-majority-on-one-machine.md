@@ -24,3 +24,4 @@ In 35,000 the count always came back to zero. With three zones or more, each und
 In 35,000 more with nearly full nodes, 123 kept a count: the only safe place had no room, or a move was waiting for some. A zone could indeed stop those groups, so the count stands, and a rolling restart waits until room is made. `doctor` and the documents now say so.
 One older fault turned up. If half of the nodes or more had no `--zone`, beside two named zones, `doctor` did not warn of them, since their zone's empty name stood for none. It is now called `(unnamed)` (`TestNodesWithoutAZoneCanBeIndispensable`).
 A zone with half of the nodes still gets only that warning, and does not fail `status --check`.
+The audit (seed 1) held in `two-zones`. In `six-zoned` only `deadline` failed: 28 late answers on a busy machine, which looks like the open `late_answers`.
