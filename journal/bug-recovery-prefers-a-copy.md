@@ -93,6 +93,12 @@ A drained node has nothing to keep, and refuses. So does any that sees a member.
 [Both are fixed](bug-removed-node-recovers-a-second-cluster.md). Beside real processes of 9946fe3, removed originals were recovered with all their cents, twice of twice.
 Nor did the new refusals stop a sound recovery: in 40 clusters of five, each with six random cuts under payments and then three disks lost, each plan was made, named what it overwrote, and served.
 
+## Attacked: whose table is believed
+
+By someone who did not write `believes`, and by reading only. No way was found to keep a table from a node for good. One without a table, or with a disk in doubt, believes anyone. Word that a peer is unchecked lapses after 5 s,
+and each refusal over a mark asks the peer again. 9946fe3 sends the same stamp on its beats, and has the same question about marks. A node that loses its majority asks every second, whatever it has heard.
+`TestBugRecoveredCopyRemovesAnOriginal` has since [gained a second vouch](bug-removed-node-recovers-a-second-cluster.md#a-vouch-from-before-a-forced-removal).
+
 ## What held
 
 | Tried | Result |

@@ -67,3 +67,6 @@ By someone who did not write it. Two things were mended.
 | Real processes, A down: B goes from 9946fe3 to this build and back, five changes, without a reboot | They serve after each. If the counter changes while 9946fe3 runs, the next start of this build waits for A. |
 | 8 clusters in memory that grow from three nodes to five and from 8 shards to 32, each with 120 changes of a counter from the first join on | Every payment is there, and all are ready. These machines were resumed, not reverted. |
 | Other paths, by reading | A read on several voters needs a Raft message. A snapshot stream has only committed rows. A witness answers from an unchecked disk after a reboot, too. |
+
+Those two mends were attacked in their turn, by reading only, and nothing was found. Without the device the lease is as it was. A count that is left over from an earlier page can only make a start count as a reboot.
+A start that cannot keep the count does too. The file is removed with its page, and the sweep does not take it for one.

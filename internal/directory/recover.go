@@ -55,7 +55,7 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 
 	d.Env.Log.Warn("recovering by force at an operator's request", "shards", len(plan.Shards), "directory", plan.Directory, "retiring", nameList(t, salvage.Retire))
 	if salvage.Forced {
-		version := (lineage(t.Version) + 1) << lineageShift
+		version := d.recoveredVersion(next)
 		if err = d.adopt(ctx, t.With(version, salvage.Rows.Stamped(version))); err == nil {
 			d.nudge(append(memberIDs(slices.Concat(t.Members, found.successors)), salvage.Readmit...), version)
 		}
@@ -140,8 +140,8 @@ func (d *Directory) mayCoordinate(living []membership.Member) error {
 	return nil
 }
 
-// Vouch lets this node lead a recovery although it was removed. That ends if it then learns of a removal
-// by its own cluster, of which the operator's word said nothing.
+// Vouch lets this node lead a recovery although it was removed. That ends if it then learns of its
+// removal, of which the operator's word said nothing.
 func (d *Directory) Vouch() { d.vouched.Store(true) }
 
 // mayCoordinateUnseated lets a removed node lead a recovery if no member is left. Those that removed it may have
