@@ -869,7 +869,7 @@ var safeguards = []safeguard{
 		name: "old disk: no recovery starts from a disk that is in dispute",
 		file: "internal/directory/recover.go",
 		find: "d.checkAccusers(); err != nil {", put: "d.checkAccusers(); !BROKEN && err != nil {",
-		pkg: "test/memcluster", test: "TestBugRecoveryKeepsADisputedCopy",
+		pkg: "test/memcluster", test: "TestBugRecoveryPrefersAVouchedCopy",
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
