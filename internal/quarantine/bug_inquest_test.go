@@ -125,3 +125,36 @@ func TestBugQueuedInquestsOutgrowMemory(t *testing.T) {
 		}
 	})
 }
+
+// The handler was a bystander at two crashes, and was remanded. Days later, a restart puts it on probation.
+func TestBugAnOldRemandCountsAsProof(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := rig(t)
+		for range 2 {
+			d := diedAt(call(1))
+			d.Crashed = true
+			r.learn(d)
+		}
+		r.tryAll(t, call(1))
+		time.Sleep(48 * time.Hour)
+		restarted := newSuspects()
+		restarted.learn(r.history().Deaths, time.Now())
+		if !restarted.blamesSandbox(call(2).id(), sandbox.Failuref(sandbox.Failed, "not in a sandbox"), time.Now()) {
+			t.Error("a call that fails only in the sandbox is not tried in the node")
+		}
+	})
+}
+
+// The handler hangs in a sandbox, so a probation fails its calls. Two kills long ago earn it none.
+func TestBugAnOldRemandFailsCallsAtEachRestart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := rig(t)
+		r.learn(diedAt(call(1)), diedAt(call(1)))
+		r.tryAll(t, call(1))
+		time.Sleep(48 * time.Hour)
+		restarted := rig(t)
+		if restarted.learn(r.history().Deaths...); !inNode(t, restarted.Quarantine, call(2)) {
+			t.Error("a sound call has failed")
+		}
+	})
+}

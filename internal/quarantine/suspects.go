@@ -89,8 +89,9 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 	// it was suspected, the cluster would be down for hours.
 	for _, d := range fresh {
 		for _, code := range d.Codes {
-			// Proof and crashes count at any age, or a daily timer would kill a node a day.
-			if count, _ := recent(s.codes[code], now); count >= 2 || d.Proven || d.Crashed && len(s.crashes[code]) >= 2 {
+			// Proof and crashes count at any age, or a daily timer would kill a node a day. A remand lapses.
+			proof := d.Proven && (d.Id != remandID(code) || age(d, now) < recently)
+			if count, _ := recent(s.codes[code], now); count >= 2 || proof || d.Crashed && len(s.crashes[code]) >= 2 {
 				s.retry(code)
 			}
 		}
@@ -165,7 +166,7 @@ func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.T
 func (s *suspects) longPast(code uint64, now time.Time) bool {
 	lately, _ := recent(s.crashes[code], now)
 	return len(s.crashes[code]) >= 2 && lately == 0 && s.onProbation(code) &&
-		!slices.ContainsFunc(s.codes[code], func(d *pb.Death) bool { return d.Proven })
+		!slices.ContainsFunc(s.codes[code], func(d *pb.Death) bool { return d.Proven && d.Id != remandID(code) })
 }
 
 // proven reports whether some code has lately been shown to be deadly.
