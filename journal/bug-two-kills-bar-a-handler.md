@@ -46,3 +46,11 @@ and `TestBugSlowSandboxProvesNothing` failed. No threshold helps: the handler th
 
 A record that is dated back is the first that a full history drops. So after more than 32 deaths in an hour, or deaths with some 4,000 calls in all, two deaths and an overrun are proof as before (`TestWhatKillsOnlyANodeIsContainedInACrowdedHistory`).
 By reading, a peer whose clock is behind keeps a remand for that much longer, and one that is over 3 minutes ahead does not keep it.
+
+**Attacked again,** by a third person, in virtual time, and broken twice. A proof counts at any age in two places, and so did a remand once it was written as one. Both now leave out a remand that has lapsed.
+
+- Two days after the kills, a restart still put the handler on probation, and failed its calls for 15 s. `TestBugAnOldRemandFailsCallsAtEachRestart`
+- If it had also been a bystander at two crashes, a call that failed in the sandbox during such a probation was not tried in the node. `TestBugAnOldRemandCountsAsProof`
+
+The cost is that what is deadly only in a node gets no probation from an old remand. An earlier release still takes one for an old proof.
+The rest held, before these two changes, in random histories with the deaths dated up to 2 minutes off. In 300, two or three kills kept a sound handler out for under 6 minutes. In 300 others, one that kills only a node caused at most 4 deaths in 55 minutes.
