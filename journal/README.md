@@ -200,6 +200,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [163](163-turns-at-handshakes-and-six-test-changes-checked.md) The client's turns at handshakes attacked, and six changes of fault tests checked.
 - [164](164-the-request-path-and-the-tools-reviewed.md) The request path and the operator's tools, reviewed.
 - [165](165-the-promises-checked-at-version-5.md) The promises, checked at version 5.
+- [166](166-the-rest-of-the-promises-checked-at-version-5.md) The rest of the promises, checked at version 5.
+- [167](167-the-core-reviewed-and-eight-fixes-attacked.md) The core reviewed, and eight fixes attacked.
+- [168](168-the-go-client-attacked-and-leftovers-sorted.md) The Go client attacked, and the leftovers of fixed bugs sorted.
+- [169](169-the-first-cases-again.md) The first cases, again.
+- [170](170-three-test-changes-the-balancer-and-listings.md) Three test changes checked, the balancer attacked, and a flood of listings.
+- [171](171-the-drills-on-300-processes-at-version-5.md) The drills on 300 processes, at version 5.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
@@ -230,7 +236,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
 - [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
+- [`damaged_log_is_not_replayed`](bug-damaged-log-is-not-replayed.md) A recovery drops turns that only a damaged disk's log has.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
+- [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
 - [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) A derived field stops its actor if the form is encrypted, or holds that field too.
 - [`derived_interface_stops_actor`](bug-derived-interface-stops-actor.md) A derived interface that had become nil stopped its binary state.
 - [`derived_member_marked_kept`](bug-derived-member-marked-kept.md) A derived member was marked as kept, and its actor stopped.
@@ -238,9 +246,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
+- [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_stat_sets_a_sound_disk_aside`](bug-failed-stat-sets-a-sound-disk-aside.md) One passing I/O error condemned a sound disk.
 - [`failing_code_kills_for_ever`](bug-failing-code-kills-for-ever.md) Code that failed, and crashed a moment later, killed nodes for ever.
+- [`far_client_never_connects`](bug-far-client-never-connects.md) A Go client that is further away than its `AttemptTimeout` never gets through.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
@@ -251,9 +261,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
 - [`go_client_waits_behind_bad_links`](bug-go-client-waits-behind-bad-links.md) The Go client held messages while one node's links to its peers were bad.
 - [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
+- [`handler_hangs_in_every_sandbox`](bug-handler-hangs-in-every-sandbox.md) A handler that hangs in every sandbox cannot be told sound or deadly.
 - [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
+- [`hidden_pause_keeps_lease`](bug-hidden-pause-keeps-lease.md) A machine whose clocks miss a pause wakes with its lease.
 - [`history_never_ends`](bug-history-never-ends.md) A long history was never returned.
 - [`host_that_keeps_pausing`](bug-host-that-keeps-pausing.md) A host that kept pausing kept shards that nobody could reach.
 - [`hung_bars_sound_messages`](bug-hung-bars-sound-messages.md) Four hangs barred all messages of their kind until a restart.
@@ -272,6 +284,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
+- [`late_trace_stops_sender`](bug-late-trace-stops-sender.md) A caller's transport could stop the Go client's sends to a host for good.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
 - [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
@@ -300,6 +313,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
+- [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
+- [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`one_sender_uses_up_the_room`](bug-one-sender-uses-up-the-room.md) One token or one handler can use up the room of all.
@@ -321,6 +336,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
 - [`reboot_on_three_nodes`](bug-reboot-on-three-nodes.md) With one of three replicas down, a reboot of another stops the shard.
 - [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waited at a full disk, though other nodes had room.
+- [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
+- [`recovery_counts_a_provisional_seat`](bug-recovery-counts-a-provisional-seat.md) A recovery waited for ever for a directory that had no lease.
 - [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
 - [`recovery_keeps_a_copy`](bug-recovery-keeps-a-copy.md) A forced recovery restarted shards from a copy that had run elsewhere.
@@ -335,6 +352,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`remnant_lost_in_power_cut`](bug-remnant-lost-in-power-cut.md) A power cut after a snapshot orphaned the rows of a missed split.
 - [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
+- [`removed_node_recovers_a_second_cluster`](bug-removed-node-recovers-a-second-cluster.md) A removed node was recovered into a second cluster, which served for ever.
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
 - [`reordered_list_loses_marks`](bug-reordered-list-loses-marks.md) A lenient enum in a list that is written in another order was read as its default.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
@@ -346,7 +364,10 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`restore_pays_twice`](bug-restore-pays-twice.md) After a restore, a message that was sent again paid twice.
 - [`restore_repeats_beats`](bug-restore-repeats-beats.md) After a restore, later beats are taken for the ones that were lost.
 - [`restore_restores_nothing`](bug-restore-restores-nothing.md) `restore` said "Restored" when it had done nothing.
+- [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
+- [`retired_rows_outgrow_memory`](bug-retired-rows-outgrow-memory.md) The rows of retired disks are outside every budget.
+- [`returned_shard_leaves_again`](bug-returned-shard-leaves-again.md) A shard that was given back left again 3 s later.
 - [`returning_node_deletes_last_copy`](bug-returning-node-deletes-last-copy.md) A node that came back deleted the last copy of a shard.
 - [`retype_is_misread`](bug-retype-is-misread.md) A change from string to []byte, or within a binary form, misread stored values.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
@@ -356,6 +377,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
+- [`running_copy_outruns_its_original`](bug-running-copy-outruns-its-original.md) A copy that had outrun its original went on among the originals.
 - [`running_node_is_never_checked`](bug-running-node-is-never-checked.md) A machine that was reverted with its memory voted at once.
 - [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) A recovery dropped turns that a damaged disk still had.
 - [`sandbox_holds_actor`](bug-sandbox-holds-actor.md) An overrun in the sandbox held its actor for 94 s.
@@ -363,10 +385,13 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
 - [`save_probe_hangs`](bug-save-probe-hangs.md) A save hangs if a marshaler loops on a value that the program never makes.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
+- [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
 - [`seized_child_fails_bystander`](bug-seized-child-fails-bystander.md) A sound call failed beside one that was overflowing its stack.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`silence_passes_for_a_narrow_link`](bug-silence-passes-for-a-narrow-link.md) After a long silence, a large message waited long past the heal.
+- [`silent_proxy_delays_sends`](bug-silent-proxy-delays-sends.md) A proxy that closes in silence delays a far Go client's sends.
+- [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md) A silent voter committed a split that the recovered table had not ordered.
 - [`slow_actor_holds_call_slots`](bug-slow-actor-holds-call-slots.md) One slow actor held all of a service's slots.
 - [`slow_answer_hides_clock_error`](bug-slow-answer-hides-clock-error.md) A slow answer hid a clock that was ahead, and timers fired early.
 - [`slow_answers_move_now`](bug-slow-answers-move-now.md) Slow answers hide a wrong clock from a turn.
@@ -378,6 +403,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox.
 - [`slow_sandbox_proves_nothing`](bug-slow-sandbox-proves-nothing.md) A deadly handler returned to the node, because its sandbox was too slow to crash.
 - [`slow_uplink_sends_for_ever`](bug-slow-uplink-sends-for-ever.md) On a narrow link, every attempt was cut off before its end.
+- [`slow_views_outgrow_memory`](bug-slow-views-outgrow-memory.md) Slow reads of binary states can all overdraw the workspace at once.
 - [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md) An old copy of a disk voted while its one witness was cut off.
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
@@ -406,12 +432,14 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`typescript_nan_becomes_zero`](bug-typescript-nan-becomes-zero.md) TypeScript sent NaN as null, which was saved as 0.
 - [`typescript_rounds_integers`](bug-typescript-rounds-integers.md) TypeScript rounded integers above 2^53.
 - [`unchanged_states_fill_an_entry`](bug-unchanged-states-fill-an-entry.md) One entry took a small follower far past its memory.
+- [`unmarked_string_is_retyped`](bug-unmarked-string-is-retyped.md) A string with no mark is still misread after a change to `[]byte`.
 - [`unmarshaler_only`](bug-unmarshaler-only.md) A type with only an unmarshaler changed stored values in silence.
 - [`unmarshaler_shares_host_bytes`](bug-unmarshaler-shares-host-bytes.md) An unmarshaler that kept its slice let a handler edit the host's copy of the state.
 - [`unreachable_newcomers_stop_the_cluster`](bug-unreachable-newcomers-stop-the-cluster.md) New nodes with a wrong address took seats until the cluster had no majority.
 - [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md) A replica that got no entries counted as whole.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
+- [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
 - [`upgrade_parks_sound_mail`](bug-upgrade-parks-sound-mail.md) An upgrade from version 3 could have sound mail parked.
 - [`vouched_disk_is_convicted`](bug-vouched-disk-is-convicted.md) A disk that was vouched for was convicted by its only peer.
 - [`waiting_copy_is_overtaken`](bug-waiting-copy-is-overtaken.md) A copy that was waiting when its id was applied went on waiting, and was overtaken.
