@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 )
 
@@ -78,5 +79,27 @@ func TestBugRecoveredTableReusesANumber(t *testing.T) {
 		}
 		c.awaitWhole(time.Minute)
 		c.mark()
+	})
+}
+
+// A recovered table's numbers go up to 32,767. An earlier release that leads the directory counts on from there.
+func TestAShardThatAnEarlierReleaseNumberedIsHeard(t *testing.T) {
+	withCluster(t, 3, func(c *testCluster) {
+		c.must(c.nodes[0].Init(c.Context(), api.Init{Nodes: 3, Shards: 1}))
+		c.awaitWhole(10 * time.Second)
+		const upper = 3*ident.Slices - 1
+		c.must(c.directoryLeader().governor.Load().submit(c.Context(), func(t *placement.Table) (placement.Rows, error) {
+			row := t.Shards[0]
+			row.SplitTo = upper
+			return placement.Rows{Shards: []placement.Shard{row}}, nil
+		}))
+		time.Sleep(5 * time.Second)
+		row := c.nodes[0].Table().Shard(upper)
+		if row == nil {
+			c.Fatalf("the table has %+v", c.nodes[0].Table().Shards)
+		}
+		// Without its own reports, no move of it would end. After a recovery, nor would the split.
+		report := placement.Report{Shard: upper, Range: row.Range, Generation: row.Generation, Epoch: row.Epoch, Voters: row.Replicas}
+		c.must(c.directoryLeader().governor.Load().receive(report))
 	})
 }

@@ -311,7 +311,8 @@ func conflictIf(rows placement.Rows, err error) (placement.Rows, error) {
 // receive does not wait for the commit: a shard's leader repeats its report
 // until it sees it in the table.
 func (g *governor) receive(r placement.Report) error {
-	if r.Shard > 2*ident.Slices {
+	// A recovered table numbers up to 2*Slices, and an earlier release that leads the directory counts on from there.
+	if r.Shard > 4*ident.Slices {
 		return api.Errorf(api.CodeInvalid, "there is no shard %d", r.Shard)
 	}
 	g.inbox.Lock()

@@ -61,7 +61,7 @@ func TestNumbersAfterARecoveryAreNoOtherShards(t *testing.T) {
 	seen := make(map[ident.Shard]bool)
 	for at := ident.Slice(1); at < ident.Slices; at++ {
 		n := numberAt(at, func(ident.Shard) bool { return false })
-		if seen[n] || n <= ident.Slices || n > 2*ident.Slices { // the directory takes no report of a higher one
+		if seen[n] || n <= ident.Slices || n > 2*ident.Slices { // an earlier release takes no report of a higher one
 			t.Fatalf("slice %d gives %d", at, n)
 		}
 		seen[n] = true
