@@ -13,7 +13,7 @@ The test runs the planner's round by hand. A cluster has only the moment between
 - A recovery, and every table after one, numbers a new shard by its first slice, from 16,385 to 32,767 (`numberAt`). Counting never gets there, and two recovered tables give one number only to the same place.
 - Once the directory has been recovered, its leader takes a split only from the upper half's report, and under that half's number, whatever it had ordered (`Table.AbsorbReported`).
 
-Skipping a fixed amount at each recovery would not do: a directory takes no report of a number above 32,768, and a lost table may itself have been a recovered one.
+Skipping a fixed amount at each recovery would not do: an earlier release takes no report of a number above 32,768, and a lost table may itself have been a recovered one.
 
 **Tests.** `TestBugRecoveredTableReusesANumber` fails without it. See also `TestARecoveredTableTakesASplitUnderTheGroupsNumber` and `TestNumbersAfterARecoveryAreNoOtherShards`.
 
@@ -22,3 +22,13 @@ elected a leader. The set of shards in which a node has no vote takes about a by
 
 **What is left,** by reading, and untested. The upper half's report is refused if the row has missed a change of voters. A second recovery, between the commit and the report, still goes by the number
 that its table ordered. An earlier release that leads the directory, or plans the recovery, counts up as before. The README tells of these as suspected.
+
+**Attacked.** A cluster in memory lost two of its three nodes, was recovered, and grew to seven under sends: from 8 shards to 16, and from 12 to 48. In half of the 12 runs, nodes lost power as the shards split.
+All nodes were then restarted, and the cluster was backed up and restored. Every split ended, and every payment was there once. A search of the code found nothing that needs small or dense numbers, but for this:
+
+- A shard count that is no power of two reaches the top of the range at once: 12 shards gave 32,763. An earlier release that leads the directory during an upgrade counts on from there, past 32,768, and no release
+  took the reports of such a shard. Its moves would never have ended. The limit is now 65,536 (`TestAShardThatAnEarlierReleaseNumberedIsHeard`), so they wait only until this release leads. No earlier release was run.
+
+One more cost, by reading: after a recovery, while an upper half cannot elect a leader, the lower half still counts as splitting, and so is not repaired or moved.
+
+The changed `TestBugRecoveryForgetsPendingSplit` keeps every check that it had, and adds one. It passed 100 runs, and fails when its safeguard is broken.
