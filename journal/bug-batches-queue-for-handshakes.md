@@ -83,3 +83,21 @@ The new tests are far from their limits, with `-cpu` 1 and 4 on busy cores. The 
 We also ran the drill of `overload_outlasts_heal.sh` in four pairs, side by side on two cores each, with these last two rules and without. Every shard had served 13, 58, 27 and 38 s after the heal with them, and 8, 27, 25 and 22 s without.
 So **it was slower with them in each pair**, though within that drill's usual spread. Three more runs with them took 29, 18 and 33 s. In the last two the second rule took 17 of 21,791 batches and 25 of 13,070, which seems too few to be the cause.
 We kept the rules, and have not shown that they cost nothing there. No run gave a wrong answer to the load. Two with the rules reported `minority`, as [others of this drill have](bug-overload-outlasts-heal.md) when their cuts came late; we did not date these cuts.
+
+**Six more pairs** were run in the same way, with seed 1, changing cores each time: 0957ed0, against the same with `client/` as before 916e0b4. A seventh was stopped as it began.
+Each cell gives the seconds with the rules, and then without. `nft monitor`, on other cores, dated the cuts.
+
+| Pair | Every shard had served after the heal | The larger side had served | The cut was late by | The smaller side refused work from, by the drill's time |
+| --- | --- | --- | --- | --- |
+| 1 | 67.2, 33.0 | 95.6, 15.9 | not dated | 5.09, 4.07 |
+| 2 | 30.2, 36.2 | 54.8, 64.4 | 1.69, 0.10 | 5.64, 3.98 |
+| 3 | 14.4, 18.6 | 20.9, 47.4 | 0.04, 0.06 | 3.97, 4.03 |
+| 4 | 10.4, 16.8 | 16.8, 15.1 | 0.77, 0.08 | 4.74, 3.99 |
+| 5 | 11.6, 9.9 | 32.6, 23.5 | 0.06, 0.04 | 3.92, 3.91 |
+| 6 | 60.1, 64.8 | 87.4, 39.8 | 0.05, 1.15 | 3.99, 5.06 |
+
+After the heal it was faster with the rules in four of these six. Over all ten pairs it was slower in six, with a median of 29 s against 24. The larger side was slower with them in four of six.
+That is what chance might give, but runs that range from 8 to 67 s cannot rule out a moderate cost. No run gave a wrong answer to the load. Three with the rules and five without violated `resumption`, which is [the open bug](bug-overload-outlasts-heal.md).
+
+**One run reported `minority`, and its cut was late.** In pair 2, with the rules, two turns came 5.16 and 5.18 s after the noted time, and so 3.5 s after the cut. In all ten dated runs the whole smaller side refused work within 4.0 s of the true cut.
+In pair 1, with the rules, the drill noted an answer from that side at 6.1 s, though `minority` held. Its nodes refused work from 5.1 to 5.2 s, as after a cut that is a second late, but that cut was not dated. Nor can the two earlier reports be.
