@@ -15,3 +15,7 @@ whole value is written once, and its parts are decoded again only if that differ
 
 **Attacked.** Of 30 lossy types, in pointers, lists, arrays, maps, keys, embedded structs and fields with `omitempty` or `string`, 29 failed the turn as they should. One did not: an integer with only `UnmarshalText`
 as a map's key, where `{"3":1}` was saved as `{"0":1}`. Such a key is written as its number, so it must now read as that number (`keepsKey`, `TestBugUnmarshalerOnlyAsKey`). A turn that used to renumber such keys now fails.
+
+**Attacked again.** That check refused a sound type: an integer key with `UnmarshalText` for names and `UnmarshalJSON` for numbers. `encoding/json` reads such a key with the latter, and the check asked the former,
+so a state that was read correctly before failed its turns. The check now reads the key as `encoding/json` does (`TestAnIntegerKeyIsJudgedByTheUnmarshalerThatReadsIt`), and so refuses only an integer key that would really be saved as another.
+Keys that are strings or have `MarshalText` are still judged by `UnmarshalText` alone, as they were. The earlier releases themselves were not run.

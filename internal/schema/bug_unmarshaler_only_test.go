@@ -4,6 +4,8 @@ package schema_test
 // has both. Otherwise a retype, or an old host during an upgrade, changes a stored value without an error.
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/schema"
@@ -54,6 +56,29 @@ func TestBugUnmarshalerOnlyAsKey(t *testing.T) {
 			if err := schema.DecodeState([]byte(stored), state); (err == nil) != fits {
 				t.Errorf("%s is read as %+v: %v", stored, state, err)
 			}
+		}
+	}
+}
+
+// numberedCode reads names from text, and numbers from JSON. For a key, encoding/json prefers the latter.
+type numberedCode int
+
+func (c *numberedCode) UnmarshalText(text []byte) error {
+	*c = map[string]numberedCode{"storage": 1}[string(text)]
+	return nil
+}
+
+func (c *numberedCode) UnmarshalJSON(data []byte) error {
+	number, err := strconv.Atoi(strings.Trim(string(data), `"`))
+	*c = numberedCode(number % 10)
+	return err
+}
+
+func TestAnIntegerKeyIsJudgedByTheUnmarshalerThatReadsIt(t *testing.T) {
+	for stored, fits := range map[string]bool{`{"Fees":{"0":5,"1":10,"2":20}}`: true, `{"Fees":{"13":30}}`: false} {
+		var state struct{ Fees map[numberedCode]int }
+		if err := schema.DecodeState([]byte(stored), &state); (err == nil) != fits {
+			t.Errorf("%s is read as %+v: %v", stored, state, err)
 		}
 	}
 }

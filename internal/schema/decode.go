@@ -328,6 +328,14 @@ func keepsKey(t reflect.Type, key []byte) bool {
 	read := reflect.New(t)
 	unmarshaler, custom := read.Interface().(encoding.TextUnmarshaler)
 	switch {
+	case custom && t.Kind() != reflect.String && !t.Implements(textMarshaler):
+		// It is written as its number, and read by UnmarshalJSON if it has that too.
+		if json.Unmarshal([]byte(`"`+string(key)+`"`), unmarshaler) != nil {
+			return false
+		}
+		number := read.Elem()
+		return number.CanInt() && strconv.FormatInt(number.Int(), 10) == string(key) ||
+			number.CanUint() && strconv.FormatUint(number.Uint(), 10) == string(key)
 	case custom && unmarshaler.UnmarshalText(bytes.Clone(key)) != nil:
 		return false
 	case t.Kind() == reflect.String:
@@ -335,10 +343,6 @@ func keepsKey(t reflect.Type, key []byte) bool {
 	case custom && t.Implements(textMarshaler):
 		again, err := read.Interface().(encoding.TextMarshaler).MarshalText()
 		return err == nil && bytes.Equal(again, key)
-	case custom && read.Elem().CanInt(): // it is written as its number
-		return strconv.FormatInt(read.Elem().Int(), 10) == string(key)
-	case custom && read.Elem().CanUint():
-		return strconv.FormatUint(read.Elem().Uint(), 10) == string(key)
 	}
 	digits := bytes.TrimPrefix(key, []byte("-"))
 	return string(key) == "0" || len(digits) > 0 && digits[0] != '0' && digits[0] != '+'
