@@ -14,4 +14,8 @@ It still leaves a node that is slower than another, and that node's other shards
 **Tests.** [returned.txt](../internal/placement/testdata/hosting/returned.txt) has both cases. The property test is unchanged, and has passed 30,000 cases. A search of clusters of three to six nodes,
 with more light loads, found a third move in 37 of 73,155 cases before the fix, and in none of 75,256 after it. That is no proof that there is none.
 
-**Cost.** A node whose fellows grow idle, or that begins to stand in for others, keeps such a shard for up to six hours. No other transcript changed. A new leader of the directory forgets all this.
+**Cost.** A node that begins to stand in for others, or that stands out only because nodes other than the shard's replicas grow idle, keeps such a shard for up to six hours. No other transcript changed. A new leader of the directory forgets all this.
+
+**Attacked.** The fix broke P49. A node that had been slow got all its shards back, its fellows grew idle, and it shed nothing in the hour that was played, with 3,000 turns a second against their none.
+The balancer now also forgets a homecoming when the mean usual load of the shard's replicas falls by the narrow margin. No move shifts that mean, unless it causes or ends an overload. The case is the last in returned.txt.
+A slower node was never held back: that rule comes first. The cost above remains. Forgetting on overload too was not tried, since a return that itself overloads the node could then cause a third move.

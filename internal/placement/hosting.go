@@ -64,7 +64,9 @@ type HostBalancer struct {
 type homecoming struct {
 	at    int
 	first ident.Node
-	usual float64 // that node's load
+	usual float64      // that node's load
+	among []ident.Node // the shard's replicas
+	mean  float64      // of their usual loads, which no move shifts
 }
 
 // A record is a node's history of losing shards soon after it got them back.
@@ -104,7 +106,8 @@ func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	h := b.survey(t)
 	maps.DeleteFunc(b.slow, func(n ident.Node, _ bool) bool { return !h.shed[n] })
 	maps.DeleteFunc(b.back, func(_ ident.Shard, c homecoming) bool {
-		return b.now-c.at >= relapseWithin || narrow.busier(h.usual[c.first], c.usual) || narrow.busier(c.usual, h.usual[c.first])
+		return b.now-c.at >= relapseWithin || narrow.busier(h.usual[c.first], c.usual) || narrow.busier(c.usual, h.usual[c.first]) ||
+			narrow.busier(c.mean, meanOf(h.usual, c.among))
 	})
 	changes := make(StandIns)
 	b.dismiss(t, h, changes)
@@ -267,7 +270,7 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 			changes[s.ID] = 0
 			h.move(s, s.StandIn, s.Replicas[0])
 			b.records[s.Replicas[0]] = record{r.relapses, b.now}
-			b.back[s.ID] = homecoming{b.now, s.Replicas[0], h.usual[s.Replicas[0]]}
+			b.back[s.ID] = homecoming{b.now, s.Replicas[0], h.usual[s.Replicas[0]], s.Replicas, meanOf(h.usual, s.Replicas)}
 		}
 	}
 	b.calm = calm
