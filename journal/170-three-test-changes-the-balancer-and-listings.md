@@ -44,4 +44,13 @@ Each flood took 20 s, beside 400 sends with a time-out of 5 s. Slow readers wait
 | 3,000, slow | 1.4 MiB | 197 MiB | 274 | 5.0 s |
 
 No node passed its memory or exited. The sends that were not served got 429, but for 20 in the last row that got 503. The nodes ran with `--insecure`, so the flood and the sends had no tokens to tell them apart.
-Whether another token's sends are all served beside 3,000 such connections was not tried.
+
+Someone else repeated the last two rows with keys, one token for the flood and another for the sends. These are all the runs.
+
+| Connections | Sends served | 99th percentile |
+| --- | --- | --- |
+| 3,000 | 400 | 1.8 s |
+| 3,000, slow, straight after that on the same nodes | 367 | 5.0 s |
+| 3,000, slow, on new nodes | 400 | 1.7 s |
+
+No send got 429, and no node passed 205 MiB. But **in the second run 32 sends got 503 and one timed out**, and a node gave up two shards. The cause is not known: that run did not keep the errors' words, and the third, which did, had none.

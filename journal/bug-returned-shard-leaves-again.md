@@ -18,4 +18,4 @@ with more light loads, found a third move in 37 of 73,155 cases before the fix, 
 
 **Attacked.** The fix broke P49. A node that had been slow got all its shards back, its fellows grew idle, and it shed nothing in the hour that was played, with 3,000 turns a second against their none.
 The balancer now also forgets a homecoming when the mean usual load of the shard's replicas falls by the narrow margin. No move shifts that mean, unless it causes or ends an overload. The case is the last in returned.txt.
-A slower node was never held back: that rule comes first. The cost above remains. Forgetting on overload too was not tried, since a return that itself overloads the node could then cause a third move.
+The property test passed 22,000 more cases. A slower node was never held back: that rule comes first. The cost above remains. Forgetting on overload too was not tried, since a return that itself overloads the node could then cause a third move.
