@@ -17,19 +17,23 @@ The two sides cannot tell which is the true one: copies may have removed the ori
 
 ## Both sides of a cut are recovered
 
-Both tables were then of the same lineage, so neither side stopped, and one read 1 cent of 2.
+Both tables are then of the same lineage, so neither side stops, and one reads 1 cent of 2. **A fix was built, and undone, since it was worse than the bug.**
 
-**Fix.** From cluster version 6 a recovery takes its lineage from the next block of 256, at its coordinator's seat. Two coordinators of one roster have different seats, so one lineage is the later,
-and all that follows is as after one recovery: the table is taken whole, and those that it gave up stop and delete nothing. A side that was recovered more often still wins.
+**The attempt.** A recovery took its lineage from the next block of 256, at its coordinator's seat. So one of two rival lineages was the later, and the nodes that it gave up stopped, as after one recovery.
+A node refused a rival's table if the two rosters shared a member. Without that, a coordinator that died before its table had left it came back and undid the next recovery, in 3 runs of 4
+(`TestRecoveryThatNobodyHeardOfUndoesNothing`).
 
-**That alone was worse than the bug.** A coordinator died before its table had left it, and the other survivor was recovered and took a payment. When the first came back with the later seat, the survivor
-took its table. The groups of both have the same epochs, and in 3 runs of 4 a node read 1 cent of 2 or did not answer. So a node refuses the table of a rival recovery if the two rosters share a member (`entangled`).
-It then ignores that lineage for 10 s, since it would otherwise fetch the table again without a pause.
+**Attacked,** by someone who did not write it, on whole nodes in memory. Three recoveries in a row held, at version 5, at 6 and across the rise, also with each coordinator killed just after its command.
+So did a backup and restore after a recovery, twice over. By reading, nothing else takes a lineage for a count. But the seat knows nothing of which recovery came later, and rivals need no cut:
 
-**Tests.** `TestBugRecoveredOnBothSides`, unchanged, `TestSideThatStoppedIsRecoveredInItsTurn` and `TestRecoveryThatNobodyHeardOfUndoesNothing`.
+1. Two nodes of three are down, and the third is recovered. Then it dies.
+2. One of the two is repaired, vouched for and recovered. Two new nodes join it, and the cluster takes payments.
+3. The first machine is repaired, and boots.
 
-**Cost.** The seat decides which side stops, and knows nothing of their worth. To keep the other, stop the winner, vouch and recover. A copy that was recovered as often as its originals can now
-remove them too, as one that was recovered more often always could. There is room for 65,535 recoveries, and after 31 the gauge of the table's version is rounded.
+If it had the later seat, it won. The second node stopped as removed, and the new ones set their disks aside, joined the first, and **were ready and read 1 cent of 11**, with no operator involved.
+Without the fix the cluster goes on with all 11, and the first node waits. `TestFirstRecoveredNodeReturnsAndUndoesNothing` failed 8 times of 8 with the fix.
+The bug takes an operator who recovers during a cut, twice; this took none who did wrong. To refuse a rival once the roster has grown was not built: the first node would still serve its old history,
+and would still stop a cluster that had not grown.
 
 ## A vouch from before a forced removal
 
@@ -40,11 +44,10 @@ But that node has seen what one sees that is vouched for behind a cut and given 
 
 ## What is left
 
-Both sides still serve after the heal in these cases. The first is `make bugs BUGS=recovered_on_both_sides`; the others are by reading.
-
-- The coordinators have the same seat: a removed node and the newcomer that took its seat, a node and its copy, or seats 256 apart. Their identities do not fit in a version, and a hash of them would let any pair collide.
-- The two plans both keep some node, and each side has a majority without the other. To go over would mix two histories, as above.
-- The cluster is below version 6, or gossip never joins the sides, as it does through `--join`. With 9946fe3 as the directory's leader nobody asks.
+- **Both sides of a cut are recovered** (`make bugs BUGS=recovered_on_both_sides`), as above. A fix needs a rule for which side stops, and no table says which history is wanted.
+  By reading, the same holds if a recovered node comes back after another was recovered in its place, and that has not grown. Wipe the first.
+- A node that comes back so beside a cluster that has grown says that it is fetching the roster, and keeps a processor busy, until it is stopped.
+- The sides meet only if gossip joins them, as through `--join`. With 9946fe3 as the directory's leader nobody asks.
 
 ## Attacked
 

@@ -33,13 +33,7 @@ type rumour struct {
 	version uint64
 	// unchecked has when a peer last said that its disk is not trusted yet, unless it has said otherwise since.
 	unchecked map[ident.Node]time.Time
-	// shunned is the lineage that was last refused, and when. Every answer tells of it again, even the one that brought it.
-	shunned   uint64
-	shunnedAt time.Time
 }
-
-// shunnedFor is for how long no word of that lineage is followed.
-const shunnedFor = 10 * time.Second
 
 // uncheckedFor is for how long that is believed. A node that is being checked says so far more often.
 const uncheckedFor = 5 * time.Second
@@ -84,19 +78,10 @@ func (d *Directory) Heard(from ident.Node, version uint64) {
 	r := &d.rumour
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if lineage(version) == r.shunned && time.Since(r.shunnedAt) < shunnedFor {
-		return
-	}
 	if version >= r.version {
 		r.from, r.version = from, version
 		wake.Up(r.wake)
 	}
-}
-
-func (r *rumour) shun(version uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.shunned, r.shunnedAt = lineage(version), time.Now()
 }
 
 // take returns a peer that has something newer than have, or zero, and forgets it.
@@ -205,9 +190,6 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 			return fmt.Errorf("the table is of cluster %v, and this node of %v", t.Cluster, old.Cluster)
 		case t.Version <= versionOf(old):
 			return nil
-		case old != nil && entangled(old, t):
-			d.rumour.shun(t.Version)
-			return errors.New("its table is of another forced recovery than this node's; stop the nodes of one of the two")
 		}
 		b := d.Disk.DB.NewBatch()
 		defer b.Close()

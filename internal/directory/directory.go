@@ -55,8 +55,6 @@ type Config struct {
 	Load        Load // may be nil
 	// SumsVersion is the cluster version from which every node can hash the entries of its logs.
 	SumsVersion uint32
-	// RivalsVersion is the cluster version from which every node can tell two recoveries of one table apart.
-	RivalsVersion uint32
 }
 
 // Load is the work that a node does as a host.

@@ -55,7 +55,7 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 
 	d.Env.Log.Warn("recovering by force at an operator's request", "shards", len(plan.Shards), "directory", plan.Directory, "retiring", nameList(t, salvage.Retire))
 	if salvage.Forced {
-		version := d.recoveredVersion(next)
+		version := (lineage(t.Version) + 1) << lineageShift
 		if err = d.adopt(ctx, t.With(version, salvage.Rows.Stamped(version))); err == nil {
 			d.nudge(append(memberIDs(slices.Concat(t.Members, found.successors)), salvage.Readmit...), version)
 		}

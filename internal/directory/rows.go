@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
@@ -14,33 +13,13 @@ import (
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 
-// The high bits of a version rise each time that an operator rebuilds the
+// The high bits of a version count the times that an operator rebuilt the
 // directory by force. Within such a lineage there is one table for each version,
 // so a difference in rows leads from any to any later. Between lineages the later
 // wins, and only the whole table will do.
 const lineageShift = 40
 
 func lineage(version uint64) uint64 { return version >> lineageShift }
-
-// lineagesPerRecovery is how many seats can each recover the same table into a lineage of its own.
-const lineagesPerRecovery = 256
-
-// recoveredVersion begins the lineage that follows t's, which this node leads. If the other side of a cut is recovered too, its
-// coordinator has another seat. So one of the two lineages is the later, and the nodes that it gave up stop.
-func (d *Directory) recoveredVersion(t *placement.Table) uint64 {
-	if t.ClusterVersion < d.RivalsVersion {
-		return (lineage(t.Version) + 1) << lineageShift
-	}
-	first := (lineage(t.Version)/lineagesPerRecovery + 1) * lineagesPerRecovery
-	return (first + uint64(t.Member(d.Self.ID).Seat)%lineagesPerRecovery) << lineageShift
-}
-
-// entangled reports whether two tables come from recoveries that knew nothing of each other, and have a member in common.
-// Their groups have the same epochs, so a member that went over would run the replicas of one history among those of the other.
-func entangled(a, b *placement.Table) bool {
-	return lineage(a.Version) != lineage(b.Version) && a.Directory.Epoch == b.Directory.Epoch &&
-		slices.ContainsFunc(a.Members, func(m placement.Member) bool { return b.Seated(m.ID) })
-}
 
 func versionOf(t *placement.Table) uint64 {
 	if t == nil {

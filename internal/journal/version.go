@@ -37,9 +37,6 @@ const (
 	// SumsVersion has a forced recovery compare the survivors' logs.
 	SumsVersion = 6
 
-	// RivalsVersion has the version of a recovered table say which seat led the recovery.
-	RivalsVersion = 6
-
 	// UnownedVersion has a disk save the marks that a peer has not owned to.
 	UnownedVersion = 5
 

@@ -90,8 +90,7 @@ func begin(cfg Config) (*life, error) {
 		return nil, errors.Join(fmt.Errorf("--listen %s needs the next port as well: %w", cfg.Listen, err), d.Close())
 	}
 	l.directory, err = directory.New(directory.Config{
-		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l,
-		SumsVersion: journal.SumsVersion, RivalsVersion: journal.RivalsVersion,
+		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, SumsVersion: journal.SumsVersion,
 	})
 	if err != nil {
 		l.transport.Close()

@@ -3,37 +3,29 @@
 package memcluster_test
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// Both sides of a cut are recovered, one by a removed node and one by the newcomer that took its seat. Their tables are of one lineage.
-func TestBugRecoveredOnBothSidesFromOneSeat(t *testing.T) {
+// Each side of a cut is told that the other is gone for good. Neither table is of a later recovery than the other.
+func TestBugRecoveredOnBothSides(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(3, `"shards": 1`)
-		removed := c.Nodes[2]
-		cutOffAndRemove(t, c, false)
-		newcomer := c.Add()
-		c.Net.Cut([]string{newcomer.IP}, []string{removed.IP})
-		newcomer.Start()
-		time.Sleep(3 * time.Minute)
-		c.Nodes[0].PowerOff()
-		c.Nodes[1].PowerOff()
-		time.Sleep(time.Minute)
-		recoversTo(t, c, newcomer, 2, 0)
-		recoversTo(t, c, removed, 1, 0)
-		c.Net.Heal()
-		newcomer.Kill()
-		newcomer.Config.Join = append(newcomer.Config.Join, removed.Config.Listen)
-		newcomer.Start()
+		c.Found(2, `"shards": 1`)
+		a, b := c.Nodes[0], c.Nodes[1]
+		twinsPay(t, c, a, 1, "before")
+		c.Net.Cut([]string{a.IP}, []string{b.IP})
 		time.Sleep(2 * time.Minute)
-		if status, _ := newcomer.Get("/readyz"); status != http.StatusOK {
+		recoversTo(t, c, a, 1, 0)
+		recoversTo(t, c, b, 1, 0)
+		twinsPay(t, c, a, 1, "on one side")
+		c.Net.Heal()
+		time.Sleep(2 * time.Minute)
+		if _, serves := twinsPaid(c, a, 1); !serves {
 			return
 		}
-		if paid, ok := twinsPaid(c, removed, 1); ok && paid != 2 {
+		if paid, ok := twinsPaid(c, b, 1); ok && paid != 2 {
 			t.Errorf("both sides serve after the heal, and one reads %d of 2 cents", paid)
 		}
 	})

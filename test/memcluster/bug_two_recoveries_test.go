@@ -1,7 +1,6 @@
 package memcluster_test
 
 import (
-	"net/http"
 	"testing"
 	"time"
 
@@ -9,61 +8,40 @@ import (
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
-// Each side of a cut is told that the other is gone for good.
-func TestBugRecoveredOnBothSides(t *testing.T) {
+// The node that was recovered dies, another is recovered in its place, and the cluster grows. Much later the first is repaired, and boots.
+func TestFirstRecoveredNodeReturnsAndUndoesNothing(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(2, `"shards": 1`)
-		a, b := c.Nodes[0], c.Nodes[1]
-		twinsPay(t, c, a, 1, "before")
-		c.Net.Cut([]string{a.IP}, []string{b.IP})
-		time.Sleep(2 * time.Minute)
-		recoversTo(t, c, a, 1, 0)
-		recoversTo(t, c, b, 1, 0)
-		twinsPay(t, c, a, 1, "on one side")
-		c.Net.Heal()
-		time.Sleep(2 * time.Minute)
-		if _, serves := twinsPaid(c, a, 1); !serves {
-			return
-		}
-		if paid, ok := twinsPaid(c, b, 1); ok && paid != 2 {
-			t.Errorf("both sides serve after the heal, and one reads %d of 2 cents", paid)
-		}
-	})
-}
-
-// Every node of one side stops, and that side can still be the one that is kept.
-func TestSideThatStoppedIsRecoveredInItsTurn(t *testing.T) {
-	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(5, `"shards": 1`, `"replicas": 5`)
-		sides := [][]*memcluster.Node{c.Nodes[:2], c.Nodes[2:4]}
-		twinsPay(t, c, c.Nodes[0], 1, "before")
+		c.Found(3, `"shards": 1`)
+		first, second := c.Nodes[1], c.Nodes[0] // the first has the later seat
+		twinsPay(t, c, first, 1, "before")
 		time.Sleep(time.Second)
-		c.Nodes[4].PowerOff()
-		c.Net.Cut(twinsIPs(sides[0]), twinsIPs(sides[1]))
-		time.Sleep(2 * time.Minute)
-		for _, side := range sides {
-			recoversTo(t, c, side[0], 1, 0)
-		}
-		for i, side := range sides {
-			twinsPay(t, c, side[0], i+1, "on one side")
-		}
-		c.Net.Heal()
-		time.Sleep(2 * time.Minute)
-		paid, stopped := [][2]int64{{2, 0}, {1, 1}}, 0
-		if status, _ := sides[0][0].Get("/readyz"); status == http.StatusOK {
-			stopped = 1
-		}
-		for i := range 2 {
-			oldDisksSays(t, sides[stopped][i], "was removed")
-			oldDisksSays(t, sides[1-stopped][i], "")
-		}
+		second.PowerOff()
+		c.Nodes[2].PowerOff()
+		time.Sleep(time.Minute)
+		recoversTo(t, c, first, 1, 0)
+		first.PowerOff()
 
-		for _, n := range sides[1-stopped] {
-			n.Kill()
-		}
+		second.Start()
 		time.Sleep(30 * time.Second)
-		oldDisksCall(c, sides[stopped][0], "/v1/cluster/vouch", "{}")
-		recoversTo(t, c, sides[stopped][0], paid[stopped][0], paid[stopped][1])
+		oldDisksCall(c, second, "/v1/cluster/vouch", "{}")
+		time.Sleep(5 * time.Second)
+		recoversTo(t, c, second, 1, 0)
+		cluster := []*memcluster.Node{second, c.Add(), c.Add()}
+		for _, n := range cluster[1:] {
+			n.Start()
+		}
+		time.Sleep(time.Minute)
+		twinsPay(t, c, second, 1, "after")
+
+		first.Start()
+		time.Sleep(8 * time.Second)
+		first.Kill()
+		time.Sleep(30 * time.Second)
+		for _, n := range cluster {
+			if paid, ok := twinsPaid(c, n, 1); !ok || paid != 2 {
+				t.Errorf("%s reads %d of 2 cents (answered: %v)", n.Config.Name, paid, ok)
+			}
+		}
 	})
 }
 

@@ -894,13 +894,6 @@ var safeguards = []safeguard{
 		unseen: "its copies of disks never run elsewhere",
 	},
 	{
-		name: "recovery: of two sides that are both recovered, one is the later",
-		file: "internal/directory/rows.go",
-		find: "if t.ClusterVersion < d.RivalsVersion {", put: "if BROKEN || t.ClusterVersion < d.RivalsVersion {",
-		pkg: "test/memcluster", test: "TestBugRecoveredOnBothSides",
-		unseen: "no simulated cut is recovered on both sides",
-	},
-	{
 		name: "recovery: a cluster that a removed node gave up finds that out",
 		file: "internal/directory/copy.go",
 		find: "if d.governor.Load() == nil {", put: "if BROKEN || d.governor.Load() == nil {",
