@@ -10,7 +10,14 @@ By someone who wrote none of it.
 | `8e677c7` | Yes. It only adds seeds. Those from 3,000,000 on were huge ones before, but no target or test named any. | No, since they are played only when named. So they guard nothing unless somebody does that. 3,000,001 to 3,000,006 held. |
 | `e5ff01a` | Yes. The assertions are the same, and `make sabotage` still has the vouched copy's test fail when its safeguard is broken. The story with 30 payments is now a test that must pass, for the copy that was restarted. | Not that we saw. The vouched copy's test passed 27 runs of 27, and the story with 30 passed 18 of 18. The open bug showed in 8 of 8, and is marked `sometimes`. |
 
-Another test could: `TestSteadyConditionsComeToRest`, in roughly one run of a hundred, for [a fault of the balancer](bug-returned-shard-leaves-again.md) that is older than `6c9203f` and is now fixed.
+Two later changes were read, and not run, by someone who wrote neither.
+
+| Commit | As strict? |
+| --- | --- |
+| `4dff77a` | Yes. No check, limit, seed or draw changes. It syncs only the copy, only under `-disks`, and while that node is dead. The copy is as old as before, and what the node writes afterwards can still be lost. |
+| `95cccb9` | Yes, for all that a peer posts: `bothCurrent` ends a refusal, and `group.receive` a recall, before Raft. Every message that `decodeMessage` checks is still tested. **But an answer to a fetch does not pass `bothCurrent`,** so one that is marked as a refusal would reach Raft unchecked, and the test no longer objects to that. No release sends one, so it takes a leader that lies. |
+
+Another test could fail by chance: `TestSteadyConditionsComeToRest`, in roughly one run of a hundred, for [a fault of the balancer](bug-returned-shard-leaves-again.md) that is older than `6c9203f` and is now fixed.
 The ten other tests that use `rapid.Check` passed 5,000 cases each.
 
 ## The balancer after `6c9203f`

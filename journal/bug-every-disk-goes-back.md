@@ -1,6 +1,6 @@
 # When every disk goes back, the loss is not seen
 
-`every_disk_goes_back`. **Open.** It is what [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md#what-is-left) left, and breaks P9, P13 and P33.
+`every_disk_goes_back`. **Open.** It is what [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md#what-is-left) left, and breaks P9, P13, P15, P33 and P39.
 
 **How it shows.** In `TestBugEveryDiskGoesBack` all three machines are booted from snapshots of their disks, taken at one moment. The cluster comes back by itself, without the payment that it acknowledged after that moment.
 

@@ -44,7 +44,7 @@ But that node has seen what one sees that is vouched for behind a cut and given 
 
 ## What is left
 
-- **Both sides of a cut are recovered** (`make bugs BUGS=recovered_on_both_sides`), as above. A fix needs a rule for which side stops, and no table says which history is wanted.
+- **Both sides of a cut are recovered** (`make bugs BUGS=recovered_on_both_sides`), as above. That breaks P9, P13, P15 and P41. A fix needs a rule for which side stops, and no table says which history is wanted.
   By reading, the same holds if a recovered node comes back after another was recovered in its place, and that has not grown. Wipe the first.
 - A node that comes back so beside a cluster that has grown says that it is fetching the roster, and keeps a processor busy, until it is stopped.
 - The sides meet only if gossip joins them, as through `--join`. With 9946fe3 as the directory's leader nobody asks.

@@ -54,3 +54,7 @@ By reading, a peer whose clock is behind keeps a remand for that much longer, an
 
 The cost is that what is deadly only in a node gets no probation from an old remand. An earlier release still takes one for an old proof.
 The rest held, before these two changes, in random histories with the deaths dated up to 2 minutes off. In 300, two or three kills kept a sound handler out for under 6 minutes. In 300 others, one that kills only a node caused at most 4 deaths in 55 minutes.
+
+**Attacked, by reading** those two changes and their tests, by a fourth person, and not broken. A remand that still lasts keeps its force in both places: `blamesSandbox` asks `proven` before `longPast`, and a true proof has another id.
+What has crashed nodes twice, and only overruns in a sandbox, can now be tried in the node during the probation after a restart. Before, it was tried there as soon as those 10 s had passed.
+The cost above also falls on providers, and on code that needs over 3 minutes to crash. And a node that heard of the kills at the time, and has not restarted, still begins one probation at the handler's next call, however late that is, as after any two kills.
