@@ -9,4 +9,15 @@ A node that restarts on an empty folder every ten seconds retires 100,000 disks 
 **Why it is not fixed.** No row may be forgotten, or a disk that was given up could get help towards a lease. The rows would have to stay on the disk and be looked up there,
 which changes a table that all of the directory reads as a plain value. That was not built.
 
+**Tried, and not kept.** `Table.With` shared the retired rows, and an index of their own, with the version before, unless the change touched one of them. The tests of `internal/placement` passed, and so did this bug's.
+We measured two versions with 100,000 rows, once each, and multiplied by ten:
+
+| The change | Today | Shared |
+|---|---|---|
+| retires no disk | 291 MiB | 144 MiB |
+| retires a disk | 292 MiB | 292 MiB |
+
+So it only satisfies the test, whose change is empty. The node that causes the bug retires a disk at each restart, and there the peak is the same. Even a single copy grows without a bound, outside the budget.
+A fix must be judged with a change that retires a disk.
+
 **Meanwhile.** Stop a node that keeps coming back with an empty folder, or raise `--memory`.
