@@ -6,6 +6,14 @@
 Nothing is applied twice. The sender must have crafted both bodies before it sent the first; to match a given body takes some 2^64 tries.
 
 **No complete fix is possible.** Once the turn has left the history, the two bodies leave the same bytes on the disk. Whatever the node answers to a repeat is then wrong for one of them, and to refuse both would give 409 to every true repeat of an old id.
-While the history has the turn, its body could be compared. We did not build that, since it would help only for one retention after the upgrade.
+
+**Fixed while the history has the body.** If an old receipt's 64 bits match, the host reads that turn and hashes its body again (`Actor.Repeats`). It refuses only if that body has the same 64 bits and
+differs in the rest, so no true repeat gets 409. This helps until the turn expires or is erased, which is about one retention after the upgrade at most.
+
+**Tests.** `TestBugOldReceiptIsCheckedAgainstTheHistory` has the crafted pair, and true repeats of a turn that is kept, erased and expired. On whole nodes, a build that writes old receipts
+failed `TestBugShortDigestsOfBodies` without the fix, and passed with it. That build is not kept, so no test shows that the host makes the check. `TestBugOldReceiptKnows64Bits` stands for what is left.
+
+**Cost.** No format changes, and only the repeat of an old id pays. With the rows in memory, on a busy machine, that took 1 µs for a body of 100 bytes, 0.37 ms for one of 256 KiB, and 13 µs to find that the turn had expired.
+Reads from the disk were not measured. The old body is held for that moment, outside the memory budget.
 
 **Meanwhile.** Give each message an id of its own.

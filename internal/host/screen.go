@@ -43,11 +43,15 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 
 func (a *activation) screenClient(j *job) (owed bool, err error) {
 	receipt, err := a.journal.Receipt(j.id)
+	repeats := false
+	if receipt != nil && err == nil {
+		repeats, err = a.journal.Repeats(j.fingerprint(), receipt)
+	}
 	switch {
 	case err != nil:
 		return false, err
 	case receipt == nil:
-	case !j.fingerprint().Matches(receipt):
+	case !repeats:
 		if err := a.leaveLink(j); err != nil {
 			return false, err
 		}

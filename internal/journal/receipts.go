@@ -68,6 +68,22 @@ func (a *Actor) searchReceipt(id string) (*pb.Receipt, error) {
 	return r, nil
 }
 
+// Repeats reports whether the message with that fingerprint is the one that got a client's receipt. A receipt
+// of cluster version 2 or less has half a fingerprint. The history gives the rest, for as long as it has the body.
+func (a *Actor) Repeats(d Digest, r *pb.Receipt) (bool, error) {
+	if matches := d.Matches(r); !matches || r.FingerprintRest != 0 {
+		return matches, nil
+	}
+	for _, k := range historyRing.live(a.s.proposedEras().current) {
+		var turn pb.Record
+		if found, err := a.s.get(a.key(k, nil, be64(r.Position)), &turn); found || err != nil {
+			had := Fingerprint(turn.Message, turn.Body)
+			return had == d || had[0] != d[0], a.s.checked(err) // a body that was erased says nothing
+		}
+	}
+	return true, a.s.checked(nil)
+}
+
 // The ways in which an [idIterator] can go.
 const upwards, downwards = 1, -1
 
