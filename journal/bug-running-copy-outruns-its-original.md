@@ -55,12 +55,32 @@ A node syncs only what it writes, and the log that it replays. So a folder that 
 ## What is left
 
 - No stamp from after the snapshots is in reach. The cluster has not reached version 6, or neither side made one in the 30 s that follow, or both have made 65,536 since, which takes three weeks at least.
-  `TestBugRunningCopyOutrunsItsOriginalUnstamped` stands for these. A stamp on every sync, kept for ever, would close the last two at the cost of a row for each sync.
+  `TestBugRunningCopyOutrunsItsOriginalUnstamped` stands for these. A stamp on every sync, kept for ever, was [tried, and not kept](#tried-a-stamp-on-every-sync-kept-for-ever).
 - The only original in reach has been away since before the snapshots (`TestBugRunningCopyMeetsAnOriginalThatWasAway`). It and the copy have just what they would have if the copies were the cluster. **No fix is possible.**
 - By reading: an original that was vouched for since it started refuses nobody, and gossip is not checked.
 - A copy whose marks are ahead of the originals [still convicts them](bug-copy-at-the-same-address.md), since that check comes first. It must: a machine that was reverted hears the same.
 
 Both open tests failed 40 times of 40.
+
+## Tried: a stamp on every sync, kept for ever
+
+This was built by setting `stampEvery` to 0 and lifting `stampsKept`. Each figure is from one run, on files in memory and a busy machine.
+
+| | As it is | With every sync stamped |
+| --- | --- | --- |
+| A disk tells another life's stamp within 30 s of the snapshot | no | **yes** |
+| It does so 70,000 stamps later | no | **yes** |
+| `TestBugRunningCopyOutrunsItsOriginalUnstamped`, whose disks may not stamp, as before version 6 | fails | fails |
+| `TestBugRunningCopyMeetsAnOriginalThatWasAway` | fails | fails |
+| `TestBugRevertedAfterItWasHeard`, where the node makes up its syncs | passes | **fails** |
+| A sync | 35 µs | 31 µs, which is noise |
+| After a million syncs in half a minute: memory for stamps | 32 bytes | 18 MB |
+| The disk's tables | 6 kB | 18 MB |
+| Loading the stamps at a start | 0.1 ms | 0.31 s |
+
+The first two rows are from two disks, and not from whole nodes. So it closes those two windows, and neither open test. **It was not kept, since it is worse than the bug.** Nothing bounds it: at 1,000 syncs a second,
+those figures come to 1.5 GB of memory, as much disk, and 27 s more at each start, for every day that a node has run. Every busy node would die of that. And it breaks a fault test, as [a stamp every 20 ms did](#attacked),
+where a witness went on refusing a reverted node after its reboot. To search the stamps on the disk would spare the memory and the start, but not the disk or that test. That was not built.
 
 ## Attacked
 
