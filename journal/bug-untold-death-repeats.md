@@ -12,10 +12,17 @@
 
 Evidence also runs out. A handler that has been clean for an hour is trusted again, so one that crashes seldom kills seldom, but more than once. That has no test of its own.
 
-**Why it is not fixed.** None of these was built.
+**Three attempts.** One was built for each case. Each made its test pass, by suspecting code on evidence that sound code leaves too. None was kept.
 
-- The first looks just like SIGKILL. To suspect whatever had lately returned would put every busy handler into the sandbox after any two kills, where [sound ones can hang](bug-handler-hangs-in-every-sandbox.md).
-- The second needs an fsync before every call.
-- In the third the others cannot tell the cut from any other. Each call would have to be announced before it began.
+| Built | What it mended | How it failed |
+| --- | --- | --- |
+| After an unclean end with no report and no call running, the calls that had returned are suspects. | `TestBugLateExitKillsForEver` passed, in one run. | A node is killed twice, each time after ten idle minutes. Then a sound handler that [hangs in a sandbox](bug-handler-hangs-in-every-sandbox.md) failed 3 messages of 30, over 14 s. Without the change it failed none. `TestCallsThatHadReturnedAreSuspectOnlyAfterACrashOutsideAnyCall` failed too. |
+| Before a process first runs a piece of code, it syncs that to a file, which an orderly end empties. If the mapped file is blank at the next start, all the code listed counts as running at a death. | `TestBugUntoldDeathRepeats` passed 3 times of 3, with one synced file for each piece of code and none for each call. | The same 3 messages of 30 failed after two losses of power, played by deleting the mapped file. It also adds a file to the folder, and a handler's first call waits for the disk. |
+| Code is a suspect once it hangs in one process, where now it takes two. | `TestBugUntoldHangRepeats` passed 3 times of 3. | One slow call sends all calls of its code to the sandbox at the node's peers. `TestACallIsASuspectElsewhereWhileItHangs` failed. Nor does it keep P72 in general: by reading, three hosts that begin such calls behind cuts still die. |
+
+The tests of `internal/quarantine` ran with each. Of `test/poison`, only the two above did. The second attempt broke no test that ran, and is the one to take up once sound handlers cannot hang in a sandbox.
+
+**What no fix can do.** In the first case the folder is the same as after SIGKILL of an idle node that had run the same calls. So whatever rule reads only the folder and contains the one also isolates the other.
+To tell them apart takes a parent process that records the exit status, which was not built. In the third, the others receive the same as if the hosts behind the cut had begun no call, unless each call is announced before it begins.
 
 **Meanwhile.** Never call `os.Exit` or `log.Fatal` in an actor's code. Restart a node that has died, and not its machine. Stop the message's sender, and deploy a fix.
