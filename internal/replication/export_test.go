@@ -1,6 +1,9 @@
 package replication
 
-import "github.com/keelhaul/keelhaul/internal/ident"
+import (
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+)
 
 // Receive lets a test play a peer.
 func (s *Store) Receive(from ident.Node, payload []byte) { s.receive(from, payload) }
@@ -11,6 +14,9 @@ func (s *Store) Fetch(from ident.Node, payload []byte) []byte {
 	s.serveFetch(from, payload, func(reply []byte, gone func()) { gone(); answer <- reply })
 	return <-answer
 }
+
+// Call asks a leader for entries, and returns what would be given to the replica.
+func (s *Store) Call(leader ident.Node, ask *pb.Fetch) *pb.Message { return s.call(s.ctx, leader, ask) }
 
 // HandOver has a shard's leader begin a hand-over now, whatever its advisor says.
 func (s *Store) HandOver(shard ident.Shard, to ident.Node) {

@@ -156,7 +156,8 @@ func (s *Store) call(ctx context.Context, leader ident.Node, ask *pb.Fetch) *pb.
 		return nil
 	}
 	w, err := decodeMessage(payload)
-	if err != nil || w.To != ask.From || w.Term != ask.Term {
+	// decodeMessage does not check what is not meant for Raft.
+	if err != nil || w.Refused || w.Missing || w.Recall != 0 || w.To != ask.From || w.Term != ask.Term {
 		s.Env.Log.Warn("dropped a malformed answer to a fetch", "from", leader, "err", err)
 		return nil
 	}
