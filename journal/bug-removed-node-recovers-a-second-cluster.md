@@ -42,11 +42,18 @@ It still counted: a member was vouched for, given up by a recovery, told so, and
 The cost is a second vouch for an original that a copy has removed, which the refusal and the documents ask for. `TestBugRecoveredCopyRemovesAnOriginal` demanded that the first be enough.
 But that node has seen what one sees that is vouched for behind a cut and given up by its real cluster, so no rule lets the one through and stops the other. The test now vouches again if it is refused, and also reads all 11 cents back.
 
+## A node that pulled the table without a pause
+
+The first node of that story asks a peer for the changes since its own version. They are of another history, and do not fit: two members would have one seat. But every answer also counts as news of a newer table,
+which woke the same loop at once. On whole nodes in memory it pulled 26,307 times in 8 s.
+
+It now waits 250 ms after an answer that does not fit (`TestBugUnfitTableIsPulledWithoutPause`). A pull that fails in any other way is repeated as before. The cost is that such a node may take a table that does fit 250 ms later.
+
 ## What is left
 
 - **Both sides of a cut are recovered** (`make bugs BUGS=recovered_on_both_sides`), as above. That breaks P9, P13, P15 and P41. A fix needs a rule for which side stops, and no table says which history is wanted.
   By reading, the same holds if a recovered node comes back after another was recovered in its place, and that has not grown. Wipe the first.
-- A node that comes back so beside a cluster that has grown says that it is fetching the roster, and keeps a processor busy, until it is stopped.
+- A node that comes back so beside a cluster that has grown says that it is fetching the roster until it is stopped. It no longer keeps a processor busy: see below.
 - The sides meet only if gossip joins them, as through `--join`. With 9946fe3 as the directory's leader nobody asks.
 
 ## Attacked

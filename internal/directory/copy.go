@@ -24,6 +24,12 @@ import (
 // a newer table.
 const askInterval = time.Second
 
+// unfitPause follows a pull whose answer does not fit the node's table, as when the two are of different
+// histories. That answer is itself a rumour of a newer table, so the next pull would follow at once, for ever.
+const unfitPause = askInterval / 4
+
+var errUnfit = errors.New("the peer's table cannot be taken")
+
 // A rumour is the newest table that a peer is known to have.
 type rumour struct {
 	wake chan struct{}
@@ -114,6 +120,9 @@ func (d *Directory) follow() {
 		if err != nil {
 			d.Env.Log.Debug("could not pull the table", "from", peer, "error", err)
 		}
+		if errors.Is(err, errUnfit) {
+			pause(d.ctx, unfitPause, nil, nil)
+		}
 	}
 }
 
@@ -162,7 +171,11 @@ func (d *Directory) fetch(ctx context.Context, peer ident.Node, have *placement.
 	case err != nil:
 		return nil, err
 	case a.Update != nil:
-		return patch(have, a.Update)
+		t, err := patch(have, a.Update)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errUnfit, err)
+		}
+		return t, nil
 	case have == nil:
 		return nil, fmt.Errorf("node %v has no table", peer)
 	}
