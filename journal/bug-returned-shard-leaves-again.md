@@ -19,3 +19,11 @@ with more light loads, found a third move in 37 of 73,155 cases before the fix, 
 **Attacked.** The fix broke P49. A node that had been slow got all its shards back, its fellows grew idle, and it shed nothing in the hour that was played, with 3,000 turns a second against their none.
 The balancer now also forgets a homecoming when the mean usual load of the shard's replicas falls by the narrow margin. No move shifts that mean, unless it causes or ends an overload. The case is the last in returned.txt.
 The property test passed 22,000 more cases. A slower node was never held back: that rule comes first. The cost above remains. Forgetting on overload too was not tried, since a return that itself overloads the node could then cause a third move.
+
+## What is left
+
+`returned_shard_stays`
+
+That cost breaks P49, so it is an open bug. In the balancer's model, a node of three that was slow gets its two shards back, and then stands in for a fellow that has grown busy.
+An hour later it still hosts 7,000 turns a second, and the third node 2,000 (`make bugs BUGS=returned_shard_stays`). When the balancer was made to forget the homecomings in that story, a shard left at the next sample.
+No answer is wrong. No fix was tried for this case: to forget whenever the load that a node really hosts has changed is close to having no memory at all, which let shards move a third time.
