@@ -17,6 +17,8 @@ Two later changes were read, and not run, by someone who wrote neither.
 | `4dff77a` | Yes. No check, limit, seed or draw changes. It syncs only the copy, only under `-disks`, and while that node is dead. The copy is as old as before, and what the node writes afterwards can still be lost. |
 | `95cccb9` | Yes, for all that a peer posts: `bothCurrent` ends a refusal, and `group.receive` a recall, before Raft. Every message that `decodeMessage` checks is still tested. **But an answer to a fetch does not pass `bothCurrent`,** so one that was marked as a refusal reached Raft unchecked, and the test no longer objected to that. No release sends one, so it took a leader that lies. Such an answer is now dropped, as is one that is marked as a recall or as missing. `TestBugRefusalAnswersAFetch` fails for all three without that. |
 
+**Attacked.** Someone else read the dropping of such answers against `4401034`, `8ebcda1` and `9946fe3`. In each, as now, the answer to a fetch is empty or comes from `appendAfter`, which sets none of the three marks. So no honest answer is dropped.
+
 Another test could fail by chance: `TestSteadyConditionsComeToRest`, in roughly one run of a hundred, for [a fault of the balancer](bug-returned-shard-leaves-again.md) that is older than `6c9203f` and is now fixed.
 The ten other tests that use `rapid.Check` passed 5,000 cases each.
 

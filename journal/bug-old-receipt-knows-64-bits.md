@@ -11,9 +11,12 @@ Nothing is applied twice. The sender must have crafted both bodies before it sen
 differs in the rest, so no true repeat gets 409. This helps until the turn expires or is erased, which is about one retention after the upgrade at most.
 
 **Tests.** `TestBugOldReceiptIsCheckedAgainstTheHistory` has the crafted pair, and true repeats of a turn that is kept, erased and expired. On whole nodes, a build that writes old receipts
-failed `TestBugShortDigestsOfBodies` without the fix, and passed with it. That build is not kept, so no test shows that the host makes the check. `TestBugOldReceiptKnows64Bits` stands for what is left.
+failed `TestBugShortDigestsOfBodies` without the fix, and passed with it. That build is not kept. `TestBugHostChecksAnOldReceiptAgainstTheHistory` halves a receipt on a host's disk instead, and fails if the host does not make the check. `TestBugOldReceiptKnows64Bits` stands for what is left.
 
 **Cost.** No format changes, and only the repeat of an old id pays. With the rows in memory, on a busy machine, that took 1 µs for a body of 100 bytes, 0.37 ms for one of 256 KiB, and 13 µs to find that the turn had expired.
 Reads from the disk were not measured. The old body is held for that moment, outside the memory budget.
+
+**Attacked,** by someone who did not write it, mostly by reading. No way was found to refuse a true repeat. A 409 needs a stored body that shares 64 bits with the repeat and yet differs from it, so a body that was erased or rewritten,
+or is another turn's, leaves the old answer unless it too was crafted. `4401034`, `8ebcda1` and `9946fe3` hash the same bytes. A missing row is no error. One that cannot be read fails the disk, as any such read does.
 
 **Meanwhile.** Give each message an id of its own.

@@ -72,3 +72,6 @@ The undoing of the ranking was checked by someone who wrote neither it nor the r
   `TestBugRemovedNodeRecoversASecondCluster` still tests that.
 - `TestBugRecoveredOnBothSidesFromOneSeat`, an expected failure. It did not test the ranking, but a case that the ranking missed: one coordinator has taken the other's seat. It still fails, 3 times of 3, with the same message
   as the test that replaced it, and for the same cause. A later fix should be tried on it too, and `2c7856a2` has it.
+
+The pause after a table that does not fit was attacked by reading, by someone who did not write it, and nothing was found. It holds no lock, ends when the node stops, and loses no rumour that comes meanwhile.
+Only `follow` waits: joining, recovery and the pull from the leader do not. Its test passed 20 times of 20.

@@ -20,6 +20,8 @@ with more light loads, found a third move in 37 of 73,155 cases before the fix, 
 The balancer now also forgets a homecoming when the mean usual load of the shard's replicas falls by the narrow margin. No move shifts that mean, unless it causes or ends an overload. The case is the last in returned.txt.
 The property test passed 22,000 more cases. A slower node was never held back: that rule comes first. The cost above remains. Forgetting on overload too was not tried, since a return that itself overloads the node could then cause a third move.
 
+**Attacked again,** by someone who did not write that rule. The property test passed another 16,000 cases. By reading, the rule only forgets a homecoming sooner, so at worst a shard moves as it did before the first fix. Nothing new was found.
+
 ## What is left
 
 `returned_shard_stays`
