@@ -18,7 +18,8 @@ as a map's key, where `{"3":1}` was saved as `{"0":1}`. Such a key is written as
 
 **Attacked again.** That check refused a sound type: an integer key with `UnmarshalText` for names and `UnmarshalJSON` for numbers. `encoding/json` reads such a key with the latter, and the check asked the former,
 so a state that was read correctly before failed its turns. The check now reads the key as `encoding/json` does (`TestAnIntegerKeyIsJudgedByTheUnmarshalerThatReadsIt`), and so refuses only an integer key that would really be saved as another.
-Keys that are strings or have `MarshalText` are still judged by `UnmarshalText` alone, as they were. The earlier releases themselves were not run.
+Keys that are strings or have `MarshalText` were then still judged by `UnmarshalText` alone. The earlier releases themselves were not run.
 
 **Attacked a third time,** by comparing the check with `encoding/json` itself, on 8 types of key and 16 spellings. It agreed for all six integer types without `MarshalText`. The other two showed the older hole:
 a key that is a string or has `MarshalText`, and whose `UnmarshalJSON` changes what its `UnmarshalText` keeps, was changed without an error, as `"13"` to `"3"`.
+Such a key is now read by `UnmarshalJSON` too, from the stored bytes (`TestBugKeyWithTwoUnmarshalers`), and all 128 cases agree. A turn that used to change such keys now fails. Nobody else has attacked this last change.

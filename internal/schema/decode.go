@@ -214,11 +214,16 @@ func (f *fitting) name() ([]byte, error) {
 	quoted, err := f.dec.ReadValue()
 	if err != nil {
 		return nil, err
-	} else if bytes.IndexByte(quoted, '\\') < 0 {
-		return quoted[1 : len(quoted)-1], nil
+	}
+	return unquoteName(quoted), nil
+}
+
+func unquoteName(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
 	}
 	name, _ := jsontext.AppendUnquote(nil, quoted) // invalid UTF-8 is replaced, as by encoding/json
-	return name, nil
+	return name
 }
 
 func (f *fitting) object(n *node) error {
@@ -288,10 +293,12 @@ func (n *node) folded(name string) *field {
 func (f *fitting) entries(n *node, label string) error {
 	var given map[any]bool // a client may spell a key as it likes, but not in two ways
 	return f.each(func() error {
-		key, err := f.name()
+		quoted, err := f.dec.ReadValue()
 		if err != nil {
 			return err
-		} else if n.elem != nil && f.from != request && !keepsKey(n.typ.Key(), key) {
+		}
+		key := unquoteName(quoted)
+		if n.elem != nil && f.from != request && !keepsKey(n.typ.Key(), key, quoted) {
 			return fmt.Errorf("%s has a stored key that a %v would change", label, n.typ.Key())
 		} else if n.elem != nil && f.from == request && n.typ.Key() != reflect.TypeFor[string]() {
 			read := readKey(n.typ.Key(), key)
@@ -321,12 +328,13 @@ func readKey(t reflect.Type, key []byte) any {
 
 // keepsKey reports whether a map's key would be written as it was read. If not, two
 // might become one, as "7" and "07" do.
-func keepsKey(t reflect.Type, key []byte) bool {
+func keepsKey(t reflect.Type, key, quoted []byte) bool {
 	if t.Kind() == reflect.String && t.PkgPath() == "" {
 		return true
 	}
 	read := reflect.New(t)
 	unmarshaler, custom := read.Interface().(encoding.TextUnmarshaler)
+	preferred, both := unmarshaler.(json.Unmarshaler) // encoding/json reads a key with that, if it has both
 	switch {
 	case custom && t.Kind() != reflect.String && !t.Implements(textMarshaler):
 		// It is written as its number, and read by UnmarshalJSON if it has that too.
@@ -336,7 +344,9 @@ func keepsKey(t reflect.Type, key []byte) bool {
 		number := read.Elem()
 		return number.CanInt() && strconv.FormatInt(number.Int(), 10) == string(key) ||
 			number.CanUint() && strconv.FormatUint(number.Uint(), 10) == string(key)
-	case custom && unmarshaler.UnmarshalText(bytes.Clone(key)) != nil:
+	case both && preferred.UnmarshalJSON(bytes.Clone(quoted)) != nil:
+		return false
+	case custom && !both && unmarshaler.UnmarshalText(bytes.Clone(key)) != nil:
 		return false
 	case t.Kind() == reflect.String:
 		return !custom || read.Elem().String() == string(key)
