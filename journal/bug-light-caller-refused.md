@@ -34,7 +34,19 @@ The answers are to the light sends of the flood's first 17 s, which are 620 to 7
 | 4 | 0 | 82 | failed, and one heavy batch was answered 1.1 s late | 71 and 66: failed, and one late answer |
 
 So the mark stays. The time-outs come mostly with the flood's batches, every 3 s. We suppose that a light turn waits behind the large ones in its shard's log, which is in order,
-but did not trace it. To mend that, a shard would have to take fewer large turns at a time. That was not tried.
+but did not trace it. To mend that, a shard would have to take fewer large turns at a time.
+
+## Tried for the time-outs, and failed
+
+We had the host refuse a heavy caller at a commit delay of 100 ms, and not 500, so that fewer large turns lie before a light one. These are all the runs, with seed 1, on a busy machine.
+
+| Cores for the whole plan | Unchanged | Refusing at 100 ms |
+| --- | --- | --- |
+| Three | held | held twice |
+| One | failed twice: 116 of 537 light sends unserved, and 165 of 534 | failed twice: 76 of 530, and 122 of 508 |
+
+On one core 14 to 24% still went unserved, against 22 to 31%, where 1% may. Both builds also answered hundreds of requests late there, so the nodes lacked processors, which this does not give them.
+The change would also refuse large turns on any cluster whose commits take over 100 ms under load. It was not kept.
 
 ## Attacked, and broken twice
 

@@ -22,6 +22,13 @@ and the count errs as before until enough have stopped waiting (`TestBugStatusOv
 but a reader with another version of the table would then count a waiting replica as a vote, and that error can retire a disk that is needed. A call to each waiting node would be exact,
 but would make the status depend on calls during an outage. Neither was built.
 
+**Tried, and failed.** Both were built beside the test, and neither was kept.
+
+- *A tighter form:* the gaps in a Rice code, with the best parameter. The test's set, 1,000 of 8,192, fell from 1,001 bytes to 560, and a whole profile has 512.
+  No code does much better, since such a set holds 547 bytes of information. 500 of 8,192 fell from 501 bytes to 346, so it would only move the limit, at the price of a new version.
+- *As many gaps as fit,* and then a broken varint, so that today's readers go by the 64 bits for the rest. It missed no waiting replica, but counted the same 7,193 others as before:
+  a reader that does not find an id reads on to the broken end. With another reader it would still count too many past the cut.
+
 **Attacked,** and it held. Random bytes as a set cause no panic, and a set of 1 MiB is searched with no allocation. A profile with long names, a disk's moves and a set of any size stays within 512 bytes (`shards_damage_test.go`).
 The decoders of 8ebcda1 and 4c12670 read a profile of 486 bytes and skip the set, and the latter keeps the 64 bits. Older programs were not run as nodes for this: while one is a member, no set is sent.
 A set that is well formed but false is believed, like the rest of a member's profile.
