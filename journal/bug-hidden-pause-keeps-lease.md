@@ -9,6 +9,7 @@ That is so where a hypervisor hides a pause from its guest, and for any suspensi
 It is then on a majority of replicas, and stands.
 
 **Why no fix is possible** for a hidden pause. The node has the same clocks and the same packets as one that was cut off a moment ago, which may work on. Only a round with most of the cluster for each commit would do without a clock.
-Other systems do have clocks that count a suspension. We had none to test on, and did not read them.
+
+**Tried, for macOS.** We added the difference between `CLOCK_MONOTONIC_RAW`, which by its manual counts sleep, and `CLOCK_UPTIME_RAW`, which does not. It compiled, but we had no Mac to run it on, and no test could fail without it, so it was not kept.
 
 **Meanwhile.** Run nodes on Linux, and stop a node before you pause its machine.

@@ -22,4 +22,4 @@ Keys that are strings or have `MarshalText` were then still judged by `Unmarshal
 
 **Attacked a third time,** by comparing the check with `encoding/json` itself, on 8 types of key and 16 spellings. It agreed for all six integer types without `MarshalText`. The other two showed the older hole:
 a key that is a string or has `MarshalText`, and whose `UnmarshalJSON` changes what its `UnmarshalText` keeps, was changed without an error, as `"13"` to `"3"`.
-Such a key is now read by `UnmarshalJSON` too, from the stored bytes (`TestBugKeyWithTwoUnmarshalers`), and all 128 cases agree. A turn that used to change such keys now fails. Nobody else has attacked this last change.
+Such a key is now read by `UnmarshalJSON` too, from the stored bytes (`TestBugKeyWithTwoUnmarshalers`), and all 128 cases agree. A turn that used to change such keys now fails. Someone else then tried 15 sound keys of six types, among them `time.Time`, `slog.Level` and texts that need escapes, and all were read back.
