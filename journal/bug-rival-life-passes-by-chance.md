@@ -22,3 +22,6 @@ By reading, a late packet cannot convict: a number leaves a node only after the 
 **A test that had the bug in its model.** `TestPageKnowsTheLastMemberThatSynced` was written beside this fix, and took a disk for old only if its number was the lower.
 In its seed 6 a disk lacks the last write, which a rival life made under lower numbers. The page now convicts it, and the test called that wrong.
 The test now demands that verdict of such a disk, and still forbids it for every other. Its seeds and steps are as they were.
+
+**A test that could miss the bug.** `TestBugRivalLifeGoesOnRunning` complained only if the copy's rows still differed at the end. With the safeguard broken, they were the same again in 26 runs of 320, and `make sabotage` failed so once.
+It now demands that the copy or the original stops, whatever their rows. It failed 400 runs of 400 with the safeguard broken, and passed 800 of 800 with it whole.

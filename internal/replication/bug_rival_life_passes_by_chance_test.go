@@ -2,7 +2,6 @@ package replication_test
 
 import (
 	"errors"
-	"maps"
 	"testing"
 	"time"
 
@@ -52,7 +51,7 @@ func TestBugRivalLifeGoesOnRunning(t *testing.T) {
 
 		stopped := func(n *rig.Node) bool { return errors.Is(n.Disk.Err(), disk.ErrStale) }
 		for _, n := range w.Nodes[:2] {
-			if !stopped(n) && !stopped(w.Nodes[2]) && !maps.Equal(w.rows(n), w.rows(w.Nodes[2])) {
+			if !stopped(n) && !stopped(w.Nodes[2]) { // even if Raft has since made their rows the same
 				t.Errorf("an original goes on with %q, and the copy with %q", w.rows(n), w.rows(w.Nodes[2]))
 			}
 		}
