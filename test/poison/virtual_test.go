@@ -227,7 +227,14 @@ func TestManyFatalTimersCostNoMoreDeathsThanOne(t *testing.T) {
 	})
 }
 
+// Scheduling decides what is beside the crash, so one play can miss a fault.
 func TestWhatRanBesideAFatalMessageIsNotParked(t *testing.T) {
+	for i := range 4 {
+		t.Run(fmt.Sprint(i), crashBesideInnocents)
+	}
+}
+
+func crashBesideInnocents(t *testing.T) {
 	play(t, 3, func(t *testing.T, w world) {
 		for i := range 30 {
 			w.want(200, "")(w.send(fmt.Sprint("innocent", i), "1", Later{"timer", "slow", 5 * time.Second}))
