@@ -1,7 +1,7 @@
 # 173. Safeguards that were caught by luck
 
 `make sabotage` runs each test once with its safeguard broken, so a test that can miss fails CI now and then. After [one did](bug-rival-life-passes-by-chance.md), we ran each of the 318 up to 40 times, or for 20 s.
-183 had all 40 runs, and 67 had fewer than ten, so a rare miss may remain.
+183 had all 40 runs. 107 slower ones were then run 3,317 times more, with no miss. The five slowest ran once, and a rare miss may remain anywhere.
 
 One more test missed. `TestWhatRanBesideAFatalMessageIsNotParked` parked no innocent message in 8 runs of 200 with its safeguard broken, and up to 14 in the others.
 We take it that scheduling decides what is in the sandbox at the crash; we did not trace it. The story and its checks are unchanged, and it is now played four times, each of which must pass.
