@@ -6,3 +6,4 @@
 One more test missed. `TestWhatRanBesideAFatalMessageIsNotParked` parked no innocent message in 8 runs of 200 with its safeguard broken, and up to 14 in the others.
 We take it that scheduling decides what is in the sandbox at the crash; we did not trace it. The story and its checks are unchanged, and it is now played four times, each of which must pass.
 It then failed 100 runs of 100 with the safeguard broken, and passed 270 of 270 with it whole.
+Someone who did not write that change read it, and found it as strict.
