@@ -25,3 +25,7 @@ The test now demands that verdict of such a disk, and still forbids it for every
 
 **A test that could miss the bug.** `TestBugRivalLifeGoesOnRunning` complained only if the copy's rows still differed at the end. With the safeguard broken, they were the same again in 26 runs of 320, and `make sabotage` failed so once.
 It now demands that the copy or the original stops, whatever their rows. It failed 400 runs of 400 with the safeguard broken, and passed 800 of 800 with it whole.
+
+**That change was checked** by someone who did not write it. It is stricter: it only drops one of the three conditions for failing, and the steps, the seeds and the 15 s are as they were.
+In 60 runs each with the safeguard broken, the old test passed 4 times and the new one never. With it whole, the new one passed all 60.
+As before, the test is content if the originals stop and the copy goes on.
