@@ -207,6 +207,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [170](170-three-test-changes-the-balancer-and-listings.md) Three test changes checked, the balancer attacked, and a flood of listings.
 - [171](171-the-drills-on-300-processes-at-version-5.md) The drills on 300 processes, at version 5.
 - [172](172-the-promises-checked-at-version-6.md) The promises, checked at version 6.
+- [173](173-safeguards-that-were-caught-by-luck.md) Safeguards that were caught by luck.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
