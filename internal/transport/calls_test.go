@@ -11,8 +11,15 @@ import (
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
+// On a busy machine the calls of one play can share their writes by luck.
 func TestCallsThatAreReadyTogetherShareWrites(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	for range 16 {
+		callTogether(t)
+	}
+}
+
+func callTogether(t *testing.T) {
 	withPair(t, func(t *testing.T, _ *memnet.Net, a, b *testNode) {
 		const callers = 1000
 		a.wantCall(t, b.cfg.Self, kindEcho)
