@@ -44,7 +44,7 @@ const (
 	StampsVersion = 6
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 6
+	Version = 7
 )
 
 // VersionFor is the cluster version that a turn's entry needs.
