@@ -46,6 +46,7 @@ func analyse(t reflect.Type) *schema {
 	a := analysis{nodes: map[placed]*node{}, open: map[*node]bool{}}
 	a.root = a.node(placed{Type: t}, t.String())
 	noteLenders(a.nodes)
+	a.floats.note(t, map[reflect.Type]bool{})
 	// Short of recursion, each level of nesting takes a type of its own.
 	a.unbounded = a.unbounded || a.dynamic || len(a.nodes) > api.MaxBodyDepth
 	return &a.schema
@@ -184,9 +185,10 @@ func (a *analysis) addFields(object *node, e embedding, path string) {
 			if f.Type == droppedType && !omitsZero {
 				a.loses("%s is dropped, but would still be written: add omitzero to its json tag", path)
 			}
+			omits := omitsZero || slices.Contains(options, "omitempty")
 			a.addField(object, &field{
 				node: a.node(placed{f.Type, e.inMap}, path), name: cmp.Or(tag, f.Name), label: labelOf(e.Type, f), index: index,
-				optional: e.optional || omitsZero || slices.Contains(options, "omitempty"), quoted: slices.Contains(options, "string"),
+				optional: e.optional || omits, omits: omits, quoted: slices.Contains(options, "string"),
 			})
 		}
 	}

@@ -76,12 +76,12 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 		}
 		lent = bytes.Clone(lent)
 	}
-	refused := json.Unmarshal(lent, into)
-	if refused != nil && (from != request || gaps == nil) {
+	refused := s.unmarshal(lent, into, from)
+	if refused != nil && (from != request || gaps == nil || refused == errSlowNumbers) {
 		return refused
 	}
 	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
-	unknown, err := s.fit(data, from, gaps, refused == nil && s.root.lends && rewrites(into, data))
+	unknown, err := s.fit(data, from, gaps, refused == nil && from != request && s.root.lends && rewrites(into, data))
 	if err = cmp.Or(refused, err); err == nil && s.custom && len(lent) < len(data) {
 		err = checkMarks(data, reflect.ValueOf(into).Elem())
 	}
@@ -157,11 +157,7 @@ func (f *fitting) value(n *node, label string) error {
 	case (n.form == opaque || n.unmarshals) && (next != 'n' || f.from != request || n.readsNull()):
 		return f.opaque(n)
 	case next == 'n':
-		if !nullable(n.typ) && f.from == request {
-			return fmt.Errorf("the value at %.100q is null, which would be taken for zero: give it a value", f.next())
-		} else if !nullable(n.typ) {
-			return fmt.Errorf("%s is stored as null, which a %v would turn into its zero value", label, n.typ)
-		}
+		return f.null(n, label)
 	case n.form == timestamp:
 	case kind == reflect.Pointer:
 		return f.value(n.elem, label)
@@ -179,6 +175,33 @@ func (f *fitting) value(n *node, label string) error {
 		return f.float(n.typ, n.typ.Bits(), label)
 	}
 	return f.dec.SkipValue()
+}
+
+// null judges the null that is next.
+func (f *fitting) null(n *node, label string) error {
+	if !nullable(n.typ) && f.from == request {
+		return fmt.Errorf("the value at %.100q is null, which would be taken for zero: give it a value", f.next())
+	} else if !nullable(n.typ) {
+		return fmt.Errorf("%s is stored as null, which a %v would turn into its zero value", label, n.typ)
+	}
+	return f.dec.SkipValue()
+}
+
+// atQuotedNull reports whether a field with the option "string" is about to be given "null", which encoding/json takes for null.
+func (f *fitting) atQuotedNull(n *node) bool {
+	if f.dec.PeekKind() != '"' || !takesQuotes(n.typ) || n.unmarshals && (f.from != request || n.readsNull()) {
+		return false
+	}
+	rest := f.data[f.dec.InputOffset():]
+	for start, end := range scalars(rest) {
+		return string(unquoteName(rest[start:end])) == "null"
+	}
+	return false
+}
+
+// takesQuotes reports whether the option "string" has an effect on a type that is no pointer.
+func takesQuotes(t reflect.Type) bool {
+	return t.Kind() >= reflect.Bool && t.Kind() <= reflect.Float64 || t.Kind() == reflect.String
 }
 
 // next skips a value, and says where it was.
@@ -251,8 +274,12 @@ func (f *fitting) object(n *node) error {
 			}
 			if !field.optional {
 				required++
-			} else if f.from == request && f.dec.PeekKind() == 'n' { // a common way to leave it out
+			}
+			quotedNull := field.quoted && f.atQuotedNull(field.node)
+			if f.from == request && field.omits && (quotedNull || f.dec.PeekKind() == 'n') { // a common way to leave it out
 				return f.dec.SkipValue()
+			} else if quotedNull {
+				return f.null(field.node, field.label)
 			}
 			f.quoted = field.quoted
 			return f.value(field.node, field.label)
@@ -378,8 +405,8 @@ func (f *fitting) float(t reflect.Type, bits int, label string) error {
 	if err != nil || f.from == request && strings.ContainsAny(text, ".eE") {
 		return err // a client that writes a fraction expects it to be rounded
 	}
-	parsed, err := strconv.ParseFloat(text, bits)
-	if err == nil && !sameNumber(text, strconv.FormatFloat(parsed, 'f', -1, bits)) {
+	parsed, err := parseFloat(text, bits)
+	if err == nil && !sameNumber(text, strconv.FormatFloat(parsed, 'e', -1, bits)) {
 		return fmt.Errorf("%s is a %v, which would round the number given for it to a float%d", label, t, bits)
 	}
 	return nil

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -27,7 +28,15 @@ func (f *fitting) opaque(n *node) error {
 		text, _ := tree(data).(string)
 		data = []byte(text)
 	}
-	return f.rewrite(data, marked, coding{n.typ, json.Unmarshal, json.Marshal})
+	c := coding{n.typ, json.Unmarshal, json.Marshal}
+	if kind := data.Kind(); f.from == request && (kind == '"' || kind == '0' && !mayBeRounded(data)) {
+		return nil // it has no members to pass over
+	} else if f.from == request {
+		if tamed := withSmallExponents(data); tamed != nil && c.reads(tamed) {
+			data = tamed
+		}
+	}
+	return f.rewrite(data, marked, c)
 }
 
 // coding is a type's own way to and from JSON. Both functions take a pointer to it.
@@ -42,6 +51,8 @@ func (c coding) read(data []byte) (any, error) {
 	value := reflect.New(c.typ).Interface()
 	return value, c.unmarshal(bytes.Clone(data), value)
 }
+
+func (c coding) reads(data []byte) bool { _, err := c.read(data); return err == nil }
 
 // rewrite compares JSON with what a value that has been read from it writes. If it was stored with marks, those are in marked.
 func (f *fitting) rewrite(data, marked []byte, c coding) error {
@@ -98,6 +109,7 @@ func (f *fitting) rewrite(data, marked []byte, c coding) error {
 // unread finds the members of a client's JSON that a type passes over. Not to write one
 // again proves nothing here, since a type may take more forms from clients than it writes.
 func (f *fitting) unread(found divergences, p *probe) error {
+	changes := changedFields{probe: probe{coding: p.coding, given: p.given, size: p.size}, read: map[fieldID]bool{}}
 	for i := 0; i < len(found); i++ {
 		d := found[i]
 		if d.how == gained || d.at.dropped(p.typ) {
@@ -116,6 +128,9 @@ func (f *fitting) unread(found divergences, p *probe) error {
 			return nil
 		case respelt:
 			found.find(d.value, written, d.at)
+		case d.how == changed && changes.ignores(d):
+			f.unknown.add(d.at.member().name(), p.typ)
+			return nil
 		default:
 			found.within(d.value, d.at)
 		}
@@ -127,17 +142,17 @@ func (f *fitting) unread(found divergences, p *probe) error {
 // unmarshaler has let them through.
 func (p *probe) misread(d divergence) error {
 	if d.how == lacking {
-		return p.givenTwice(d)
+		if _, respelt := d.respelt(); respelt { // it is judged beside what is written
+			return p.givenTwice(d)
+		}
+		return cmp.Or(p.givenTwice(d), p.misfit(d.value, d.at))
+	} else if err := p.misfit(d.value, d.at); err != nil {
+		return err
 	}
-	t, options := d.at.follow(p.typ)
 	switch given := d.value.(type) {
 	case nil:
-		if len(d.at) > 0 && !strings.Contains(options, "omit") && (t == nil || !nullable(t)) {
-			return fmt.Errorf("the value at %.100v in a %v is null, which would be taken for zero: give it a value", d.at, p.typ)
-		}
-	case []any:
-		if t != nil && t.Kind() == reflect.Array && len(given) > t.Len() {
-			return fmt.Errorf("a %v has room for %d elements, not %d", t, t.Len(), len(given))
+		if len(d.at) > 0 && d.at.in(p.typ) == nil {
+			return p.errNull(d.at)
 		}
 	case json.Number:
 		written, _ := d.written.(json.Number)

@@ -27,6 +27,7 @@ import (
 type schema struct {
 	root *node
 	traits
+	floats  floats
 	maps    bool // it has one
 	element int  // the size of the largest thing that a slice, a map or a pointer holds in it
 
@@ -84,6 +85,7 @@ type field struct {
 	label    string // in Go, for errors
 	index    []int
 	optional bool // some values are not written
+	omits    bool // its own tag says so, and not only a pointer that it is embedded through
 	quoted   bool // it has the option "string"
 }
 

@@ -1,0 +1,105 @@
+package schema
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+)
+
+// Origin has a default, and its method is promoted to whatever embeds it.
+type Origin struct{ Source string }
+
+func (o *Origin) UnmarshalJSON(data []byte) error {
+	type plain Origin
+	o.Source = "api"
+	return json.Unmarshal(data, (*plain)(o))
+}
+
+// levy has gained three fields since its unmarshaler was written. It writes its code in capitals.
+type levy struct {
+	Code        string
+	Cents, Duty int64
+	Parts       []int
+	Size        [2]int
+}
+
+func (l *levy) UnmarshalJSON(data []byte) error {
+	var given struct {
+		Code  string
+		Cents int64
+	}
+	err := json.Unmarshal(data, &given)
+	l.Code, l.Cents = strings.ToUpper(given.Code), given.Cents
+	return err
+}
+
+type levies struct{ All []levy }
+
+func (l *levies) UnmarshalJSON(data []byte) error {
+	type plain levies
+	return json.Unmarshal(data, (*plain)(l))
+}
+
+func TestBugFieldBehindAnUnmarshalerIsNotIgnored(t *testing.T) {
+	type pay struct {
+		Origin
+		Cents int64
+	}
+	wantError(t, "promoted", DecodeRequest([]byte(`{"Source":"web","Cents":900}`), new(pay)), `"Cents"`)
+	many := strings.Repeat(`{"Code":"vat","Cents":1},`, 10_000)
+	for body, want := range map[string]string{
+		`{"Code":"vat","Cents":100}`:          "",
+		`{"Code":"vat","Cents":100,"Duty":0}`: "",
+		`{"Cents":100,"Duty":800}`:            `"Duty"`,
+		`{"Cents":100,"Parts":[1]}`:           `"Parts"`,
+		`{"Cents":100,"Size":[0,1]}`:          `"Size"`,
+	} {
+		wantError(t, body, DecodeRequest([]byte(body), new(levy)), want)
+		wantError(t, body+" in a list", DecodeRequest([]byte(`{"All":[`+many+body+`]}`), new(levies)), want)
+	}
+}
+
+type (
+	Limits struct {
+		Limit int64
+		Grace int64 `json:",omitempty"`
+	}
+	quotes struct {
+		Cents  int64   `json:",string"`
+		Frozen bool    `json:",string"`
+		Name   string  `json:",string"`
+		Max    *int64  `json:",string"`
+		Min    float64 `json:",string,omitempty"`
+		Price  fee     `json:",omitzero"`
+		Size   [2]int  `json:",omitzero"`
+		*Limits
+	}
+	// defaulted is quotes with an unmarshaler of the usual kind.
+	defaulted quotes
+)
+
+func (d *defaulted) UnmarshalJSON(data []byte) error { return json.Unmarshal(data, (*quotes)(d)) }
+
+func TestBugNullIsNotTakenForZero(t *testing.T) {
+	for body, want := range map[string]string{
+		`{"Cents":"null"}`:         "null",
+		`{"cents" : "nul\u006c"}`:  "null",
+		`{"Frozen":"null"}`:        "null",
+		`{"Name":"null"}`:          "null",
+		`{"Name":"\"null\""}`:      "",
+		`{"Max":"null"}`:           "",
+		`{"Min":"null"}`:           "",
+		`{"Limit":null}`:           "null",
+		`{"Grace":null}`:           "",
+		`{"Price":null}`:           "",
+		`{"Price":{"note":null}}`:  "",
+		`{"Price":{"Cents":null}}`: "null",
+		`{"Size":[0,0]}`:           "",
+		`{"Size":[0,null]}`:        "null",
+		`{"Size":[0,0,30]}`:        "room for 2",
+	} {
+		wantError(t, body, DecodeRequest([]byte(body), new(quotes)), want)
+		wantError(t, body+" behind an unmarshaler", DecodeRequest([]byte(body), new(defaulted)), want)
+	}
+	wantError(t, "stored", Decode([]byte(`{"Cents":"null"}`), new(quotes)), "null")
+}

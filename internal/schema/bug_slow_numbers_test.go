@@ -1,0 +1,90 @@
+package schema
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"reflect"
+	"strconv"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+type (
+	celsius  float64
+	readings struct {
+		Wide   []celsius
+		Narrow map[string]*float32
+		Any    any
+		Quoted []struct {
+			F float64 `json:",string"`
+		}
+		Note string
+	}
+)
+
+func repeated(element string) string {
+	return "[" + strings.Repeat(element+",", maxSlowNumbers) + element + "]"
+}
+
+func TestBugSlowNumbersAreNotLeftToStrconv(t *testing.T) {
+	for _, body := range []string{
+		`{"Wide":` + repeated("5e-324") + `,"Narrow":{"a":1e-44,"b":null},"Any":[1,"2",{"x":-5e-324}],"Quoted":[{"F":"0.5"}],"Note":"<"}`,
+		`{"Any":` + repeated("-1e-320") + `}`,
+		`{"Quoted":` + repeated(`{"F":"5e-32\u0033"}`) + `}`,
+		`{"Wide":` + repeated("1e309") + `}`,
+		`{"Wide":` + repeated("5e-324") + `,"Note":1}`,
+		`{"Wide":` + repeated("5e-324") + `,"Quoted":[{"F":1}]}`,
+		`{"Wide":` + repeated("5e-324") + `,"Quoted":[{"F":"NaN"}]}`,
+	} {
+		var got, want readings
+		if !targetOf(&got).floats.manySlow([]byte(body)) {
+			t.Errorf("%.40s is left to strconv", body)
+		}
+		err, wantErr := DecodeRequest([]byte(body), &got), json.Unmarshal([]byte(body), &want)
+		if (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
+			t.Errorf("%.40s is not read as by encoding/json: %v and %v", body, err, wantErr)
+		} else if err != nil {
+			continue
+		}
+		var back readings
+		data, _ := Encode(&got)
+		if err := Decode(data, &back); err != nil || !reflect.DeepEqual(got, back) {
+			t.Errorf("%.40s is not read back: %v", body, err)
+		}
+	}
+	type sampled struct {
+		Samples []float64
+		Fee     wrapped
+	}
+	wantError(t, "beside an unmarshaler", DecodeRequest([]byte(`{"Samples":`+repeated("5e-324")+`}`), new(sampled)), "round them")
+	wantError(t, "ordinary numbers", DecodeRequest([]byte(`{"Samples":`+repeated("5e-300")+`}`), new(sampled)), "")
+	wantError(t, "stored", Decode([]byte(`{"Samples":`+repeated("5e-324")+`,"Fee":{"Cents":1}}`), new(sampled)), "")
+}
+
+func TestParseFloatAgreesWithStrconv(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		digits := rapid.StringMatching(`-?[0-9]{1,3}(\.[0-9]{0,30})?`).Draw(t, "digits")
+		for power := -350; power <= 350; power++ {
+			for _, bits := range []int{32, 64} {
+				text := fmt.Sprintf("%se%d", digits, power)
+				got, err := parseFloat(text, bits)
+				want, wantErr := strconv.ParseFloat(text, bits)
+				if math.Float64bits(got) != math.Float64bits(want) || (err == nil) != (wantErr == nil) {
+					t.Fatalf("%s in %d bits is %v, %v; want %v, %v", text, bits, got, err, want, wantErr)
+				}
+			}
+		}
+	})
+}
+
+func BenchmarkSubnormalFloats(b *testing.B) {
+	data := []byte(`{"V":[` + strings.Repeat("5e-324,", 140_000) + `0]}`)
+	for b.Loop() {
+		if err := Decode(data, new(of[[]float64])); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package schema
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+)
+
+// A number of any size, such as a big.Float, reads 1e600000000 at once, and takes hours and gigabytes to write it out.
+// A handler can refuse such a number before that happens, so the checks of a client's body must never write it.
+// They leave out a part that was given only a text or a number, and give any other part a copy with small exponents.
+
+// vast matches a number or a text whose exponent is 100 or more, in any notation that math/big reads.
+var vast = regexp.MustCompile(`^"?\s*[-+]?(?:0[xX][[:xdigit:]_.]+[pP]|(?:0[bBoO])?[0-9_.]+[eEpP])[-+]?([0_]*[1-9]_?[0-9]_?[0-9][0-9_]*)\s*"?$`)
+
+// withSmallExponents returns some JSON with 30 in place of each vast exponent, or nil if it has none.
+// The length stays, since the text may be an id that only looks like a number.
+func withSmallExponents(data []byte) (tamed []byte) {
+	copied := 0
+	for start, end := range scalars(data) {
+		text := data[start:end]
+		if bytes.IndexByte(text, '\\') >= 0 {
+			text = slices.Concat([]byte(`"`), unquoteName(text), []byte(`"`))
+		}
+		if !bytes.ContainsAny(text, "eEpP") {
+			continue
+		} else if at := vast.FindSubmatchIndex(text); at != nil {
+			zeros := bytes.Repeat([]byte("0"), at[3]-at[2]-2)
+			tamed = append(tamed, data[copied:start]...)
+			tamed = append(tamed, bytes.Map(asSpace, slices.Concat(text[:at[2]], zeros, []byte("30"), text[at[3]:]))...)
+			copied = end
+		}
+	}
+	if tamed == nil {
+		return nil
+	}
+	return append(tamed, data[copied:]...)
+}
+
+// asSpace keeps a tab or a newline that was escaped from spoiling its string.
+func asSpace(r rune) rune { return max(r, ' ') }
+
+// mayBeRounded reports whether a client's number is an integer with more digits than a float64 is sure to keep.
+func mayBeRounded(scalar []byte) bool {
+	return len(scalar) > 15 && len(scalar) <= longNumber && !bytes.ContainsAny(scalar, `".eE`)
+}
