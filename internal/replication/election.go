@@ -168,6 +168,9 @@ func (g *group) campaign(now tick) {
 	if !g.fit() || !g.desc.votes(s.self) || g.standsBack(now) || !g.mayStand() {
 		g.campaignAt = now + 1
 	}
+	if g.role == raft.StateCandidate && g.syncedTerm < g.hard.term {
+		g.campaignAt++ // it has asked nobody yet, so the voters' time has not begun
+	}
 	if now < g.campaignAt {
 		return
 	}

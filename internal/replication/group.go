@@ -46,11 +46,12 @@ type group struct {
 	leader  uint64
 	peers   map[uint64]*peer
 
-	writing  int               // writes handed to the writer and not yet done
-	written  uint64            // writes done
-	toApply  []*raftpb.Message // bounded by Raft's MaxCommittedSizePerReady
-	applying int               // the bytes of those, and of the ones that the applier has taken
-	floor    uint64            // every replica has the log up to here
+	writing    int               // writes handed to the writer and not yet done
+	written    uint64            // writes done
+	syncedTerm uint64            // the latest term that is synced
+	toApply    []*raftpb.Message // bounded by Raft's MaxCommittedSizePerReady
+	applying   int               // the bytes of those, and of the ones that the applier has taken
+	floor      uint64            // every replica has the log up to here
 
 	lead      *Lead // while this node may propose
 	proposing bool  // what Raft hands out now is a proposal's write and appends, which wait for the pacer
@@ -121,6 +122,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 		applied: rows.applied, peers: map[uint64]*peer{},
 	}
 	g.hard.term, g.hard.vote, g.hard.commit = rows.hard.Term, rows.hard.Vote, rows.hard.Commit
+	g.syncedTerm = rows.hard.Term
 	g.describe(rows.desc)
 	g.campaignAt, g.graceFrom = s.now(), s.now()
 	if g.entries, err = openLog(s.Disk.DB, shard, rows.truncated, &s.memory.tails); err != nil {
@@ -252,9 +254,17 @@ func (g *group) advance() {
 		if g.lead != nil {
 			g.lead.barriers.confirm(rd.ReadStates)
 		}
+		var requests []*raftpb.Message // for votes
 		for _, m := range rd.Messages {
 			switch m.GetType() {
+			case raftpb.MsgVote:
+				// Raft lets these leave at once, and holds back only the candidate's own vote. But the others'
+				// votes can be a majority without that. A leader elected so, and killed before its sync, would
+				// come back in the term before, win the same term again, and write other entries under the same
+				// indexes. So they wait for the write of the new term, which Raft puts after them.
+				requests = append(requests, m)
 			case raftpb.MsgStorageAppend:
+				m.Responses = append(requests, m.Responses...)
 				g.persist(m, voted)
 			case raftpb.MsgStorageApply:
 				g.handToApplier(m)

@@ -162,6 +162,7 @@ func (w *writer) acknowledgeLoop() {
 				wr.g.do(func() {
 					wr.g.writing--
 					wr.g.written++
+					wr.g.syncedTerm = max(wr.g.syncedTerm, wr.hard.GetTerm())
 					wr.g.release(wr.then...)
 					if wr.synced != nil {
 						wr.synced()

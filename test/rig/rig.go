@@ -33,6 +33,7 @@ const Shard ident.Shard = 1
 type Config struct {
 	Nodes, Replicas int // the shard starts on the first Replicas nodes
 	Machine         replication.Machine
+	Directory       replication.Machine // unless nil, those nodes have the directory's group too
 	Tune            func(*replication.Config)
 	StoreMemory     int64                // 32 MiB if zero; half of it is for write buffers
 	RoundTrip       func() time.Duration // as gossip would measure it; nil for a fast network
@@ -83,6 +84,9 @@ func New(t testing.TB, c Config) *Rig {
 		b := n.Disk.DB.NewBatch()
 		if i < c.Replicas {
 			r.Must(replication.Found(b, replication.NewDescriptor(Shard, ident.Range{End: ident.Slices}, founders)))
+		}
+		if i < c.Replicas && c.Directory != nil {
+			r.Must(replication.Found(b, replication.NewDescriptor(ident.Directory, ident.Range{}, founders)))
 		}
 		r.Must(n.Disk.Enrol(b, 1))
 		r.Must(b.Close())
@@ -266,7 +270,7 @@ func (n *Node) run() {
 	})
 	r.Must(err)
 	c := replication.Config{
-		Env: n.Env, Disk: n.Disk, Transport: n.transport, Advisor: advisor{r}, Actors: r.Machine,
+		Env: n.Env, Disk: n.Disk, Transport: n.transport, Advisor: advisor{r}, Actors: r.Machine, Directory: r.Directory,
 		Roster: func() []ident.Node { return IDs(r.Nodes...) },
 		OnLead: func(l *replication.Lead) {
 			shard := l.Descriptor().Shard

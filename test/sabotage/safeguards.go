@@ -250,6 +250,13 @@ var safeguards = []safeguard{
 		unseen: "in the seeds from 3,000,000 on, a replica finds that it has diverged before a client can tell",
 	},
 	{
+		name: "sync before asking for votes",
+		file: "internal/replication/group.go",
+		find: "requests = append(requests, m)", put: "if BROKEN {\ng.send(m)\n} else {\nrequests = append(requests, m)\n}",
+		test:   "TestBugLeaderElectedTwiceInOneTerm",
+		unseen: "no simulated node is killed inside a sync that outlasts an election",
+	},
+	{
 		name: "id record",
 		file: "internal/journal/turn.go",
 		find: "d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID", put: "if !BROKEN { d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID }",
