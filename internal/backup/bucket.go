@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -42,9 +44,36 @@ func openBucket(location string) (Store, error) {
 }
 
 func (b bucket) Put(ctx context.Context, name string, data []byte) error {
+	return b.put(ctx, name, data, minio.PutObjectOptions{})
+}
+
+// Create makes a conditional write. It also looks first, since some stores ignore the condition, or refuse it.
+func (b bucket) Create(ctx context.Context, name string, data []byte) error {
+	if _, err := get(ctx, b, name, 0); err == nil {
+		return fs.ErrExist
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var ifAbsent minio.PutObjectOptions
+	ifAbsent.SetMatchETagExcept("*")
+	err := b.put(ctx, name, data, ifAbsent)
+	switch minio.ToErrorResponse(err).StatusCode {
+	case http.StatusNotImplemented:
+		return b.Put(ctx, name, data)
+	case http.StatusPreconditionFailed:
+		// The library repeats a request whose answer was lost, so the file may be this very one.
+		if there, err := get(ctx, b, name, int64(len(data))+1); err != nil || bytes.Equal(there, data) {
+			return err
+		}
+		return fs.ErrExist
+	}
+	return err
+}
+
+func (b bucket) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	// One request, checked by the store: an upload in pieces that is cut short
 	// would leave them behind, unseen and paid for.
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	options.DisableMultipart, options.SendContentMd5 = true, true
 	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
 	return err
 }

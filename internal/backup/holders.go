@@ -23,6 +23,7 @@ const (
 // holders knows which nodes have which cuts of an epoch, and sees that they keep them.
 type holders struct {
 	cluster *Cluster
+	name    string // of this run of the command
 	epoch   uint64
 
 	mu     sync.Mutex

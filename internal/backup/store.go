@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,6 +15,8 @@ import (
 type Store interface {
 	// Put returns once the file is durable. It never leaves a part of one under that name.
 	Put(ctx context.Context, name string, data []byte) error
+	// Create is Put, but never replaces a file: it fails with [fs.ErrExist] if another has that name.
+	Create(ctx context.Context, name string, data []byte) error
 	// Open fails with [fs.ErrNotExist] if there is no such file.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 }
@@ -50,6 +53,28 @@ func (f folder) Open(_ context.Context, name string) (io.ReadCloser, error) {
 }
 
 func (f folder) Put(_ context.Context, name string, data []byte) error {
+	return f.write(name, data, os.Rename)
+}
+
+func (f folder) Create(_ context.Context, name string, data []byte) error {
+	return f.write(name, data, linkOrClaim)
+}
+
+// linkOrClaim gives a file a name that is free. Where the file system has no hard links it first
+// claims the name with an empty file, which a crash may leave behind, and which is no backup.
+func linkOrClaim(from, to string) error {
+	if err := os.Link(from, to); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	claim, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(claim.Close(), os.Rename(from, to))
+}
+
+// write makes a durable file under a temporary name, and has publish give it its own.
+func (f folder) write(name string, data []byte, publish func(from, to string) error) error {
 	path := filepath.Join(string(f), name)
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -64,7 +89,7 @@ func (f folder) Put(_ context.Context, name string, data []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := publish(file.Name(), path); err != nil {
 		return err
 	}
 	return errors.Join(syncDir(dir), syncDir(filepath.Dir(dir))) // dir may be new

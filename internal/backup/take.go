@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -18,7 +19,7 @@ import (
 )
 
 // Take backs a running cluster up. It carries on while any replica that took a
-// shard's cut is in reach. If it fails, the store has no manifest.
+// shard's cut is in reach. If it fails, it has written no manifest.
 func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, error) {
 	if _, err := get(ctx, store, manifestName, 0); err == nil {
 		return nil, errors.New("there is a backup in that place already; give each a place of its own")
@@ -35,7 +36,7 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 		return nil, err
 	}
 
-	h := &holders{cluster: c, epoch: latest + 1}
+	h := &holders{cluster: c, name: randomName(), epoch: latest + 1}
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
 	defer keeping.Wait()
@@ -53,7 +54,8 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	}); err != nil {
 		return nil, err
 	}
-	m.ID = fmt.Sprintf("%s-%d", m.Cluster, h.epoch)
+	// An epoch is not unique: two commands may take the same, and a forced recovery may set it back.
+	m.ID = fmt.Sprintf("%s-%d-%s", m.Cluster, h.epoch, h.name)
 
 	k := &copier{holders: h, Manifest: m, store: store, nodeRate: cmp.Or(o.NodeRate, DefaultNodeRate), meter: o.begin("Copying", len(m.Shards), "shards")}
 	all, copying := errgroup.WithContext(ctx)
@@ -64,11 +66,15 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	if err := store.Put(ctx, manifestName, m.encode()); err != nil {
+	if err := store.Create(ctx, manifestName, m.encode()); errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("another backup has finished in that place meanwhile, and stays; this one is given up, and its files under %s/ may be deleted", m.ID)
+	} else if err != nil {
 		return nil, fmt.Errorf("cannot write %s: %w", manifestName, err)
 	}
 	return m, nil
 }
+
+func randomName() string { return rand.Text()[:12] }
 
 // mark moves every shard into an epoch, and returns the latest that any is in.
 func (c *Cluster) mark(ctx context.Context, epoch uint64, progress *meter) (latest uint64, err error) {
