@@ -20,6 +20,7 @@ type Marked struct {
 }
 
 // Hold asks a node to keep its cuts of an epoch for a few minutes more, or to drop them.
+// With epoch 0 it announces a backup that has yet to choose its epoch.
 type Hold struct {
 	Epoch   uint64 `json:"epoch"`
 	Release bool   `json:"release,omitempty"`

@@ -42,7 +42,7 @@ func (h *holders) poll(ctx context.Context, release bool) {
 		all.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, holdTimeout)
 			defer cancel()
-			return h.cluster.post(ctx, url+"/v1/backup/hold", api.Hold{Epoch: h.epoch, Release: release}, &answers[i])
+			return h.cluster.post(ctx, url+"/v1/backup/hold?holder="+h.name, api.Hold{Epoch: h.epoch, Release: release}, &answers[i])
 		})
 	}
 	_ = all.Wait()

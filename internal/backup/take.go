@@ -30,13 +30,16 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	if err := retry(ctx, func() error { return c.learnRoutes(ctx) }); err != nil {
 		return nil, err
 	}
+	// Another backup may take the epoch that this one is about to choose, and be done before this one holds it.
+	h := &holders{cluster: c, name: randomName()}
+	h.poll(ctx, false)
 	// Only an epoch that no shard has reached is sure to be cut after Began.
 	latest, err := c.mark(ctx, 0, o.begin("Surveying", ident.Slices, "slices"))
 	if err != nil {
 		return nil, err
 	}
 
-	h := &holders{cluster: c, name: randomName(), epoch: latest + 1}
+	h.epoch = latest + 1
 	ctx, cancel := context.WithCancel(ctx)
 	var keeping sync.WaitGroup
 	defer keeping.Wait()

@@ -14,7 +14,7 @@ import (
 // Backups is this node's part in backups and restores. Its errors are [*api.Error].
 type Backups interface {
 	Mark(context.Context, api.Mark) (api.Marked, error)
-	Hold(api.Hold) (api.Held, error)
+	Hold(holder string, h api.Hold) (api.Held, error)
 	ReadCut(api.CutPage) (api.Rows, error)
 	Load(context.Context, api.Cargo) (api.Loaded, error)
 	FinishRestore(ctx context.Context, backup string) error
@@ -22,6 +22,8 @@ type Backups interface {
 
 // maxEpoch leaves a mistaken request no way to use the epochs up.
 const maxEpoch = 1 << 53
+
+const maxHolderBytes = 64
 
 var typeRows = []string{"application/octet-stream"}
 
@@ -49,7 +51,12 @@ func (g *Gateway) holdCuts(x *exchange) error {
 	if err := x.readOrder(&hold, `{"epoch": N, "release": true or false}`); err != nil {
 		return err
 	}
-	held, err := g.Backups.Hold(hold)
+	// The name is not in the body, where the nodes of earlier releases would refuse it.
+	holder := x.r.URL.Query().Get("holder")
+	if len(holder) > maxHolderBytes {
+		return invalid("a holder's name has at most %d bytes", maxHolderBytes)
+	}
+	held, err := g.Backups.Hold(holder, hold)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package journal
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -59,8 +60,17 @@ type Cuts struct {
 
 	mu    sync.Mutex // appliers take it, so it is not held while a view is read
 	cuts  []*cut
+	wants map[string]want // by the name of the backup command
 	reads sync.WaitGroup
 }
+
+// want is the epoch whose cuts a backup needs, or 0 while it has yet to choose, and may need any.
+type want struct {
+	epoch uint64
+	said  time.Time
+}
+
+func (w want) lapsed() bool { return time.Since(w.said) > cutLife }
 
 type cut struct {
 	api.Cut
@@ -81,7 +91,9 @@ func (c *cut) leave() {
 }
 
 // NewCuts makes an empty set. fail is told when the disk cannot be read.
-func NewCuts(db *disk.Store, fail func(error)) *Cuts { return &Cuts{db: db, fail: fail} }
+func NewCuts(db *disk.Store, fail func(error)) *Cuts {
+	return &Cuts{db: db, fail: fail, wants: map[string]want{}}
+}
 
 // take runs on the shard's applier, before e has written anything.
 func (cs *Cuts) take(d *replication.Descriptor, meta *pb.Meta, e *pb.Entry) {
@@ -109,8 +121,32 @@ func (cs *Cuts) Hold(epoch uint64) []api.Cut {
 	return held
 }
 
-// Release drops the cuts of an epoch.
-func (cs *Cuts) Release(epoch uint64) { cs.drop(func(c *cut) bool { return c.serves(epoch) }) }
+// Want notes that a backup needs the cuts of an epoch, so that for another cutLife no other backup
+// can release them. Two that begin together take the same epoch, and one cut may serve several.
+func (cs *Cuts) Want(holder string, epoch uint64) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	maps.DeleteFunc(cs.wants, func(_ string, w want) bool { return w.lapsed() })
+	cs.wants[holder] = want{epoch, time.Now()}
+}
+
+// Release ends a backup's want, and drops those cuts of its epoch that no other wants.
+func (cs *Cuts) Release(holder string, epoch uint64) {
+	cs.mu.Lock()
+	delete(cs.wants, holder)
+	cs.mu.Unlock()
+	cs.drop(func(c *cut) bool { return c.serves(epoch) && !cs.wanted(c) })
+}
+
+// wanted needs cs.mu.
+func (cs *Cuts) wanted(c *cut) bool {
+	for _, w := range cs.wants {
+		if !w.lapsed() && (w.epoch == 0 || c.serves(w.epoch)) {
+			return true
+		}
+	}
+	return false
+}
 
 // Close drops all cuts. The replicas must have stopped.
 func (cs *Cuts) Close() {

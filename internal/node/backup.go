@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -34,13 +35,18 @@ func (b *backups) Mark(ctx context.Context, m api.Mark) (api.Marked, error) {
 }
 
 // Hold needs no majority, nor does ReadCut: a cut is committed, and never changes.
-func (b *backups) Hold(h api.Hold) (api.Held, error) {
+func (b *backups) Hold(holder string, h api.Hold) (api.Held, error) {
 	t := b.directory.Table()
 	if t == nil {
 		return api.Held{}, b.unavailable(b.directory.Waiting())
 	}
+	if holder == "" { // the command of an earlier release
+		holder = fmt.Sprint("epoch ", h.Epoch)
+	}
 	if h.Release {
-		b.cuts.Release(h.Epoch)
+		b.cuts.Release(holder, h.Epoch)
+	} else {
+		b.cuts.Want(holder, h.Epoch)
 	}
 	return api.Held{
 		Origin: api.Origin{Cluster: t.Cluster.String(), ClusterVersion: max(t.ClusterVersion, journal.Baseline), RetentionMs: t.Retention.Milliseconds(), Lineage: uint64(t.Lineage())},

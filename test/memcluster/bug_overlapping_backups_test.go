@@ -1,8 +1,13 @@
 package memcluster_test
 
 import (
+	"io"
+	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
@@ -47,6 +52,52 @@ func TestBugSlowBackupOverwritesANewerOne(t *testing.T) {
 		}
 		if there, err := backup.Verify(t.Context(), store, backup.Options{}); err != nil || there.ID != newer.ID {
 			t.Errorf("the place should have %s, and has %+v, %v", newer.ID, there, err)
+		}
+	})
+}
+
+// beforeRequest calls f before the first request whose path and body hold those texts.
+type beforeRequest struct {
+	http.RoundTripper
+	path, body string
+	f          func()
+	done       chan struct{} // unlike a mutex, a channel lets virtual time pass
+	once       atomic.Bool
+}
+
+func (r *beforeRequest) RoundTrip(request *http.Request) (*http.Response, error) {
+	reader, _ := request.GetBody()
+	if body, _ := io.ReadAll(reader); request.URL.Path == r.path && strings.Contains(string(body), r.body) {
+		if !r.once.Swap(true) {
+			r.f()
+			close(r.done)
+		}
+		<-r.done
+	}
+	return r.RoundTripper.RoundTrip(request)
+}
+
+// Two backups take the same epoch. The one that ends first must leave the other its cuts.
+func TestBugBackupsAtOnceFailEachOther(t *testing.T) {
+	withAPayment(t, func(t *testing.T, b *books) {
+		fast := func() {
+			store, _ := backup.OpenStore(t.TempDir())
+			// It waits until the followers have their cuts too.
+			if _, err := backup.Take(t.Context(), b.reach(), store, atStep("Copying", func() { time.Sleep(time.Second) })); err != nil {
+				t.Error(err)
+			}
+		}
+		// The slow one has chosen epoch 1, and has told no shard yet.
+		slow := b.reach()
+		slow.HTTP = &http.Client{Transport: &beforeRequest{
+			RoundTripper: b.HTTP.Transport, path: "/v1/backup/mark", body: `"epoch":1`, f: fast, done: make(chan struct{}),
+		}}
+		store, err := backup.OpenStore(t.TempDir())
+		b.Must(err)
+		_, err = backup.Take(t.Context(), slow, store, backup.Options{})
+		b.Must(err)
+		if _, held := b.post("/v1/backup/hold", "", `{"epoch": 1}`); !strings.Contains(string(held), `"cuts":[]`) {
+			t.Errorf("both have ended, and a node still has %s", held)
 		}
 	})
 }
