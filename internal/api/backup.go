@@ -60,6 +60,7 @@ type CutPage struct {
 
 // Restore is the part of an [Init] that names a backup.
 type Restore struct {
+	// Backup is the backup's id, which [AttemptMark] and a digest of the backup and the settings may follow.
 	Backup         string `json:"backup"`
 	ClusterVersion uint32 `json:"cluster_version"`
 	// Recoveries is how many forced recoveries each new shard counts as having
@@ -68,6 +69,9 @@ type Restore struct {
 	// Lineage is that of the [Origin]. With it, a call that is made again has its old key.
 	Lineage uint64 `json:"lineage,string,omitempty"`
 }
+
+// AttemptMark is in no backup's id.
+const AttemptMark = "."
 
 const (
 	// TokensPerRecovery is how far a forced recovery moves a shard's tokens on, so

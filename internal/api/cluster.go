@@ -37,6 +37,8 @@ type Cluster struct {
 	// Restoring, its rows are still being loaded.
 	Backup    string `json:"backup,omitempty"`
 	Restoring bool   `json:"restoring,omitempty"`
+	// Attempt is the whole name that the restore gave, by which a second run of it knows its cluster.
+	Attempt string `json:"restore_attempt,omitempty"`
 }
 
 // Standing is the answer to GET /v1/cluster?brief=true: the part of a [Cluster] that is

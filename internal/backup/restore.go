@@ -68,14 +68,15 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 	if err != nil {
 		return nil, err
 	}
-	if err := t.found(ctx, m); err != nil {
+	name, err := t.found(ctx, m)
+	if err != nil {
 		return nil, err
 	}
 	if err := retry(ctx, func() error { return t.learnRoutes(ctx) }); err != nil {
 		return nil, err
 	}
 
-	l := loader{Cluster: t.Cluster, backup: m.ID}
+	l := loader{Cluster: t.Cluster, backup: name}
 	for _, s := range m.Shards {
 		l.ageMs = max(l.ageMs, s.AgeMs)
 	}
@@ -89,7 +90,7 @@ func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, 
 		return nil, err
 	}
 	return m, retry(ctx, func() error {
-		return t.anyNode(ctx, http.MethodPost, "/v1/restore/finish", map[string]string{"backup": m.ID}, new(api.Cluster))
+		return t.anyNode(ctx, http.MethodPost, "/v1/restore/finish", map[string]string{"backup": name}, new(api.Cluster))
 	})
 }
 
@@ -104,7 +105,8 @@ func recoveriesAfter(backup, above ident.Token) uint32 {
 }
 
 // found founds the cluster unless an earlier run has, and fails unless it still waits for rows.
-func (t Target) found(ctx context.Context, m *Manifest) error {
+// It returns the name that the nodes know the restore by.
+func (t Target) found(ctx context.Context, m *Manifest) (name string, err error) {
 	var highest ident.Token
 	for _, s := range m.Shards {
 		highest = max(highest, s.Token)
@@ -113,26 +115,19 @@ func (t Target) found(ctx context.Context, m *Manifest) error {
 	if lineage == 0 {
 		lineage, _ = strconv.ParseUint(m.Cluster, 16, 64)
 	}
+	recoveries := recoveriesAfter(highest, t.TokensAbove)
+	attempt := attemptOf(m, t.Shape, recoveries)
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs
-	request.Restore = &api.Restore{
-		Backup: m.ID, ClusterVersion: m.ClusterVersion, Lineage: lineage,
-		Recoveries: recoveriesAfter(highest, t.TokensAbove),
-	}
+	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Lineage: lineage, Recoveries: recoveries}
 	if err := t.Found(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
-		return err
+		return "", err
 	}
 	var view api.Cluster
 	if err := retry(ctx, func() error { return t.anyNode(ctx, http.MethodGet, "/v1/cluster", nil, &view) }); err != nil {
-		return err
+		return "", err
 	}
-	if view.Backup != m.ID {
-		return api.Errorf(api.CodeConflict, "the nodes belong to a cluster that did not begin as this backup; restore into nodes with empty data folders")
-	}
-	if !view.Restoring {
-		return api.Errorf(api.CodeConflict, "nothing was restored: an earlier restore of this backup has finished here, and the cluster keeps all that it has done since; to go back to the backup, restore into nodes with empty data folders")
-	}
-	return nil
+	return attempt.name(), attempt.resumes(&view)
 }
 
 // loader gives rows to the new cluster's shards.

@@ -35,7 +35,8 @@ func (d *Directory) Status() api.Cluster {
 		return status
 	}
 	status.Initialized, status.Version = true, t.ClusterVersion
-	status.Backup, status.Restoring = t.Backup, t.Restoring
+	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
+	status.Attempt, status.Restoring = t.Backup, t.Restoring
 	status.Nodes = nodeStatuses(t, view)
 	status.Shards = countShards(t, view, status.InMajority)
 	exposure := t.Exposure(view.Alive)
