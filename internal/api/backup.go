@@ -70,6 +70,9 @@ type Restore struct {
 	Lineage uint64 `json:"lineage,string,omitempty"`
 }
 
+// LineageVersion is the first cluster version whose keys are made from a lineage.
+const LineageVersion = 3
+
 // AttemptMark is in no backup's id.
 const AttemptMark = "."
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -120,7 +121,7 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs
 	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Lineage: lineage, Recoveries: recoveries}
-	if err := t.Found(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
+	if err := t.foundOnAnyRelease(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return "", err
 	}
 	var view api.Cluster
@@ -128,6 +129,19 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 		return "", err
 	}
 	return attempt.name(), attempt.resumes(&view)
+}
+
+// foundOnAnyRelease leaves the lineage out if the nodes are of the first release, which refuses
+// the member. Their program has no version to ask for until they are in a cluster.
+func (t Target) foundOnAnyRelease(ctx context.Context, request api.Init) error {
+	err := t.Found(ctx, request)
+	if !api.HasCode(err, api.CodeInvalid) || !strings.Contains(err.Error(), `"lineage"`) {
+		return err
+	} else if v := request.Restore.ClusterVersion; v >= api.LineageVersion {
+		return api.Errorf(api.CodeConflict, "the backup is of cluster version %d, and the nodes' program is older; upgrade them", v)
+	}
+	request.Restore.Lineage = 0
+	return t.Found(ctx, request)
 }
 
 // loader gives rows to the new cluster's shards.

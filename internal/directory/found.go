@@ -75,7 +75,7 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 		if err := d.canRestore(r); err != nil {
 			return err
 		}
-		charter.Backup, charter.Epoch, charter.Ancestor = r.Backup, r.Recoveries, ident.Cluster(r.Lineage)
+		charter.Backup, charter.Epoch, charter.Ancestor = r.Backup, r.Recoveries, ancestorOf(r)
 	}
 	if err := charter.Check(); err != nil {
 		return api.Errorf(api.CodeInvalid, "%v", err)

@@ -2,9 +2,12 @@ package directory
 
 import (
 	"context"
+	"strconv"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/placement"
 )
 
@@ -19,12 +22,26 @@ func (d *Directory) canRestore(r *api.Restore) error {
 	if r.Backup == "" || len(r.Backup) > maxBackupName || r.Recoveries > api.MaxRecoveries {
 		return api.Errorf(api.CodeInvalid, "a restore needs a backup's id, of up to %d bytes, and at most %d recoveries", maxBackupName, api.MaxRecoveries)
 	}
+	if r.Lineage == 0 && r.ClusterVersion >= api.LineageVersion {
+		return api.Errorf(api.CodeConflict, "this keelhaul command is older than the backup, and would give calls that are made again new keys; restore with the command of the nodes' release")
+	}
 	for _, m := range d.members.View().Members() {
 		if m.Version < r.ClusterVersion {
 			return api.Errorf(api.CodeConflict, "the backup is of cluster version %d, and %s speaks only %d; upgrade it", r.ClusterVersion, m.Name, m.Version)
 		}
 	}
 	return nil
+}
+
+// ancestorOf is the lineage of the cluster that a restore founds. The first release's command
+// gives none, and then it is the backup's cluster, with which the backup's id begins.
+func ancestorOf(r *api.Restore) ident.Cluster {
+	if r.Lineage != 0 {
+		return ident.Cluster(r.Lineage)
+	}
+	cluster, _, _ := strings.Cut(r.Backup, "-")
+	id, _ := strconv.ParseUint(cluster, 16, 64)
+	return ident.Cluster(id)
 }
 
 // FinishRestore lets the shards have hosts. Its errors are [*api.Error].

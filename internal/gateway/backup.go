@@ -36,6 +36,11 @@ func (g *Gateway) markShard(x *exchange) error {
 	if mark.Slice >= ident.Slices || mark.Epoch >= maxEpoch {
 		return invalid("slice must be below %d, and epoch below 2^53", ident.Slices)
 	}
+	// The first release's command leaves the lineage out of its manifest, and only a cluster
+	// that was never restored can do without. It shows itself by not naming the cluster.
+	if x.r.Header.Get(api.HeaderCluster) == "" && g.Cluster.Status().Backup != "" {
+		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up a cluster that was restored; use the command of the nodes' release")
+	}
 	ctx, cancel := x.workContext()
 	defer cancel()
 	marked, err := g.Backups.Mark(ctx, mark)

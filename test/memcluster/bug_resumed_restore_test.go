@@ -53,15 +53,17 @@ func (b *books) interruptRestore(store backup.Store) {
 	}
 }
 
-// backUpAs takes a backup, and gives it an id that need not be unique, as earlier releases did.
-func (b *books) backUpAs(id string) backup.Store {
+// backUpAs takes a backup, and edits its manifest into one that an earlier release could have written.
+func (b *books) backUpAs(edit func(*backup.Manifest)) backup.Store {
 	dir := b.t.TempDir()
 	store, err := backup.OpenStore(dir)
 	b.Must(err)
 	m, err := backup.Take(b.t.Context(), b.reach(), store, backup.Options{})
 	b.Must(err)
-	b.Must(os.Rename(filepath.Join(dir, m.ID), filepath.Join(dir, id)))
-	m.ID = id
+	was := m.ID
+	if edit(m); m.ID != was {
+		b.Must(os.Rename(filepath.Join(dir, was), filepath.Join(dir, m.ID)))
+	}
 	inner, _ := json.Marshal(m)
 	b.Must(store.Put(b.t.Context(), "manifest.json", fmt.Appendf(nil, `{"sha256":"%x","backup":%s}`, sha256.Sum256(inner), inner)))
 	return store
@@ -69,9 +71,10 @@ func (b *books) backUpAs(id string) backup.Store {
 
 func TestBugRestoreMixesTwoBackupsOfOneID(t *testing.T) {
 	withAPayment(t, func(t *testing.T, b *books) {
-		nightly := b.backUpAs("c-1")
+		oneID := func(m *backup.Manifest) { m.ID = "c-1" }
+		nightly := b.backUpAs(oneID)
 		b.send("shipment/1/payment", "second", `{"cents": 5}`)
-		precaution := b.backUpAs("c-1")
+		precaution := b.backUpAs(oneID)
 		b.interruptRestore(precaution)
 		if _, err := backup.Restore(t.Context(), nightly, b.target(), backup.Options{}); !api.HasCode(err, api.CodeConflict) {
 			t.Fatalf("the restore of the other backup ended with %v", err)
