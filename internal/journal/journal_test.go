@@ -341,7 +341,7 @@ func TestMailIsTakenInOrderAndOnce(t *testing.T) {
 		want(a, 3, false, journal.Early)
 		want(a, 3, true, journal.Next)
 		w.Must(<-w.begin(a, &journal.Turn{Record: &pb.Record{From: box.String()}, Number: 3}))
-		want(a, 5, true, journal.Early)
+		want(a, 5, false, journal.Early)
 		turn := fee("after")
 		w.Must(<-w.begin(w.activate(recovered, box), turn))
 		want(a, turn.Mail[0].Number, true, journal.Next)
