@@ -14,8 +14,9 @@ import (
 //
 // A forced recovery can set either end back. A sender that was recovered starts
 // a new block of epochNumbers numbers, or its new mail would be taken for repeats. A
-// receiver that was recovered accepts one gap from each sender, since the mail that it
-// has forgotten was trimmed from the outbox long ago.
+// receiver that was recovered accepts a gap before a sender's oldest mail, since what it has
+// forgotten was trimmed from the outbox long ago. It does so more than once, since
+// a delivery from before the recovery may come late, and end inside the gap.
 const epochNumbers = 1 << 40
 
 // MaxMails is the longest run of mail, which is delivered and trimmed as a whole.
@@ -92,7 +93,7 @@ func (d *Draft) receive(p Piece, parked bool) error {
 	count := &pb.Count{Last: number, Epoch: d.actor.s.desc.Epoch, Recent: lastDigests(recent, content), BeforeRecovery: before}
 	count.Rewound = old.Rewound && number/epochNumbers == old.Last/epochNumbers
 	if parked {
-		// It may have been parked before a recovery, so it must not use up the one gap.
+		// Hosts of earlier releases allow one gap after a recovery. This may have been parked before it, and must not use that up.
 		count.Epoch = 0
 		err = d.putParked(ParkedID(from, "", number), nil)
 	}
@@ -128,7 +129,7 @@ func (a *Actor) Expects(from string, number uint64, oldest bool) (Standing, erro
 	if _, err := a.lookup(kindReceived, from, &count); err != nil {
 		return Early, err
 	}
-	recovered := number%epochNumbers == 1 && number > 1 || count.Epoch < a.s.desc.Epoch || count.Rewound
+	recovered := number%epochNumbers == 1 && number > 1 || a.s.desc.Epoch > 0 || count.Rewound
 	switch {
 	case number <= count.Last:
 		return Repeat, nil
