@@ -31,8 +31,8 @@ import (
 func Main(types ...actor.Definition) { App{Types: types}.Main() }
 
 // Sandboxed reports whether this process is no node, but a sandbox that one has started
-// for suspect handlers and providers: see [Node.Isolate]. It must not take the node's
-// ports or files, or start work of its own.
+// to rehearse suspect handlers and providers: see [Node.Isolate]. It must not take the node's
+// ports or files, or start work of its own. Nothing that a handler returns there is used.
 func Sandboxed() bool { return sandboxed }
 
 var sandboxed = sandbox.IsChild()

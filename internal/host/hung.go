@@ -14,7 +14,7 @@ import (
 const hungRest = 15 * time.Second
 
 // hung has the messages whose handlers were abandoned and have not returned. Their retries
-// run in the sandbox, so that they cost no more goroutines, and only now and then, so that
+// are rehearsed in the sandbox, so that they cost no more goroutines, and only now and then, so that
 // they do not take all of their actor's time. It says nothing about any other message.
 type hung struct {
 	any atomic.Bool

@@ -55,7 +55,7 @@ type job struct {
 	parked  *pb.Stuck // that message
 
 	crash string          // how its handler crashed a sandbox, if it did
-	slow  bool            // its handler overran, now or on an earlier try
+	slow  bool            // its handler overran, now or on an earlier try, or is held by the quarantine
 	held  admission.Claim // what it was admitted at
 	to    *activation     // once it is admitted
 	work  admission.Claim // on the workspace

@@ -149,7 +149,7 @@ func (h *Host) checkView(a ident.Actor, what string, shown sandbox.Return, err e
 		return sandbox.Return{}, ErrNotHost
 	case sandbox.Is(err, sandbox.NewerState):
 		return sandbox.Return{}, h.errOutdated(a, err)
-	case sandbox.Is(err, sandbox.Overran): // as it may on a starved machine
+	case sandbox.Is(err, sandbox.Overran), sandbox.Is(err, sandbox.Held): // as sound code may be, if starved or after kills
 		code = api.CodeUnavailable
 	}
 	return sandbox.Return{}, api.Errorf(code, "the %s of %s cannot be shown: %v", what, a, err)

@@ -140,6 +140,8 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 	case sandbox.Is(err, sandbox.NewerState) && j.id != "":
 		_ = a.failed(j, err) // counted and logged, since no upgrade will mend a field that was removed
 		return a.shard.errOutdated(a.actor, err)
+	case sandbox.Is(err, sandbox.Held) && j.id != "":
+		return api.Errorf(api.CodeUnavailable, "the handler of %q has not run: %v; retry with the same id", j.message, err)
 	case err != nil:
 		return a.failed(j, err)
 	case out.Size() > limits.Output:

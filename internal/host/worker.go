@@ -100,7 +100,7 @@ var errOverran = errors.New("the application overran")
 // run makes w.call. After errOverran, the owner is another goroutine's.
 func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 	ctx := sh.session.Context()
-	if r, diverted, err := sh.Quarantine.Divert(ctx, &w.call, sh.TurnTimeout); diverted {
+	if err := sh.Quarantine.Vet(ctx, &w.call, sh.TurnTimeout); err != nil {
 		w.forget()
 		return r, err
 	}
@@ -163,6 +163,7 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 		j.slow = true
 		a.shard.hung.count(a.actor, j, 0)
 	}
+	j.slow = j.slow || sandbox.Is(err, sandbox.Held) // kills can hold a sound call, and must not park it at once
 	return r.Output, err
 }
 

@@ -24,7 +24,7 @@ func TestBugTwoKillsOfSandboxesFailASoundCall(t *testing.T) {
 			return nil
 		})
 		q.learn(diedAt(call(1)))
-		if _, _, err := q.Divert(t.Context(), call(1), 2*time.Second); err != nil {
+		if err := q.Vet(t.Context(), call(1), 2*time.Second); err != nil {
 			t.Errorf("a sound call has failed: %v", err)
 		}
 	})
@@ -38,7 +38,7 @@ func TestBugRestartFailsABystanderOfOldCrashes(t *testing.T) {
 		time.Sleep(7 * 24 * time.Hour)
 		q := withKillableSandbox(t, func(func()) error { panic("nil map") })
 		q.learn(first, second)
-		if _, _, err := q.Divert(t.Context(), call(3), 2*time.Second); err != nil {
+		if err := q.Vet(t.Context(), call(3), 2*time.Second); err != nil {
 			t.Errorf("a sound call has failed: %v", err)
 		}
 	})
@@ -59,7 +59,7 @@ func TestKillsOfAllSandboxesCostASoundCallOnlyTime(t *testing.T) {
 		defer time.Sleep(time.Minute)
 		defer q.Close()
 		q.learn(diedAt(call(1)))
-		if _, _, err := q.Divert(t.Context(), call(1), 2*time.Second); err != nil || len(q.Crashes()) > 0 {
+		if err := q.Vet(t.Context(), call(1), 2*time.Second); err != nil || len(q.Crashes()) > 0 {
 			t.Errorf("a sound call has failed: %v", err)
 		}
 	})
@@ -75,7 +75,7 @@ func TestACallWhoseSandboxIsAlwaysKilledHasCrashed(t *testing.T) {
 			return nil
 		})
 		q.learn(diedAt(call(1)))
-		if _, _, err := q.Divert(t.Context(), call(1), 2*time.Second); !sandbox.Is(err, sandbox.Crashed) || runs.Load() != 6 {
+		if err := q.Vet(t.Context(), call(1), 2*time.Second); !sandbox.Is(err, sandbox.Crashed) || runs.Load() != 6 {
 			t.Errorf("after %d runs: %v", runs.Load(), err)
 		}
 		if time.Sleep(recently / 2); inNode(t, q, call(2)) {

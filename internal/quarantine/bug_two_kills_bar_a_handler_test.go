@@ -19,7 +19,7 @@ func TestBugTwoKillsBarAHandler(t *testing.T) {
 		inNode(t, q, call(1))
 		inNode(t, q, call(2)) // begins the probation
 		time.Sleep(recently / 2)
-		if _, _, err := q.Divert(t.Context(), call(3), 2*time.Second); err != nil {
+		if err := q.Vet(t.Context(), call(3), 2*time.Second); err != nil {
 			t.Errorf("half an hour after the kills, a new message fails: %v", err)
 		}
 	})

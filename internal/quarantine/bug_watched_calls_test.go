@@ -37,7 +37,7 @@ func TestBugKilledCallsStartAChildEach(t *testing.T) {
 			c := call(number)
 			c.Crashed = true
 			calls.Go(func() {
-				if _, _, err := q.Divert(t.Context(), c, 2*time.Second); !sandbox.Is(err, sandbox.Crashed) {
+				if err := q.Vet(t.Context(), c, 2*time.Second); !sandbox.Is(err, sandbox.Crashed) {
 					t.Errorf("call %d: %v", number, err)
 				}
 			})

@@ -112,7 +112,7 @@ func (q *Quarantine) inquire(ctx context.Context, end context.CancelCauseFunc, i
 			end(how)
 		}
 	}
-	_, err := pool.Run(ctx, call, inquestTime)
+	err := pool.Run(ctx, call, inquestTime)
 	switch err = cmp.Or(context.Cause(ctx), err); {
 	case sandbox.Is(err, sandbox.Crashed):
 		// The program's set-up may end any child in time. Kills have had an idle one beside them already.

@@ -9,27 +9,25 @@
 //  2. No peer gets the node's vote before it has been told (peers.go). Once a majority of a
 //     shard's replicas have died, no host can be elected without one of them, so every
 //     later host knows. That is two deaths with three replicas, and three with five.
-//  3. A suspect runs in a child process (package sandbox). If it ends that, it has failed
-//     like a handler that panics. If it does not, its turn counts as any other.
+//  3. A suspect is rehearsed in a child process, the sandbox (vet.go). If it ends that, it has
+//     failed like a handler that panics. If it does not, it runs in the node.
 //
 // So a death never convicts, and nobody has to tell os.Exit from SIGKILL, or the culprit
-// from what ran beside it. To be suspected costs an innocent message some milliseconds.
+// from what ran beside it. To be suspected costs an innocent message a second run.
 //
-// Two rules cover the ways in which a sandbox is not the node. A call that fails there
-// without a crash is tried in the node as well, so a kill costs sound code only time. And
-// code returns to the node only once the sandbox has stopped crashing under it, and later
-// each time that it goes on to crash the node (suspects.go). A call that overruns there is
-// given minutes to crash another child, while nobody waits for it (inquest.go).
+// A sandbox is not the node: it lacks whatever the program loads only there. So what a call
+// returns in a sandbox is never used, and a kill costs sound code only time. For the same reason
+// a rehearsal can miss a crash. What goes on killing although it passes is held (holds.go).
+// A call that overruns in the sandbox is given minutes to crash another child, while nobody
+// waits for it (inquest.go).
 package quarantine
 
 import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -122,8 +120,9 @@ type Quarantine struct {
 	proved          chan struct{} // there is proof that peers may lack
 	hung            chan struct{} // a call has been abandoned, or has returned after all
 
-	launch    sandbox.Launch  // for inquests
+	launch    sandbox.Launch
 	inquiring chan struct{}   // held by the inquest that is under way
+	comparing chan struct{}   // held while an idle child is watched after a stray crash
 	life      context.Context // ends with Close
 	end       context.CancelFunc
 
@@ -139,6 +138,8 @@ type Quarantine struct {
 	suspects *suspects
 	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
 	inquests inquests
+	apart    map[sandbox.Code]*sandbox.Pool // for code that has shared a crash which no call explains
+	fickle   bool                           // this program's sandboxes end by themselves, so such a crash says nothing
 }
 
 // crash is a call that has ended a sandbox of its own.
@@ -153,27 +154,28 @@ type crash struct {
 func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
-		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{},
+		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, apart: map[sandbox.Code]*sandbox.Pool{},
 		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
-		launch: c.Launch, inquiring: make(chan struct{}, 1), inquests: inquests{settled: map[callID]int64{}, queued: map[uint64]int{}},
+		launch: c.Launch, inquiring: make(chan struct{}, 1), comparing: make(chan struct{}, 1), inquests: inquests{settled: map[callID]int64{}, queued: map[uint64]int{}},
 		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
-		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were made in a child process."}),
+		isolated: metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_calls_total", Help: "Calls of suspect code that were rehearsed in a child process."}),
 		crashed:  metrics.NewCounter(prometheus.CounterOpts{Name: "keelhaul_sandbox_crashes_total", Help: "Those of them that crashed it."}),
 	}
 	q.life, q.end = context.WithCancel(context.Background())
 	if c.Launch != nil {
-		q.pool, q.providers = sandbox.NewPool(c.Launch), sandbox.NewPool(c.Launch)
-		q.pool.Crashed, q.providers.Crashed = q.sandboxCrashed, q.sandboxCrashed
+		q.pool, q.providers = q.newPool(), q.newPool()
 	}
 	q.recorder = newRecorder(mapFile(c))
 	q.archive = archive{env: c.Env, file: c.File, busy: make(chan struct{}, 1)}
 	deaths := append(q.archive.load().Deaths, q.recorder.load().Deaths...)
 	d := q.recorder.running()
-	culprit := crashedGoroutine(c)
-	if d.Crashed = culprit != ""; d.Crashed && !inCall(culprit) {
+	report, stack := lastCrash(c)
+	if d.Crashed = stack != ""; d.Crashed && !inCall(stack) {
 		// A call may have started that goroutine and returned.
 		addCalls(d, q.recorder.returned[:])
 	}
+	blame(d, report, stack)
+	q.suspects.begin(c.Env.Now(), len(d.Calls) != 0)
 	if len(d.Calls) > 0 {
 		d.Id, d.TimeMs = c.Env.Rand.Uint64(), c.Env.Now().UnixMilli()
 		deaths = append(deaths, d)
@@ -184,20 +186,6 @@ func Open(c Config) *Quarantine {
 	q.firstWarning = q.warning()
 	q.recorder.clear()
 	return q
-}
-
-// crashedGoroutine returns the stack on which Go ended the last process, if it did.
-func crashedGoroutine(c Config) string {
-	if c.File == "" || c.Env.KeepCrash == nil {
-		return ""
-	}
-	report, err := c.Env.KeepCrash(c.File + "-crash")
-	if err != nil {
-		c.Env.Log.Error("if a goroutine that a handler has started crashes this node, the node may not know which handler", "err", err)
-	}
-	_, stacks, _ := strings.Cut(report, "\ngoroutine ")
-	culprit, _, _ := strings.Cut(stacks, "\n\n") // Go prints it first
-	return culprit
 }
 
 // mapFile never unmaps, since an abandoned call may return at any time and free its slot.
@@ -219,6 +207,9 @@ func (q *Quarantine) Close() {
 	q.archive.close()
 	q.mu.Lock()
 	q.suspects.hangs.stop()
+	for _, pool := range q.apart {
+		pool.Close()
+	}
 	q.mu.Unlock()
 	if q.pool != nil {
 		q.pool.Close()
@@ -235,11 +226,11 @@ func (q *Quarantine) learn(deaths ...*pb.Death) {
 }
 
 // Run makes a call in the node, on this goroutine, as [sandbox.Program.Run] does. It is
-// for a call that [Quarantine.Divert] has passed.
+// for a call that [Quarantine.Vet] has passed.
 func (q *Quarantine) Run(ctx context.Context, c *Call) (sandbox.Return, error) {
 	id := c.id()
 	defer q.recorder.leave(q.recorder.enter(id), id)
-	return q.program.Run(ctx, &c.Call)
+	return q.runSigned(ctx, c, [2]uint64{id.code, id.call})
 }
 
 // Abandon counts a call that has overrun in the node, or with -1 one that has returned after all.
@@ -253,97 +244,13 @@ func (q *Quarantine) Abandon(c *Call, delta int) {
 	q.wary.Store(q.suspects.any())
 }
 
-// Divert deals with a call unless it may run in the node, and reports whether it has.
-// timeout is what the call would be allowed there. Besides the errors of
-// [Quarantine.Run], it can end with that of ctx.
-func (q *Quarantine) Divert(ctx context.Context, c *Call, timeout time.Duration) (r sandbox.Return, diverted bool, err error) {
-	if !c.Crashed && !c.Hung && !q.wary.Load() {
-		return r, false, nil
-	}
-	id, reader, now := c.id(), c.reader(), q.env.Now()
-	q.mu.Lock()
-	v, last := q.suspects.judge(id, now), q.crashes[c.Code]
-	deadlyState := false
-	if q.suspects.proven(reader, now) {
-		v, deadlyState = max(v, suspected), true
-	}
-	q.mu.Unlock()
-	switch {
-	case c.Crashed, c.Hung:
-		v = convicted
-	case v == trusted:
-		return r, false, nil
-	case last.id == id && time.Since(last.at) < probation:
-		// Two crashes can take longer than a client waits. Its retry gets the answer at once.
-		return r, true, last.failure
-	}
-
-	err = errors.New("the program has not set Node.Isolate")
-	if q.pool != nil {
-		// A call that is eating memory is given the time to show it.
-		r, err = q.poolOf(c).Run(ctx, &c.Call, 2*timeout)
-		if !errors.Is(err, sandbox.ErrUnavailable) {
-			q.isolated.Inc()
-			switch failure, failed := err.(*sandbox.Failure); {
-			case !failed:
-			case failure.Kind == sandbox.Crashed:
-				q.convict(c, failure)
-				q.tryReader(ctx, c, timeout)
-			case v == suspected && !deadlyState && ctx.Err() == nil && q.blamesSandbox(ctx, c, failure):
-				return sandbox.Return{}, false, nil
-			case failure.Kind == sandbox.Overran && !failure.Starved:
-				q.overranInSandbox(c)
-			}
-			return r, true, err
-		}
-	}
-	q.complaint.Do(func() { q.env.Log.Warn("suspect code cannot be run in a sandbox", "code", c.Code.String(), "err", err) })
-	if c.Hung {
-		return r, true, sandbox.Failuref(sandbox.Overran, "it is still running from an earlier try, and %v", err)
-	} else if v == convicted {
-		return r, true, sandbox.Failuref(sandbox.Failed, "it has crashed or hung this program too often, and is not run for now, since %v", err)
-	}
-	return r, false, nil
-}
-
-func (q *Quarantine) poolOf(c *Call) *sandbox.Pool {
-	if c.Role == sandbox.Provider {
-		return q.providers
-	}
-	return q.pool
-}
-
-func (q *Quarantine) blamesSandbox(ctx context.Context, c *Call, failure *sandbox.Failure) bool {
-	id, now := c.id(), q.env.Now()
-	q.mu.Lock()
-	blames, wary := q.suspects.blamesSandbox(id, failure, now), q.suspects.longPast(id.code, now)
-	q.mu.Unlock()
-	return blames && (!wary || q.poolOf(c).Settles(ctx))
-}
-
-// sandboxCrashed keeps the code that was in a crashed sandbox from returning to the node,
-// whether or not any one call can be shown to crash. If it was alone there, that is proof,
-// unless the sandbox was killed, which anyone may have done.
-func (q *Quarantine) sandboxCrashed(ran []sandbox.Code, end *sandbox.Failure) {
-	if len(ran) == 1 && !end.Killed {
-		q.crashComplaint.Do(func() {
-			q.env.Log.Error("a sandbox has crashed, and its code stays out of the node", "code", ran[0].String())
-		})
-		q.prove(callID{code: codeID(ran[0])})
-		return
-	}
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, code := range ran {
-		q.suspects.retry(codeID(code))
-	}
-	q.wary.Store(q.suspects.any())
-}
-
 func (q *Quarantine) convict(c *Call, failure *sandbox.Failure) {
 	id := c.id()
 	q.crashed.Inc()
 	q.prove(id)
+	if failure.Late {
+		q.prove(callID{code: id.code})
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.crashes[c.Code] = crash{id, c.Input.Actor.String(), failure, time.Now()}
@@ -359,17 +266,17 @@ func (q *Quarantine) tryReader(ctx context.Context, c *Call, timeout time.Durati
 		return
 	}
 	view := c.view()
-	if _, err := q.pool.Run(ctx, &view.Call, 2*timeout); sandbox.Is(err, sandbox.Crashed) {
+	if err := q.pool.Run(ctx, &view.Call, 2*timeout); sandbox.Is(err, sandbox.Crashed) {
 		q.prove(view.id())
 	}
 }
 
 // prove records that some code is deadly. The history keeps only the latest proof for each
-// that names a call, and the latest that names none.
+// that names a call, and the latest that names none, which is of a stray crash (holds.go).
 func (q *Quarantine) prove(id callID) {
 	proof := id.code
 	if id.call == 0 {
-		proof = ^proof
+		proof = strayID(id.code)
 	}
 	q.tell(&pb.Death{Id: proof, TimeMs: q.env.Now().UnixMilli(), Proven: true, Codes: []uint64{id.code}, Calls: []uint64{id.call}})
 }
@@ -380,11 +287,11 @@ func (q *Quarantine) tell(finding *pb.Death) {
 	wake.Up(q.proved)
 }
 
-// Await makes a call wherever it may run, and gives up on it after the timeout. It costs
-// a goroutine, which a turn avoids by using [Quarantine.Divert] and [Quarantine.Run] itself.
+// Await makes a call if it may run, and gives up on it after the timeout. It costs
+// a goroutine, which a turn avoids by using [Quarantine.Vet] and [Quarantine.Run] itself.
 func (q *Quarantine) Await(ctx context.Context, c *Call, timeout time.Duration) (sandbox.Return, error) {
-	if r, diverted, err := q.Divert(ctx, c, timeout); diverted {
-		return r, err
+	if err := q.Vet(ctx, c, timeout); err != nil {
+		return sandbox.Return{}, err
 	}
 	var (
 		r        sandbox.Return

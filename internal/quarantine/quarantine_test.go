@@ -35,11 +35,11 @@ func TestWithoutASandboxACallIsRefusedAfterThreeDeaths(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "quarantine")
 	for deaths := range 4 {
 		q := open(file)
-		if _, diverted, _ := q.Divert(t.Context(), call(2), time.Second); diverted {
+		if q.Vet(t.Context(), call(2), time.Second) != nil {
 			t.Errorf("after %d deaths, another call was refused", deaths)
 		}
-		_, diverted, err := q.Divert(t.Context(), call(1), time.Second)
-		if diverted != (deaths == 3) || diverted && !strings.Contains(err.Error(), "Node.Isolate") {
+		err := q.Vet(t.Context(), call(1), time.Second)
+		if diverted := err != nil; diverted != (deaths == 3) || diverted && !strings.Contains(err.Error(), "Node.Isolate") {
 			t.Errorf("after %d deaths: %v, %v", deaths, diverted, err)
 		}
 		q.recorder.enter(call(1).id())
@@ -108,7 +108,7 @@ func BenchmarkTurn(b *testing.B) {
 			var workers atomic.Uint64
 			b.RunParallel(func(pb *testing.PB) {
 				for c := call(workers.Add(1) << 32); pb.Next(); c.Number++ {
-					if _, diverted, _ := q.Divert(context.Background(), c, time.Second); !diverted {
+					if q.Vet(context.Background(), c, time.Second) == nil {
 						_, _ = q.Run(context.Background(), c)
 					}
 				}

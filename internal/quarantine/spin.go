@@ -13,7 +13,7 @@ import (
 
 // ErrSpinning is why a node stops when endless loops have taken its processors.
 var ErrSpinning = errors.New("calls into the application that never returned have taken all of this node's processors, and only a new process is rid of them; " +
-	`start the node again, and it will run that code in a sandbox; its log says "a handler failed" of each`)
+	`start the node again, and it will rehearse that code in a sandbox; its log says "a handler failed" of each`)
 
 // spinLooks in a row, spinInterval apart, must find the same goroutine busy.
 const spinLooks, spinInterval = 3, 2 * time.Second

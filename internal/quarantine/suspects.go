@@ -17,7 +17,7 @@ const (
 	// probation is how long all calls of some code are isolated on suspicion alone, counted
 	// from the first. If the suspicion is right, the culprit is retried within that time.
 	probation = 10 * time.Second
-	// What goes on killing is kept out of the node for longer each time: for the probation,
+	// What goes on killing is suspected, or held, for longer each time: for the probation,
 	// then for growth times as long, and so on, up to maxGrowths times, which is a month.
 	growth, maxGrowths = 8, 6
 
@@ -34,8 +34,8 @@ type verdict uint8
 
 const (
 	trusted   verdict = iota // in the node
-	suspected                // in the sandbox, or in the node if there is none
-	convicted                // in the sandbox or not at all
+	suspected                // in the node, after a rehearsal if there is a sandbox
+	convicted                // nowhere without a rehearsal
 )
 
 // suspects is the policy: what follows from the deaths that a node knows of. It does no I/O.
@@ -44,13 +44,17 @@ type suspects struct {
 	calls     map[uint64][]*pb.Death // the deaths at which each was running, newest first
 	codes     map[uint64][]*pb.Death
 	crashes   map[uint64][]*pb.Death // those of codes that were surely no kills
+	explained map[*pb.Death]bool     // a rehearsal has found its culprit
+	repeated  map[uint64]*pb.Death   // by code, the older of two deaths that one of its calls was running at
 	onTrial   map[uint64]time.Time   // code on probation, and since when; zero before its first call
+	killed    map[uint64]bool        // code whose sandbox has been killed during that
 	abandoned map[uint64]int         // by code
 	hangs     hangs
+	sinceMs   int64 // no call is held for a death before this; see [suspects.begin]
 }
 
 func newSuspects() *suspects {
-	return &suspects{history: new(pb.History), onTrial: map[uint64]time.Time{}, abandoned: map[uint64]int{}}
+	return &suspects{history: new(pb.History), onTrial: map[uint64]time.Time{}, killed: map[uint64]bool{}, abandoned: map[uint64]int{}}
 }
 
 // learn adds to the history, and drops its oldest deaths if there are then too many.
@@ -85,6 +89,15 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 			}
 		}
 	}
+	s.explained, s.repeated = map[*pb.Death]bool{}, map[uint64]*pb.Death{}
+	for _, d := range slices.Backward(s.history.Deaths) {
+		s.explained[d] = slices.ContainsFunc(s.history.Deaths, func(proof *pb.Death) bool { return explains(proof, d) })
+		for i, call := range d.Calls {
+			if at := s.calls[call]; call != 0 && len(at) >= 2 && at[1] == d {
+				s.repeated[d.Codes[i]] = d
+			}
+		}
+	}
 	// A bug seldom has one victim. If each of a thousand timers had to kill a node before
 	// it was suspected, the cluster would be down for hours.
 	for _, d := range fresh {
@@ -107,11 +120,15 @@ func serving(deaths []*pb.Death, least int, now time.Time) bool {
 	if len(deaths) < least {
 		return false
 	}
+	return age(deaths[0], now) < termAfter(len(deaths)-least)
+}
+
+func termAfter(growths int) time.Duration {
 	term := probation
-	for range min(len(deaths)-least, maxGrowths) {
+	for range min(growths, maxGrowths) {
 		term *= growth
 	}
-	return now.Sub(time.UnixMilli(deaths[0].TimeMs)).Abs() < term
+	return term
 }
 
 func appendOnce(deaths []*pb.Death, d *pb.Death) []*pb.Death {
@@ -144,29 +161,26 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 	return trusted
 }
 
-// blamesSandbox reports whether a suspect's failure in the sandbox may be the sandbox's own
-// fault, so that the node must try the call too. A sandbox lacks whatever the program's
-// set-up leaves out there, and is far from the rows.
-func (s *suspects) blamesSandbox(id callID, failure *sandbox.Failure, now time.Time) bool {
-	// What has crashed nodes twice may have left a goroutine that is about to do so again. If the node
-	// tried it too, it would die together with the sandbox, and never learn of that.
-	crashes := s.crashes[id.code]
-	if s.proven(id.code, now) || len(crashes) >= 2 && (s.onProbation(id.code) && !s.longPast(id.code, now) || serving(crashes, 2, now)) {
+// blamesSandbox reports whether a suspect's overrun in the sandbox may be the sandbox's own fault, so
+// that the node must try the call too. It is far from the rows, and lacks work that only a node starts.
+// But a call that did not end may also have been eating memory.
+func (s *suspects) blamesSandbox(id callID, overrun *sandbox.Failure, now time.Time) bool {
+	if s.proven(id.code, now) {
 		return false
-	} else if failure.Kind != sandbox.Overran {
-		return failure.Kind != sandbox.Crashed // it has run to its end, and harmed nothing
 	}
-	// One that did not end may have been eating memory. Or it waits for work that only a node starts.
 	deaths, _ := recent(s.calls[id.call], now)
-	return s.abandoned[id.code] == 0 && (failure.Starved || deaths == 0 && s.calls[id.call] != nil)
+	return s.abandoned[id.code] == 0 && (overrun.Starved || deaths == 0 && s.calls[id.call] != nil)
 }
 
-// longPast reports whether code is on probation for crashes that are not recent, and was never shown
-// to cause one. Each restart begins such a probation, so it must cost a bystander only time.
-func (s *suspects) longPast(code uint64, now time.Time) bool {
-	lately, _ := recent(s.crashes[code], now)
-	return len(s.crashes[code]) >= 2 && lately == 0 && s.onProbation(code) &&
-		!slices.ContainsFunc(s.codes[code], func(d *pb.Death) bool { return d.Proven && d.Id != remandID(code) })
+// grave reports whether there is more against some code than that it was busy at some deaths, as any
+// sound code is at kills: a crash, a proof, or a call that came again and was at another death.
+func (s *suspects) grave(code uint64, now time.Time) bool {
+	if d := s.repeated[code]; d != nil && age(d, now) < recently {
+		return true
+	}
+	return slices.ContainsFunc(s.codes[code], func(d *pb.Death) bool {
+		return (d.Crashed || d.Proven) && (s.bears(d) || age(d, now) < recently)
+	})
 }
 
 // proven reports whether some code has lately been shown to be deadly.
@@ -182,6 +196,7 @@ func (s *suspects) onProbation(code uint64) bool {
 		s.onTrial[code] = time.Now()
 	case ok && time.Since(since) > probation:
 		delete(s.onTrial, code)
+		delete(s.killed, code)
 		return false
 	}
 	return ok

@@ -22,7 +22,7 @@ func runOver(t *testing.T, rows app.Rows, run func(app.Rows) error) error {
 	defer pool.Close()
 	call := handler("h")
 	call.Input.Rows = rows
-	_, err := pool.Run(t.Context(), call, 4*time.Second)
+	err := pool.Run(t.Context(), call, 4*time.Second)
 	return err
 }
 

@@ -33,7 +33,7 @@ func TestBugSeizedChildFailsBystander(t *testing.T) {
 		run := func(body string) error {
 			call := handler("do")
 			call.Input.Body = []byte(body)
-			_, err := pool.Run(t.Context(), call, timeout)
+			err := pool.Run(t.Context(), call, timeout)
 			return err
 		}
 		var all sync.WaitGroup

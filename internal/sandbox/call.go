@@ -2,8 +2,9 @@
 //
 // A [Call] and its outcome are plain data. So nothing that the application made, not
 // even an error, is touched outside [Program.Run], which recovers from panics. And the
-// same call can be made in a child process, where a stack overflow, a runaway
+// same call can be rehearsed in a child process, where a stack overflow, a runaway
 // allocation or os.Exit is one more way to fail, and an endless loop can be ended.
+// A child lacks whatever only a node loads, so it tells how a call ended, and never what it returned.
 // Package quarantine decides which calls need that.
 package sandbox
 
@@ -57,6 +58,11 @@ type Call struct {
 	Input app.Input
 	Key   string    // a provider's idempotency key
 	Items []app.Row // to show, by their keys
+
+	// The rest is heeded only in a child. Linger has a crash in the next second count as the call's own.
+	Linger bool
+	// Cancelled gives a provider a context that is over already, so that it does not reach its service.
+	Cancelled bool
 }
 
 // Return is what a call gave back. A view's JSON is in Output.Reply.
@@ -136,6 +142,8 @@ type Failure struct {
 	Starved bool
 	// Killed says that its process ended by SIGKILL, which may have come from outside.
 	Killed bool
+	// Late says that the call had returned by the time of the crash.
+	Late bool
 }
 
 // Kind tells the failures that the runtime treats differently.
@@ -148,6 +156,7 @@ const (
 	NewerState             // a later release of the program has written the state
 	Overran                // it did not return in time
 	Crashed                // it ended its process
+	Held                   // it was not run, since it might end the node
 )
 
 func (f *Failure) Error() string { return f.Text }

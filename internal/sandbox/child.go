@@ -103,20 +103,41 @@ func closed(c <-chan struct{}) bool {
 }
 
 // run makes a call. If the child ends meanwhile, for whatever reason, the failure is [Crashed].
-func (c *child) run(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
-	r, err := c.exchange(ctx, call, timeout)
-	if !Is(err, Overran) {
-		return r, err
+func (c *child) run(ctx context.Context, call *Call, timeout time.Duration) error {
+	err := c.exchange(ctx, call, timeout)
+	if call.Linger && (err == nil || ranToItsEnd(err)) {
+		return c.linger(ctx, err)
+	} else if !Is(err, Overran) {
+		return err
 	}
 	// Go freezes a process while it prints a crash, which for a deep stack takes seconds.
 	// So the call has overrun only if the child still answers one that does nothing.
-	_, ended := c.exchange(ctx, new(Call), dyingTimeout)
+	ended := c.exchange(ctx, new(Call), dyingTimeout)
 	if Is(ended, Crashed) {
-		return r, ended
+		return ended
 	} else if Is(ended, Overran) {
 		c.seized.Store(true)
 	}
-	return r, err
+	return err
+}
+
+func ranToItsEnd(err error) bool {
+	f, ok := err.(*Failure)
+	return ok && f.Kind != Overran && f.Kind != Crashed
+}
+
+// linger gives a goroutine that a call has left behind a moment to crash the child. If none does, it returns err.
+func (c *child) linger(ctx context.Context, err error) error {
+	select {
+	case <-time.After(settleTime):
+		return err
+	case <-c.ended:
+		late := *c.exit
+		late.Late = true
+		return &late
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // spoiled reports whether a call that ended with err may have done so through another's fault.
@@ -124,15 +145,15 @@ func (c *child) spoiled(err error) bool {
 	return Is(err, Crashed) || Is(err, Overran) && c.seized.Load()
 }
 
-func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
+func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration) error {
 	select {
 	case <-c.ready:
 	case <-c.ended:
 		if !closed(c.ready) {
-			return Return{}, fmt.Errorf("%w: %s", ErrUnavailable, c.exit.Text)
+			return fmt.Errorf("%w: %s", ErrUnavailable, c.exit.Text)
 		}
 	case <-ctx.Done():
-		return Return{}, ctx.Err()
+		return ctx.Err()
 	}
 	number, responses := c.register()
 	defer c.unregister(number)
@@ -143,7 +164,7 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 	defer overrun.Stop()
 
 	in := &call.Input
-	next := &request{Number: number, Begin: &begin{call.Code, call.Key, call.Items, in.Actor, in.Position, in.Now, in.Body, in.Stored, in.HoldMarks, in.State, in.Result}}
+	next := &request{Number: number, Begin: &begin{call.Code, call.Key, call.Cancelled, call.Items, in.Actor, in.Position, in.Now, in.Body, in.Stored, in.HoldMarks, in.State, in.Result}}
 	for requests := c.requests; ; {
 		select {
 		case requests <- next:
@@ -155,22 +176,20 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 				overrun.Reset(time.Until(deadline) + min(waited, timeout/2))
 				requests, next = c.requests, &request{Number: number, Page: read(in.Rows, r.Scan)}
 			case r.Lacks:
-				return Return{}, fmt.Errorf("%w: as a sandbox, the program is set up without %v", ErrUnavailable, call.Code)
-			case r.Refusal != nil:
-				return Return{}, r.Refusal
+				return fmt.Errorf("%w: as a sandbox, the program is set up without %v", ErrUnavailable, call.Code)
 			case r.Failure != nil:
-				return Return{}, r.Failure
+				return r.Failure
 			default:
-				return r.Return, nil
+				return nil
 			}
 		case <-c.ended:
-			return Return{}, c.exit
+			return c.exit
 		case <-overrun.C:
 			failure := Failuref(Overran, "it ran for more than %v in the sandbox", timeout)
 			failure.Starved = waited > timeout/2
-			return Return{}, failure
+			return failure
 		case <-ctx.Done():
-			return Return{}, ctx.Err()
+			return ctx.Err()
 		}
 	}
 }

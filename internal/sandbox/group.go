@@ -69,14 +69,14 @@ func (p *Pool) keepChild(g *group) {
 	}
 }
 
-func (g *group) run(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
+func (g *group) run(ctx context.Context, call *Call, timeout time.Duration) error {
 	select {
 	case <-g.started:
 	case <-ctx.Done():
-		return Return{}, ctx.Err()
+		return ctx.Err()
 	}
 	if g.err != nil {
-		return Return{}, g.err
+		return g.err
 	}
 	return g.child.run(ctx, call, timeout)
 }

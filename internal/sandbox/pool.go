@@ -3,6 +3,7 @@ package sandbox
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,33 +22,40 @@ const (
 	// maxKills is how often in a row a call's child must be singled out by SIGKILL, for that to be its doing.
 	// killPause follows each, and lets whoever kills all children get to the idle one.
 	maxKills, killPause = 4, 250 * time.Millisecond
+	// startPatience is how long [Pool.Ready] waits for a child, counted from its launch.
+	startPatience = 2 * time.Second
 	// keepIdle spares a trickle of calls the start of a process each.
 	keepIdle = 10 * time.Second
 )
 
-// Pool makes calls in child processes, and finds out which call ends one.
+// Pool rehearses calls in child processes, and finds out which call ends one.
 //
 // Most suspects are innocent, so they share one child. If that dies, the calls that were
 // in it are repeated in ever smaller groups, and only one that ends a child of its own has
-// crashed. Repeating is safe: a handler's run has no effect until the parent journals
-// it, and a provider gets the same key. The same goes for calls that overrun in a child that one of them has seized up.
+// crashed. Repeating is safe: a handler's run has no effect there,
+// and a provider gets the same key. The same goes for calls that overrun in a child that one of them has seized up.
 //
 // Some crashes are no one call's: they take two calls at once, or come from a goroutine
-// that a call has left behind. Those are told to Crashed, like any other.
+// that a call has left behind. Those are told to Unexplained.
 type Pool struct {
 	// Crashed, if it is set before the first call, is told whenever the shared child has
 	// ended by itself, with all the code that it ran, and how it ended.
 	Crashed func([]Code, *Failure)
+	// Unexplained is told next, if the child was not killed, and no call that was in it crashes
+	// another. It gets the child's age. Those calls do not return before it has.
+	Unexplained func([]Code, time.Duration)
 
 	launch    Launch
 	repeating chan struct{}
 	watching  chan struct{} // a place for each idle child of runWatched
 
-	testing chan struct{} // held for the test of an idle child, and guards sound
-	sound   bool          // one has passed it
+	testing   chan struct{} // held for the test of an idle child, and guards sound
+	sound     bool          // one has passed it
+	testAhead sync.Once
 
-	mu     sync.Mutex
-	shared *sharedChild // nil if there is none that takes calls
+	mu      sync.Mutex
+	shared  *sharedChild // nil if there is none that takes calls
+	unready bool         // the last one ended before it could take any
 }
 
 type sharedChild struct {
@@ -57,6 +65,12 @@ type sharedChild struct {
 	killed bool // by the pool
 	idle   *time.Timer
 	split  split
+	born   time.Time
+
+	unsettled int           // its calls that have not yet had their last repeat
+	explained bool          // one of them has crashed again, or was not seen to its end
+	settled   chan struct{} // signals a change to those two
+	judged    chan struct{} // closed once it has ended, and all have been told what that means
 }
 
 // NewPool starts no process until it is used.
@@ -64,31 +78,57 @@ func NewPool(launch Launch) *Pool {
 	return &Pool{launch: launch, repeating: make(chan struct{}, maxRepeating), watching: make(chan struct{}, maxRepeating), testing: make(chan struct{}, 1)}
 }
 
-// Run is [Program.Run] in a child. It can also end with [ErrUnavailable], or ctx's error.
-func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
+// Run rehearses a call in a child. It returns nil if the call has returned there, be it with a
+// refusal, and otherwise a [*Failure], [ErrUnavailable] or ctx's error.
+func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) error {
 	shared, err := p.join()
 	if err != nil {
-		return Return{}, err
+		return err
+	}
+	if call.Linger {
+		// A later crash must be reported at once, since the node that runs the call follows a moment after it.
+		p.testAhead.Do(func() { go p.checkSound(context.Background()) })
 	}
 	p.mu.Lock()
 	shared.ran[call.Code] = true
+	shared.unsettled++
 	p.mu.Unlock()
-	r, err := shared.run(ctx, call, timeout)
+	err = shared.run(ctx, call, timeout)
 	p.leave(shared, Is(err, Overran) || ctx.Err() != nil)
-	if !shared.spoiled(err) {
-		return r, err
+	crashed := Is(err, Crashed)
+	if shared.spoiled(err) {
+		err = p.repeat(ctx, shared, call, timeout)
 	}
+	harmless := err == nil || ranToItsEnd(err)
+	p.mu.Lock()
+	shared.unsettled--
+	shared.explained = shared.explained || !harmless
+	p.mu.Unlock()
+	wake.Up(shared.settled)
+	if crashed && harmless {
+		// Two calls that crash only together each pass alone. They must not go on to meet in the node.
+		select {
+		case <-shared.judged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
+}
+
+// repeat makes a call again in ever smaller groups, until it has an outcome of its own.
+func (p *Pool) repeat(ctx context.Context, shared *sharedChild, call *Call, timeout time.Duration) error {
 	for from := &shared.split; ; {
 		g := p.enlist(from)
-		r, err = g.run(ctx, call, timeout)
+		err := g.run(ctx, call, timeout)
 		switch alone := p.discharge(g); {
 		case Is(err, Overran) && !alone && g.child.spoiled(err):
 		case !Is(err, Crashed):
-			return r, err
+			return err
 		case alone && wasKilled(err):
 			return p.runWatched(ctx, call, timeout)
 		case alone:
-			return r, cmp.Or(p.checkSound(context.Background()), err)
+			return cmp.Or(p.checkSound(context.Background()), err)
 		}
 		from = &g.split
 	}
@@ -102,20 +142,20 @@ func wasKilled(err error) bool {
 // runWatched repeats a call whose own child was killed. That may be the kernel's answer to the call's
 // hunger, or anybody's doing. So each repeat has an idle child beside it, and the call has crashed only
 // if its child is killed again and again while that one is spared.
-func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration) (Return, error) {
+func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration) error {
 	for strikes := 0; ; {
 		select {
 		case p.watching <- struct{}{}:
 		case <-ctx.Done():
-			return Return{}, ctx.Err()
+			return ctx.Err()
 		}
 		idle, err := start(p.launch)
 		if err != nil {
 			<-p.watching
-			return Return{}, err
+			return err
 		}
 		g := p.enlist(new(split))
-		r, err := g.run(ctx, call, timeout)
+		err = g.run(ctx, call, timeout)
 		p.discharge(g)
 		if wasKilled(err) && !wake.After(ctx, killPause) {
 			err = ctx.Err()
@@ -125,36 +165,47 @@ func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration
 		<-p.watching
 		switch {
 		case !Is(err, Crashed):
-			return r, err
+			return err
 		case !spared && wasKilled(err):
 			strikes = 0
 		case !wasKilled(err), strikes == maxKills-1:
-			return r, cmp.Or(p.checkSound(context.Background()), err)
+			return cmp.Or(p.checkSound(context.Background()), err)
 		default:
 			strikes++
 		}
 	}
 }
 
-// Settles waits a moment, and reports whether the shared child has not crashed by then, as it
-// would of a goroutine that a call has just left behind.
-func (p *Pool) Settles(ctx context.Context) bool {
+// ErrStarting means that a child is still in the program's set-up.
+var ErrStarting = errors.New("the sandbox is still starting")
+
+// Ready starts the shared child if there is none, and waits for it, unless it is slow to start.
+// Then it returns [ErrStarting], or [ErrUnavailable] if the last child never got ready either.
+func (p *Pool) Ready(ctx context.Context) error {
+	s, err := p.join()
+	if err != nil {
+		return err
+	}
+	defer p.leave(s, false)
+	if closed(s.ready) {
+		return nil
+	}
 	p.mu.Lock()
-	s := p.shared
+	unready := p.unready
 	p.mu.Unlock()
-	if s == nil {
-		return false // it was retired, and shows nothing
+	if unready {
+		return ErrUnavailable
 	}
-	settled := time.After(settleTime)
-	// A later crash must be reported at once, since the node that tries the call follows a moment after it.
-	_ = p.checkSound(ctx)
 	select {
+	case <-s.ready:
+		return nil
 	case <-s.ended:
-	case <-settled:
+		return ErrUnavailable
+	case <-time.After(startPatience - time.Since(s.born)):
+		return ErrStarting
 	case <-ctx.Done():
-		return false
+		return ctx.Err()
 	}
-	return ctx.Err() == nil && (!closed(s.ended) || s.exit.Killed)
 }
 
 // Lasts reports whether a child with no call in it lives for somewhat longer than d. One that is killed
@@ -217,7 +268,7 @@ func (p *Pool) join() (*sharedChild, error) {
 		if err != nil {
 			return nil, err
 		}
-		s := &sharedChild{child: c, ran: map[Code]bool{}}
+		s := &sharedChild{child: c, ran: map[Code]bool{}, born: time.Now(), settled: make(chan struct{}, 1), judged: make(chan struct{})}
 		s.idle = time.AfterFunc(keepIdle, func() { p.retire(s) })
 		p.shared = s
 		go p.watch(s)
@@ -229,12 +280,30 @@ func (p *Pool) join() (*sharedChild, error) {
 
 // watch reports a shared child's crash, unless children end with no call in them too.
 func (p *Pool) watch(s *sharedChild) {
+	defer close(s.judged)
 	<-s.ended
+	age := time.Since(s.born)
 	p.mu.Lock()
 	killed, ran := s.killed, slices.Collect(maps.Keys(s.ran))
+	p.unready = !killed && !closed(s.ready)
 	p.mu.Unlock()
-	if !killed && p.Crashed != nil && closed(s.ready) && p.checkSound(context.Background()) == nil {
+	if !killed && p.Crashed != nil && len(ran) > 0 && closed(s.ready) && p.checkSound(context.Background()) == nil {
 		p.Crashed(ran, s.exit)
+		if p.Unexplained != nil && !s.exit.Killed && !p.explains(s) {
+			p.Unexplained(ran, age)
+		}
+	}
+}
+
+// explains waits for the repeats of a crashed child's calls, and reports whether one may have been the cause.
+func (p *Pool) explains(s *sharedChild) bool {
+	for ; ; <-s.settled {
+		p.mu.Lock()
+		explained, unsettled := s.explained, s.unsettled
+		p.mu.Unlock()
+		if explained || unsettled == 0 {
+			return explained
+		}
 	}
 }
 

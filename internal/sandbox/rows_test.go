@@ -64,7 +64,7 @@ func TestALargeTurnMakesFewRoundTrips(t *testing.T) {
 			defer pool.Close()
 			call := handler("get")
 			call.Input.Rows = rows
-			if _, err := pool.Run(t.Context(), call, time.Minute); err != nil || rows.trips > c.trips {
+			if err := pool.Run(t.Context(), call, time.Minute); err != nil || rows.trips > c.trips {
 				t.Errorf("%d round trips, of at most %d: %v", rows.trips, c.trips, err)
 			}
 		})

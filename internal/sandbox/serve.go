@@ -73,12 +73,13 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, s.program.Services[b.Code.Name].Timeout)
 		defer cancel()
+		if b.Cancelled {
+			cancel()
+		}
 	}
-	var err error
-	r.Return, err = s.program.Run(ctx, &Call{Code: b.Code, Key: b.Key, Items: b.Items, Input: app.Input{
+	_, err := s.program.Run(ctx, &Call{Code: b.Code, Key: b.Key, Items: b.Items, Input: app.Input{
 		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, HoldMarks: b.HoldMarks, State: b.State, Result: b.Result,
 		Rows: &parentRows{server: s, number: number}, Rand: s.random,
 	}})
-	r.Refusal, _ = err.(*app.Refusal)
 	r.Failure, _ = err.(*Failure)
 }

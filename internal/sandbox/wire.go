@@ -26,6 +26,7 @@ type request struct {
 type begin struct {
 	Code      Code
 	Key       string
+	Cancelled bool
 	Items     []app.Row
 	Actor     ident.Actor
 	Position  ident.Position
@@ -37,12 +38,11 @@ type begin struct {
 	Result    app.Result
 }
 
-// response comes from the child. It asks for rows, or else ends a call.
+// response comes from the child. It asks for rows, or else ends a call. What the call
+// returned has no place here, so that nothing can ever be saved or shown that came from a child.
 type response struct {
 	Number  uint64
 	Scan    *scan
-	Return  Return
-	Refusal *app.Refusal
 	Failure *Failure
 	Lacks   bool // the child's set-up has left out that code
 	// DeepStack, in the answer to a call that does nothing, says that another has recursed very far.

@@ -1,0 +1,112 @@
+package quarantine
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
+	"github.com/keelhaul/keelhaul/internal/sandbox"
+)
+
+// A call that passes its rehearsal may still end the node. Its crash may need what only a node has loaded. Or it
+// is a stray crash, which is no one call's: it takes two at once, or comes from a goroutine that was left behind.
+// Such code cannot take its turns in the sandbox, where they might be wrong. So its calls are held.
+
+// holds says why a call may not run in the node although it has not crashed a sandbox, or is nil.
+func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
+	deaths := s.unexplained(s.calls[id.call])
+	crashes := streak(blamedOn(s.unexplained(s.crashes[id.code]), callID{code: id.code}))
+	switch own := blamedOn(deaths, id); {
+	case len(own) >= 2 && s.bears(own[0]):
+		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node twice, though it crashes no sandbox, and is not run again until this node has been restarted")
+		f.Stack = "Go's report of the crash is in the log of each node that died."
+		return f
+	case serving(deaths, refuseDeaths, now) && s.bears(deaths[0]):
+		return sandbox.Failuref(sandbox.Held, "it was running at %d deaths of a node, and is held for now", len(deaths))
+	case serving(crashes, refuseDeaths, now) && s.bears(crashes[0]):
+		return sandbox.Failuref(sandbox.Held, "its code has crashed %d nodes, though it crashes no sandbox, and is held for now", len(crashes))
+	case s.strayProof(id.code) != nil && s.onProbation(id.code):
+		return sandbox.Failuref(sandbox.Held, "its code crashes a sandbox by two calls at once, or by a goroutine that it leaves behind, and is held until that stops")
+	case s.abandoned[id.code] >= refuseAbandoned:
+		return sandbox.Failuref(sandbox.Held, "%d calls of its code have never returned, and it is held until some do", s.abandoned[id.code])
+	}
+	return nil
+}
+
+// begin notes the start of a process. A rehearsal cannot show that what it never saw has been mended, so a
+// deploy must end a hold. After an orderly end, therefore, the code gets another chance, which may cost a death.
+func (s *suspects) begin(now time.Time, died bool) {
+	if died {
+		now = now.Add(-recently)
+	}
+	s.sinceMs = now.UnixMilli()
+}
+
+// bears reports whether a death, or a proof, may be of the code that this process has.
+func (s *suspects) bears(d *pb.Death) bool { return d.TimeMs >= s.sinceMs }
+
+// unexplained leaves out proofs, and the deaths whose culprit a rehearsal has found.
+func (s *suspects) unexplained(deaths []*pb.Death) (left []*pb.Death) {
+	for _, d := range deaths {
+		if !d.Proven && !s.explained[d] {
+			left = append(left, d)
+		}
+	}
+	return left
+}
+
+// explains reports whether a proof accounts for a death. Only the latest proof against some code is
+// kept, so it may name another call. And a death is dated by the restart, which the proof may precede.
+func explains(proof, d *pb.Death) bool {
+	if !proof.Proven || len(proof.Calls) != 1 || proof.Calls[0] == 0 {
+		return false
+	}
+	codes, calls := d.Codes, d.Calls
+	if _, known := culprit(d); known {
+		codes, calls = codes[:1], calls[:1]
+	}
+	return slices.Contains(calls, proof.Calls[0]) || proof.TimeMs >= d.TimeMs && slices.Contains(codes, proof.Codes[0])
+}
+
+// streak returns the newest deaths, as far as each came within an hour of the term that those before it had earned.
+// A crash now and then must not add up to a hold of a month.
+func streak(deaths []*pb.Death) []*pb.Death {
+	first := len(deaths) // the streak is deaths[:first]
+	for i := len(deaths) - 2; i >= 0; i-- {
+		if before := first - i - 1; age(deaths[i+1], time.UnixMilli(deaths[i].TimeMs)) > termAfter(before-refuseDeaths)+recently {
+			first = i + 1
+		}
+	}
+	return deaths[:first]
+}
+
+// strayID is that of the proof which names no call.
+func strayID(code uint64) uint64 { return ^code }
+
+// strayProof is nil unless some code has been shown to cause stray crashes, and may not have been mended since.
+func (s *suspects) strayProof(code uint64) *pb.Death {
+	crashes := s.unexplained(s.crashes[code])
+	for _, d := range s.codes[code] {
+		if d.Proven && d.Id == strayID(code) && (s.bears(d) || len(crashes) > 0 && s.bears(crashes[0])) {
+			return d
+		}
+	}
+	return nil
+}
+
+// mayStray reports whether a call may leave a goroutine behind that crashes, so that its rehearsal must wait for that.
+func (s *suspects) mayStray(id callID, now time.Time) bool {
+	if proof := s.strayProof(id.code); proof != nil && (age(proof, now) < recently || s.onProbation(id.code)) {
+		return true
+	} else if s.killed[id.code] && len(s.unexplained(s.codes[id.code])) >= 2 {
+		return true // the goroutine may eat memory, for which the kernel kills
+	}
+	ownerless := func(deaths []*pb.Death) []*pb.Death {
+		return slices.DeleteFunc(s.unexplained(deaths), func(d *pb.Death) bool {
+			_, known := culprit(d)
+			return known || !d.Crashed
+		})
+	}
+	crashes := ownerless(s.crashes[id.code])
+	return len(ownerless(s.calls[id.call])) > 0 || len(crashes) >= 2 && s.bears(crashes[0]) && s.onProbation(id.code)
+}
