@@ -139,7 +139,7 @@ func TestBugAnOldRemandCountsAsProof(t *testing.T) {
 		time.Sleep(48 * time.Hour)
 		restarted := newSuspects()
 		restarted.learn(r.history().Deaths, time.Now())
-		if !restarted.blamesSandbox(call(2).id(), sandbox.Failuref(sandbox.Failed, "not in a sandbox"), time.Now()) {
+		if restarted.holds(call(2).id(), time.Now()) != nil {
 			t.Error("a call that fails only in the sandbox is not tried in the node")
 		}
 	})

@@ -28,16 +28,16 @@ func TestBugSlowSandboxProvesNothing(t *testing.T) {
 			for range deaths {
 				q.learn(diedAt(culprit))
 			}
-			if _, diverted, err := q.Divert(t.Context(), culprit, 2*time.Second); !diverted || !sandbox.Is(err, sandbox.Overran) {
-				t.Fatalf("after %d deaths: diverted is %v, with %v", deaths, diverted, err)
+			if err := q.Vet(t.Context(), culprit, 2*time.Second); !sandbox.Is(err, sandbox.Overran) {
+				t.Fatalf("after %d deaths: %v", deaths, err)
 			}
 			pastProbation := func() bool {
 				inNode(t, q, call(2))
 				time.Sleep(2 * probation)
-				return inNode(t, q, call(3))
+				return unrehearsed(t, q, call(3))
 			}
 			if trusted := pastProbation(); trusted != (deaths == 1) {
-				t.Errorf("after %d deaths, that the handler's next message runs in the node is %v", deaths, trusted)
+				t.Errorf("after %d deaths, that the handler's next message goes straight to the node is %v", deaths, trusted)
 			}
 
 			// Further tries of the culprit do not prolong that.

@@ -17,8 +17,8 @@ func TestACallIsASuspectElsewhereWhileItHangs(t *testing.T) {
 		first, second, q := start(), start(), start()
 		expect := func(when string, same, other bool) {
 			t.Helper()
-			if a, b := inNode(t, q, call(1)), inNode(t, q, call(3)); a != same || b != other {
-				t.Errorf("%s, the call runs in the node: %v; another of its code: %v", when, a, b)
+			if a, b := unrehearsed(t, q, call(1)), unrehearsed(t, q, call(3)); a != same || b != other {
+				t.Errorf("%s, the call goes straight to the node: %v; another of its code: %v", when, a, b)
 			}
 		}
 		first.Abandon(call(1), +1)

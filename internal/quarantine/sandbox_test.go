@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
+
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/env"
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
@@ -54,8 +56,13 @@ func diedAt(calls ...*Call) *pb.Death {
 var deathIDs atomic.Uint64
 
 func inNode(t *testing.T, q *Quarantine, c *Call) bool {
-	_, diverted, _ := q.Divert(t.Context(), c, 2*time.Second)
-	return !diverted
+	return q.Vet(t.Context(), c, 2*time.Second) == nil
+}
+
+// unrehearsed reports whether a call goes straight to the node.
+func unrehearsed(t *testing.T, q *Quarantine, c *Call) bool {
+	var before, after dto.Metric
+	return q.isolated.Write(&before) == nil && inNode(t, q, c) && q.isolated.Write(&after) == nil && after.Counter.GetValue() == before.Counter.GetValue()
 }
 
 // Each firing is a new call, which returns before its goroutine crashes. However seldom it fires,
@@ -139,15 +146,16 @@ func TestWhatFailsOnlyInTheSandboxIsTriedInTheNode(t *testing.T) {
 	for name, c := range map[string]struct {
 		run   func(app.Input) error
 		after time.Duration
+		ends  bool
 	}{
-		"it lacks a global": {func(app.Input) error { panic("nil map") }, 0},
-		"it waits for work": {func(app.Input) error { time.Sleep(time.Minute); return nil }, recently},
+		"it lacks a global": {func(app.Input) error { panic("nil map") }, 0, true},
+		"it waits for work": {func(app.Input) error { time.Sleep(time.Minute); return nil }, recently, false},
 		"it is far from the rows": {func(in app.Input) (err error) {
 			for range 25_000 {
 				err = in.Rows.Scan("", app.AfterKeys, nil)
 			}
 			return err
-		}, 0},
+		}, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -160,8 +168,8 @@ func TestWhatFailsOnlyInTheSandboxIsTriedInTheNode(t *testing.T) {
 				if time.Sleep(c.after); !inNode(t, q, suspect) {
 					t.Error("it was not tried in the node")
 				}
-				if q.prove(call(2).id()); inNode(t, q, suspect) {
-					t.Error("code that is proven deadly was tried in the node")
+				if q.prove(call(2).id()); inNode(t, q, suspect) != c.ends || unrehearsed(t, q, suspect) {
+					t.Error("code that is proven deadly must be tried in the node after a rehearsal that ends, and only then")
 				}
 			})
 		})
@@ -202,12 +210,12 @@ func TestSlowProvidersHoldUpNoTurnAfterACrash(t *testing.T) {
 		defer calls.Wait()
 		for _, key := range strings.Fields("a b c fatal") {
 			c := &Call{Call: sandbox.Call{Code: sandbox.Code{Role: sandbox.Provider, Name: "slow"}, Key: key}, Source: key, Crashed: true}
-			calls.Go(func() { _, _, _ = q.Divert(t.Context(), c, time.Minute) })
+			calls.Go(func() { _ = q.Vet(t.Context(), c, time.Minute) })
 		}
 		time.Sleep(3 * time.Second)
 		began, turn := time.Now(), call(1)
 		turn.Crashed = true
-		if _, _, err := q.Divert(t.Context(), turn, time.Second); !sandbox.Is(err, sandbox.Crashed) || time.Since(began) > 5*time.Second {
+		if err := q.Vet(t.Context(), turn, time.Second); !sandbox.Is(err, sandbox.Crashed) || time.Since(began) > 5*time.Second {
 			t.Errorf("after %v: %v", time.Since(began), err)
 		}
 	})

@@ -2,14 +2,14 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"net"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 )
 
-// One caller tests an idle child, which is quick or slow to start, and another waits for its turn to do so.
+// A caller waits to see whether its child lasts, which is quick or slow to start.
 func TestBugSettlesOutlastsItsCaller(t *testing.T) {
 	for _, startUp := range []time.Duration{0, 5 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
@@ -19,27 +19,18 @@ func TestBugSettlesOutlastsItsCaller(t *testing.T) {
 				return pipeProcess{near}, nil
 			})
 			defer pool.Close()
-			if _, err := pool.Run(t.Context(), handler("echo"), time.Minute); err != nil {
-				t.Fatal(err)
-			}
-			var all sync.WaitGroup
+			call := handler("echo")
+			call.Linger = true
 			for _, limit := range []time.Duration{300 * time.Millisecond, 100 * time.Millisecond} {
-				all.Go(func() {
-					ctx, cancel := context.WithTimeout(t.Context(), limit)
-					defer cancel()
-					began := time.Now()
-					if settled := pool.Settles(ctx); settled || time.Since(began) != limit {
-						t.Errorf("given %v, it says %v after %v", limit, settled, time.Since(began))
-					}
-				})
-				synctest.Wait()
+				ctx, cancel := context.WithTimeout(t.Context(), limit)
+				began := time.Now()
+				if err := pool.Run(ctx, call, time.Minute); !errors.Is(err, context.DeadlineExceeded) || time.Since(began) != limit {
+					t.Errorf("given %v, it says %v after %v", limit, err, time.Since(began))
+				}
+				cancel()
 			}
-			all.Wait()
-			if pool.sound {
-				t.Error("a test that was cut short has passed")
-			}
-			if !pool.Settles(t.Context()) {
-				t.Error("the child does not settle for a caller that waits")
+			if err := pool.Run(t.Context(), call, time.Minute); err != nil {
+				t.Errorf("the child does not settle for a caller that waits: %v", err)
 			}
 			time.Sleep(startUp)
 		})

@@ -63,11 +63,11 @@ func handler(message string) *Call {
 func TestRunawayAllocationIsACrash(t *testing.T) {
 	pool := NewPool(Self)
 	defer pool.Close()
-	if _, err := pool.Run(t.Context(), handler("hoard"), time.Minute); !Is(err, Crashed) || !strings.Contains(err.Error(), "out of memory") {
+	if err := pool.Run(t.Context(), handler("hoard"), time.Minute); !Is(err, Crashed) || !strings.Contains(err.Error(), "out of memory") {
 		t.Errorf("got %v", err)
 	}
-	if r, err := pool.Run(t.Context(), handler("echo"), time.Minute); err != nil || len(r.Output.State.Data) != 200 {
-		t.Errorf("the next call got %+v, %v", r, err)
+	if err := pool.Run(t.Context(), handler("echo"), time.Minute); err != nil {
+		t.Errorf("the next call got %v", err)
 	}
 }
 
@@ -75,7 +75,7 @@ func TestWhatTheProgramLoadsAtItsStartIsNoCallsFault(t *testing.T) {
 	t.Setenv("LARGE_SETUP", "1")
 	pool := NewPool(Self)
 	defer pool.Close()
-	if _, err := pool.Run(t.Context(), handler("nap"), time.Minute); err != nil {
+	if err := pool.Run(t.Context(), handler("nap"), time.Minute); err != nil {
 		t.Error(err)
 	}
 }
@@ -85,7 +85,7 @@ func TestAChildThatEndsByItselfConvictsNoCall(t *testing.T) {
 	t.Setenv("PORT_TAKEN", "1")
 	pool := NewPool(Self)
 	defer pool.Close()
-	if _, err := pool.Run(t.Context(), handler("block"), time.Minute); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "in use") {
+	if err := pool.Run(t.Context(), handler("block"), time.Minute); !errors.Is(err, ErrUnavailable) || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -97,7 +97,7 @@ func TestAChildIsKilledWhenItsCallOverruns(t *testing.T) {
 		t.Fatal(err)
 	}
 	pool.leave(s, false)
-	if _, err := pool.Run(t.Context(), handler("block"), time.Millisecond); !Is(err, Overran) {
+	if err := pool.Run(t.Context(), handler("block"), time.Millisecond); !Is(err, Overran) {
 		t.Errorf("got %v", err)
 	}
 	<-s.ended
@@ -124,7 +124,7 @@ func TestCallsInAChildThatIsSlowToDieHaveNotOverrun(t *testing.T) {
 			return dying{near}, nil
 		})
 		defer pool.Close()
-		if _, err := pool.Run(t.Context(), handler("echo"), time.Second); err != nil {
+		if err := pool.Run(t.Context(), handler("echo"), time.Second); err != nil {
 			t.Error(err)
 		}
 		time.Sleep(5 * time.Second)
@@ -157,12 +157,12 @@ func TestWaitingForRowsEarnsHalfAsMuchTimeAgain(t *testing.T) {
 		defer pool.Close()
 		call := handler("read")
 		call.Input.Rows, call.Input.Position = distantRows{}, 1400
-		if _, err := pool.Run(t.Context(), call, time.Second); err != nil {
+		if err := pool.Run(t.Context(), call, time.Second); err != nil {
 			t.Errorf("rows that take 1.4 s: %v", err)
 		}
 		call.Input.Position = 1 << 60
 		began := time.Now()
-		_, err := pool.Run(t.Context(), call, time.Second)
+		err := pool.Run(t.Context(), call, time.Second)
 		if took := time.Since(began); !Is(err, Overran) || !err.(*Failure).Starved || took > 1510*time.Millisecond {
 			t.Errorf("rows without end, after %v: %v", took, err)
 		}
@@ -194,7 +194,7 @@ func BenchmarkSharedChild(b *testing.B) {
 	b.SetParallelism(16)
 	b.RunParallel(func(pb *testing.PB) {
 		for call := handler("echo"); pb.Next(); {
-			if _, err := pool.Run(context.Background(), call, time.Minute); err != nil {
+			if err := pool.Run(context.Background(), call, time.Minute); err != nil {
 				b.Error(err)
 			}
 		}

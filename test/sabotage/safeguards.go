@@ -1357,14 +1357,14 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "what fails in a sandbox is tried in the node",
-		file: "internal/quarantine/quarantine.go",
-		find: "case v == suspected &&", put: "case !BROKEN && v == suspected &&",
+		file: "internal/quarantine/vet.go",
+		find: "case !failed && err != nil:", put: "case BROKEN && failed, !failed && err != nil:",
 		pkg: "test/poison", test: "TestBugSuspectCallNeverAcquitted",
 		unseen: "a simulated sandbox has all that its node has",
 	},
 	{
-		name: "what has crashed nodes is not tried in the node",
-		file: "internal/quarantine/suspects.go",
+		name: "a rehearsal waits for a goroutine that was left behind",
+		file: "internal/quarantine/holds.go",
 		find: "|| len(crashes) >= 2 &&", put: "|| !BROKEN && len(crashes) >= 2 &&",
 		test:   "TestBugFailingCodeKillsForEver",
 		unseen: "a simulated process leaves no report of a crash",
@@ -1379,14 +1379,14 @@ var safeguards = []safeguard{
 	{
 		name: "suspicion of calls that had returned",
 		file: "internal/quarantine/quarantine.go",
-		find: "!inCall(culprit) {", put: "!inCall(culprit) && !BROKEN {",
+		find: "!inCall(stack) {", put: "!inCall(stack) && !BROKEN {",
 		test:   "TestCallsThatHadReturnedAreSuspectOnlyAfterACrashOutsideAnyCall",
 		unseen: "a simulated process leaves no report of a crash",
 	},
 	{
 		name: "isolation of a type whose state is fatal to read",
-		file: "internal/quarantine/quarantine.go",
-		find: "if q.suspects.proven(reader, now) {", put: "if !BROKEN && q.suspects.proven(reader, now) {",
+		file: "internal/quarantine/vet.go",
+		find: "s.proven(reader, now);", put: "!BROKEN && s.proven(reader, now);",
 		pkg: "test/poison", test: "TestAFatalStateKillsNoMoreForEachWayToReachIt",
 		unseen: "it takes many fatal messages, and a run has one",
 	},
@@ -1435,7 +1435,7 @@ var safeguards = []safeguard{
 	{
 		name: "a crash is repeated alone",
 		file: "internal/sandbox/pool.go",
-		find: "if !shared.spoiled(err) {", put: "if BROKEN || !shared.spoiled(err) {",
+		find: "if shared.spoiled(err) {", put: "if !BROKEN && shared.spoiled(err) {",
 		pkg: "test/poison", test: "TestWhatRanBesideAFatalMessageIsNotParked", seed: 9,
 	},
 	{
