@@ -157,7 +157,7 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 		return Doubtful, nil
 	}
 	kin, err := a.kinOf(p)
-	if earlier(kin) && kin.Fingerprint != p.Cause.Shape() && !p.usedAgainAfterRestore(kin) {
+	if earlier(kin) && kin.Fingerprint != p.Cause.Shape() && !p.onlyRestoredSince(kin, &count) {
 		return Doubtful, nil
 	}
 	return Fresh, err
@@ -175,10 +175,10 @@ func (a *Actor) behindAnswers(p Piece) (Likeness, error) {
 	return Doubtful, nil
 }
 
-// usedAgainAfterRestore reports whether a piece goes back to an id that expires, and only restores have moved its
-// sender's numbers on since its kin first came. A backup has no mail without the turn that sent it, so this is another use.
-func (p Piece) usedAgainAfterRestore(kin *pb.Receipt) bool {
-	return p.Cause.Random() && (p.Number/epochNumbers-kin.Token)%api.RecoveriesPerRestore == 0
+// onlyRestoredSince reports whether nothing but restores has moved a sender's numbers on since a piece's kin first came.
+// A backup has no mail without the turn that sent it, so the piece is then of another sibling, or of another use of an id.
+func (p Piece) onlyRestoredSince(kin *pb.Receipt, count *pb.Count) bool {
+	return !count.Rewound && (p.Number/epochNumbers-kin.Token)%api.RecoveriesPerRestore == 0
 }
 
 // Displaced reports whether mail that is a [Repeat] has a number that was consumed for other mail.

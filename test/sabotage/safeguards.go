@@ -1135,7 +1135,7 @@ var safeguards = []safeguard{
 	{
 		name: "but a restore casts no doubt on such an id",
 		file: "internal/journal/resent.go",
-		find: "return p.Cause.Random() && (", put: "return !BROKEN && p.Cause.Random() && (",
+		find: "return !count.Rewound && (", put: "return !BROKEN && !count.Rewound && (",
 		pkg: "internal/host", test: "TestBugRestoreParksMailOfAnIDUsedAgain",
 		unseen: "it never uses an id again after a restore",
 	},
