@@ -47,13 +47,13 @@ type UnknownField struct {
 	In   reflect.Type
 	// Others counts the further ones in a client's body.
 	Others int
-	// unchecked says that the type may have it, but that the probes ran out.
-	unchecked bool
+	// because, if not empty, says what the type would lose, where that is more than a name can say.
+	because string
 }
 
 func (u *UnknownField) Error() string {
-	if u.unchecked {
-		return fmt.Sprintf("%v does not write the stored %.64q where it is empty, and those are too many to check that it reads them: if it does, have it write them", u.In, u.Name)
+	if u.because != "" {
+		return fmt.Sprint(u.In, " ", u.because)
 	}
 	return fmt.Sprintf("%v has no field for the stored %.64q", u.In, u.Name)
 }
@@ -285,12 +285,11 @@ func (f *fitting) object(n *node) error {
 			return f.value(field.node, field.label)
 		}
 		// A stored null has no value to lose, unless encoding/json has put it in a field
-		// whose name differs only in case.
-		if name := string(name); f.dec.PeekKind() != 'n' || n.folded(name) != nil || f.from == request {
-			unknown = &name
-			f.unknown.add(name, n.typ)
+		// whose name differs only in case. But it is as good a sign of a rename as any.
+		if unknown = new(string(name)); f.dec.PeekKind() != 'n' || n.folded(*unknown) != nil || f.from == request {
+			f.unknown.add(*unknown, n.typ)
 		} else {
-			f.gap(0, name, lacking)
+			f.gap(0, *unknown, lacking)
 		}
 		return f.dec.SkipValue()
 	})

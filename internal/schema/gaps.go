@@ -28,14 +28,27 @@ func Weigh(data []byte, into any, fromClient bool) (Gaps, error) {
 	return gaps, targetOf(into).decodeFully(data, into, from, gaps)
 }
 
-// Fewer reports whether other has all of these gaps, and more.
+// Fewer reports whether these gaps make a type the likelier writer. A type cannot have written a member that
+// it lacks, but any that has gained a field since has a gap for that. Otherwise other must have all of these, and more.
 func (g Gaps) Fewer(other Gaps) bool {
+	if g.lacksAny() != other.lacksAny() {
+		return other.lacksAny()
+	}
 	for gap := range g {
 		if !other[gap] {
 			return false
 		}
 	}
 	return len(g) < len(other)
+}
+
+func (g Gaps) lacksAny() bool {
+	for gap := range g {
+		if gap.how == lacking {
+			return true
+		}
+	}
+	return false
 }
 
 // Equal reports whether two pointers of one type point to values that are as good as each other once saved.

@@ -111,6 +111,18 @@ var spotSeed = maphash.MakeSeed()
 func (s spot) member(name string) spot { return spot(mix(uint64(s), maphash.String(spotSeed, name))) }
 func (s spot) element(i int) spot      { return spot(mix(uint64(s), uint64(i))) }
 
+// pattern is the spot of a path and of its likes in the other elements of each list.
+func (p path) pattern() (like spot) {
+	for _, step := range p {
+		if name, ok := step.(string); ok {
+			like = like.member(name)
+		} else {
+			like = like.element(0)
+		}
+	}
+	return like
+}
+
 func (p path) spot() (at spot) {
 	for _, step := range p {
 		if index, ok := step.(int); ok {

@@ -17,10 +17,10 @@ import (
 // That is done first to one element of each list, in as little JSON as will do. The others
 // may be of other kinds, so then it is done to all of them at once.
 func (p *probe) carries(members []path) bool {
-	patterns, more := map[string]bool{}, false
+	patterns, more, work := map[string]bool{}, false, 0
 	return slices.ContainsFunc(members, func(member path) bool {
 		pattern := patternOf(p.given, member)
-		if patterns[pattern] || len(patterns) == fewMembers {
+		if patterns[pattern] || len(patterns) == fewMembers || work > singlyBytes {
 			more = true
 			return false
 		}
@@ -29,7 +29,10 @@ func (p *probe) carries(members []path) bool {
 		if !small.reads() {
 			small, at, more = p, member, true
 		}
-		return small.heedsItsOwn([]path{at}, false)
+		before := small.bytes
+		heeds := small.heedsItsOwn([]path{at}, false)
+		work += fewMembers * (small.bytes - before) / 3 // it reads three times, and may write once for each part
+		return heeds
 	}) || more && p.heedsItsOwn(members, true)
 }
 

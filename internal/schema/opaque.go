@@ -65,45 +65,22 @@ func (f *fitting) rewrite(data, marked []byte, c coding) error {
 		return err
 	}
 	p := probe{coding: c, given: tree(data), size: len(data), stored: f.from != request, evidence: evidenceIn(marked)}
+	if p.stored {
+		return f.lost(&p, value, again)
+	}
 	var found divergences
 	found.find(p.given, tree(again), nil)
+	f.noteGaps(found)
+	p.echo(found)
+	return f.unread(found, &p)
+}
+
+func (f *fitting) noteGaps(found divergences) {
 	for _, d := range found {
 		if d.how == gained || d.how == lacking && d.value == nil {
 			f.gap(len(d.at), d.at.name(), d.how)
 		}
 	}
-	p.echo(found)
-	if f.from == request {
-		return f.unread(found, &p)
-	}
-
-	unchecked := map[string]bool{}
-	lost := slices.DeleteFunc(slices.Clone(found), func(d divergence) bool {
-		switch {
-		case d.how != lacking:
-			return d.how == gained
-		case d.value == nil || d.at.dropped(c.typ) || p.derived[d.at.spot()]:
-			return true
-		}
-		// Either omitempty has left it out, or the type does not know it, and it may be a pointer's false.
-		spent := p.spent()
-		known := empty(d.value) && p.knows(d.at)
-		if spent && empty(d.value) && !known {
-			unchecked[d.at.key()] = true
-		}
-		return known
-	})
-	lost = p.withoutDerived(lost)
-	lost = p.withoutDerived(lost.withoutVarying(func() ([]byte, error) { return c.marshal(value) }, again))
-	for _, d := range lost {
-		if d.how == changed || found.gainedBeside(d.at) {
-			return fmt.Errorf("the unmarshaler of %v reads the stored value as another, as if a part were renamed or retyped", c.typ)
-		}
-		if f.unknown.add(d.at.name(), c.typ); f.unknown.count == 1 {
-			f.unknown.first.unchecked = unchecked[d.at.key()]
-		}
-	}
-	return nil
 }
 
 // unread finds the members of a client's JSON that a type passes over. Not to write one
@@ -301,37 +278,6 @@ func (ds *divergences) within(value any, at path) {
 			ds.within(element, append(at, i))
 		}
 	}
-}
-
-// gainedBeside reports whether the object that lacks a member has gained another, as by a rename.
-func (ds divergences) gainedBeside(member path) bool {
-	return slices.ContainsFunc(ds, func(d divergence) bool {
-		return d.how == gained && slices.Equal(d.at[:len(d.at)-1], member[:len(member)-1])
-	})
-}
-
-// withoutVarying leaves out what a marshaler writes in different ways for one value, as one
-// does that ranges over a map, or encrypts. Its output there proves no loss, and elsewhere it
-// still does. A map of two keys keeps its order seven times in eight, hence the number of tries.
-func (ds divergences) withoutVarying(write func() ([]byte, error), first []byte) divergences {
-	for tries := 0; tries < 128 && len(ds) > 0; tries++ {
-		next, err := write()
-		if err != nil || bytes.Equal(first, next) {
-			continue
-		}
-		var varying divergences
-		varying.find(tree(first), tree(next), nil)
-		regions, before := map[string]bool{}, len(ds)
-		for _, v := range varying {
-			regions[v.at.outsideArrays().key()] = true // elements may have changed places
-		}
-		if ds = slices.DeleteFunc(ds, func(d divergence) bool { return d.at.under(regions) }); len(ds) < before {
-			tries = 0
-		} else {
-			tries += 1 + len(first)>>14 // this was dear
-		}
-	}
-	return ds
 }
 
 func hasContent(object map[string]any) bool {

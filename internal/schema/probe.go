@@ -21,11 +21,12 @@ type probe struct {
 	stored bool // it is not a client's
 	evidence
 
-	baseline any             // what the type makes of it unchanged
-	blind    bool            // it makes something else each time, so only its errors tell
-	echoed   map[string]bool // the members that [probe.echo] has seen it read
-	distinct map[string]bool // the objects that are known to give no member twice
-	bytes    int             // that it has been given so far
+	baseline  any             // what the type makes of it unchanged
+	blind     bool            // it makes something else each time, so only its errors tell
+	echoed    map[string]bool // the members that [probe.echo] has seen it read
+	distinct  map[string]bool // the objects that are known to give no member twice
+	unchecked map[spot]bool   // the empty members that it may read, for all that is known, since the probes ran out
+	bytes     int             // that it has been given so far
 }
 
 const (
@@ -185,14 +186,6 @@ func (p path) name() string { return p[len(p)-1].(string) }
 func (p path) key() string { return fmt.Sprintf("%#v", []any(p)) }
 
 func isIndex(step any) bool { _, index := step.(int); return index }
-
-// outsideArrays is the path as far as the first array.
-func (p path) outsideArrays() path {
-	if i := slices.IndexFunc(p, isIndex); i >= 0 {
-		return p[:i]
-	}
-	return p
-}
 
 // under reports whether the path leads to, or through, one whose key is given.
 func (p path) under(keys map[string]bool) bool {

@@ -128,7 +128,7 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "schema: unknown zero inside a marshaler",
-		file: "internal/schema/opaque.go",
+		file: "internal/schema/losses.go",
 		find: "empty(d.value) && p.knows(d.at)", put: "empty(d.value) && (BROKEN || p.knows(d.at))",
 		test:   "TestBugMarshalerDropsZero",
 		unseen: soundValues,

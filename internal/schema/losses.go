@@ -1,0 +1,125 @@
+package schema
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+)
+
+// lost reports what a type that decodes itself has lost of some stored JSON, which it has read
+// as a value, and written again in another way.
+func (f *fitting) lost(p *probe, value any, again []byte) error {
+	var (
+		varies      = variation{write: func() ([]byte, error) { return p.marshal(value) }, first: again}
+		found, lost divergences
+	)
+	for first := true; first || len(lost) > 0 && varies.learn(); first = false {
+		found = nil
+		found.find(p.given, varies.inOrderOf(p.given, tree(again)), nil)
+		lost = p.withoutDerived(slices.DeleteFunc(p.losses(found), varies.excuses))
+	}
+	f.noteGaps(found)
+	gainers := found.gainers()
+	for _, d := range lost {
+		if d.how == changed || gainers[d.at.parent().spot()] {
+			return fmt.Errorf("the unmarshaler of %v reads the stored value as another, as if a part were renamed or retyped", p.typ)
+		}
+		if f.unknown.add(d.at.name(), p.typ); f.unknown.count == 1 && p.unchecked[d.at.spot()] {
+			f.unknown.first.because = fmt.Sprintf("does not write the stored %.64q where it is empty, and those are too many to check that it reads them: if it does, have it write them", d.at.name())
+		}
+	}
+	return nil
+}
+
+// losses returns the divergences at which something that was stored is no longer there.
+func (p *probe) losses(found divergences) divergences {
+	p.echo(found)
+	p.unchecked = map[spot]bool{}
+	gainers := found.gainers()
+	return slices.DeleteFunc(slices.Clone(found), func(d divergence) bool {
+		switch {
+		case d.how == gained:
+			return true
+		case d.how == changed:
+			return p.markedDerived(d.at) && d.at.in(p.typ) == nil
+		case p.markedDerived(d.at) || d.isDropped(p.typ):
+			return true
+		case d.value == nil && !gainers[d.at.parent().spot()]: // a null has no value to lose, but it may have been renamed
+			return true
+		}
+		// Either omitempty has left it out, or the type does not know it, and it may be a pointer's false.
+		spent := p.spent()
+		known := empty(d.value) && p.knows(d.at)
+		if spent && empty(d.value) && !known {
+			p.unchecked[d.at.spot()] = true
+		}
+		return known
+	})
+}
+
+// markedDerived reports whether a path leads to, or through, a member that its writer has found to be derived.
+func (e evidence) markedDerived(at path) bool {
+	for ; len(e.derived) > 0 && len(at) > 0; at = at.parent() {
+		if e.derived[at.spot()] {
+			return true
+		}
+	}
+	return false
+}
+
+// gainers are the objects that have gained a member, as one does by a rename.
+func (ds divergences) gainers() map[spot]bool {
+	objects := map[spot]bool{}
+	for _, d := range ds {
+		if d.how == gained {
+			objects[d.at.parent().spot()] = true
+		}
+	}
+	return objects
+}
+
+func (p path) parent() path { return p[:len(p)-1] }
+
+// isDropped reports whether a lacking member is that of a [Dropped] field in t. A marshaler may give the JSON
+// another outline than the type has. The field's struct is then known by the other members that it has written.
+func (d divergence) isDropped(t reflect.Type) bool {
+	if d.at.dropped(t) {
+		return true
+	}
+	object, _ := d.written.(map[string]any)
+	return anyStructIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+		fields := placesOf(t)
+		return slices.ContainsFunc(fields, func(f place) bool { return f.name == d.at.name() && t.FieldByIndex(f.index).Type == droppedType }) &&
+			!slices.ContainsFunc(fields, func(f place) bool {
+				_, written := object[f.name]
+				return f.exported && !f.optional && f.name != "-" && !written
+			})
+	}) && !d.at.parent().leadsToAnotherStruct(t, d.at.name())
+}
+
+// leadsToAnotherStruct reports whether the path leads to a struct in t that encoding/json could write, and that has no field of some name.
+func (p path) leadsToAnotherStruct(t reflect.Type, name string) bool {
+	t = p.in(t)
+	return t != nil && pointee(t).Kind() == reflect.Struct && (path{name}).in(t) == nil &&
+		!slices.ContainsFunc(placesOf(pointee(t)), func(f place) bool { return !f.exported })
+}
+
+// anyStructIn reports whether something is true of a struct that a type is, or has within it.
+func anyStructIn(t reflect.Type, seen map[reflect.Type]bool, is func(reflect.Type) bool) bool {
+	if seen[t] {
+		return false
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return anyStructIn(t.Elem(), seen, is)
+	case reflect.Struct:
+		for f := range t.Fields() {
+			if mayHoldData(f) && anyStructIn(f.Type, seen, is) {
+				return true
+			}
+		}
+		return is(t)
+	}
+	return false
+}
