@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"math/big"
 	"reflect"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 // comparison judges a value against what came back from its stored form. It differs
 // from [reflect.DeepEqual] in that an empty slice or map equals a nil one, and a type
-// that encodes itself may say what equal means, with a method Equal or Cmp.
+// that encodes itself may say what equal means, with a method Equal.
 type comparison struct {
 	// binary says that the form is not JSON, so json tags do not excuse a field.
 	binary bool
@@ -52,10 +53,21 @@ func (c *comparison) differs(different bool) *difference {
 	return &difference{what: "have its marshaler and unmarshaler keep it or, if it need not be kept, tag it `json:\"-\"`"}
 }
 
+// unequal is [comparison.differs] for a type that has an [equality].
+func (c *comparison) unequal(t reflect.Type, different bool) *difference {
+	switch {
+	case different && t == reflect.TypeFor[big.Float]():
+		return &difference{what: "its form must keep a big.Float's precision and rounding mode, which JSON does only for 64 bits and the default mode: use a big.Int or a big.Rat"}
+	case different && t.ConvertibleTo(timeType):
+		return &difference{what: "its form must keep the instant, and the offset unless that is UTC's: mend the form, or round the time and convert it to UTC"}
+	}
+	return c.differs(different)
+}
+
 // compare takes addressable values of one type.
 func (c *comparison) compare(was, is reflect.Value) *difference {
 	if equal := equalityOf(was.Type()); equal != nil {
-		return c.differs(!equal(was, is))
+		return c.unequal(was.Type(), !equal(was, is))
 	}
 	if c.depth++; c.depth > maxCompareDepth {
 		return &difference{what: "or at least it is too deep to tell: give the type that encodes it a method Equal"}
@@ -170,12 +182,18 @@ func findEquality(t reflect.Type) equality {
 	switch {
 	case t == timeType: // the common case of a method Equal, without the cost of a reflected call
 		return func(a, b reflect.Value) bool {
-			return a.Addr().Interface().(*time.Time).Equal(*b.Addr().Interface().(*time.Time))
+			return sameTime(*a.Addr().Interface().(*time.Time), *b.Addr().Interface().(*time.Time))
 		}
 	case t.ConvertibleTo(timeType): // a time in a format of the program's own, which has lost the method
 		return func(a, b reflect.Value) bool {
-			return a.Convert(timeType).Interface().(time.Time).Equal(b.Convert(timeType).Interface().(time.Time))
+			return sameTime(a.Convert(timeType).Interface().(time.Time), b.Convert(timeType).Interface().(time.Time))
 		}
+	case t == reflect.TypeFor[big.Float]():
+		return func(a, b reflect.Value) bool {
+			return sameFloat(a.Addr().Interface().(*big.Float), b.Addr().Interface().(*big.Float))
+		}
+	case t.PkgPath() == "math/big": // the Cmp of any other type may order by one field, and say nothing of the rest
+		return comparedBy(t, "Cmp", 0)
 	case t == rawType || t == numberType: // encoding/json compacts the one, and writes 0 for the other if it is empty
 		return func(a, b reflect.Value) bool {
 			if a.Len() == 0 && b.Len() == 0 { // omitempty has left it out
@@ -185,23 +203,35 @@ func findEquality(t reflect.Type) equality {
 			second, _ := json.Marshal(b.Interface())
 			return bytes.Equal(first, second)
 		}
-	case !has(t, jsonMarshaler) && !has(t, textMarshaler) && !has(t, binaryMarshaler):
+	}
+	return comparedBy(t, "Equal", true)
+}
+
+// comparedBy returns the equality that a method gives, by its result for equal values, or nil.
+func comparedBy(t reflect.Type, method string, same any) equality {
+	if !has(t, jsonMarshaler) && !has(t, textMarshaler) && !has(t, binaryMarshaler) {
 		return nil // its Equal may well compare no more than an id
 	}
-	for _, want := range []struct {
-		name   string
-		result any
-	}{{"Equal", true}, {"Cmp", 0}} {
-		m, ok := reflect.PointerTo(t).MethodByName(want.name)
-		if !ok || m.Type.NumIn() != 2 || pointee(m.Type.In(1)) != t || m.Type.NumOut() != 1 || m.Type.Out(0) != reflect.TypeOf(want.result) {
-			continue
-		}
-		return func(a, b reflect.Value) bool {
-			if m.Type.In(1) != t {
-				b = b.Addr()
-			}
-			return m.Func.Call([]reflect.Value{a.Addr(), b})[0].Interface() == want.result
-		}
+	m, ok := reflect.PointerTo(t).MethodByName(method)
+	if !ok || m.Type.NumIn() != 2 || pointee(m.Type.In(1)) != t || m.Type.NumOut() != 1 || m.Type.Out(0) != reflect.TypeOf(same) {
+		return nil
 	}
-	return nil
+	return func(a, b reflect.Value) bool {
+		if m.Type.In(1) != t {
+			b = b.Addr()
+		}
+		return m.Func.Call([]reflect.Value{a.Addr(), b})[0].Interface() == same
+	}
+}
+
+// sameTime also compares the offsets, on which the date depends. UTC and the local zone are what a time has if nobody chose one.
+func sameTime(was, is time.Time) bool {
+	_, before := was.Zone()
+	_, after := is.Zone()
+	return was.Equal(is) && (before == after || was.Location() == time.UTC || was.Location() == time.Local)
+}
+
+// sameFloat also compares what decides how later sums are rounded. A precision of 0 is none yet.
+func sameFloat(was, is *big.Float) bool {
+	return was.Cmp(is) == 0 && (was.Prec() == is.Prec() || was.Prec() == 0) && was.Mode() == is.Mode()
 }

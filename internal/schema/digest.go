@@ -57,13 +57,28 @@ func partsOf(v reflect.Value, pkg string) (parts []part) {
 		case f.Name == "_" || !f.IsExported() && f.PkgPath != pkg:
 		case tag == "-":
 			parts = append(parts, part{name: f.Name, ignored: true})
-		case f.Anonymous && tag == "" && f.Type.Kind() == reflect.Struct && equalityOf(f.Type) == nil:
+		case f.Anonymous && tag == "" && f.Type.Kind() == reflect.Struct && !comparesItself(f.Type):
 			parts = append(parts, partsOf(exposed(v.Field(i)), pkg)...)
 		default:
 			parts = append(parts, part{cmp.Or(tag, f.Name), exposed(v.Field(i)), f.Type == droppedType})
 		}
 	}
 	return parts
+}
+
+var selfComparers sync.Map // of bool, by reflect.Type
+
+// comparesItself reports whether a type has an Equal or a Cmp, which may ignore what its form does not keep.
+// Which fields have digests, and so the disk format, depends on it.
+func comparesItself(t reflect.Type) bool {
+	if t.PkgPath() == "" || t == rawType || t == numberType {
+		return false
+	}
+	compares, known := selfComparers.Load(t)
+	if !known {
+		compares, _ = selfComparers.LoadOrStore(t, equalityOf(t) != nil || comparedBy(t, "Cmp", 0) != nil)
+	}
+	return compares.(bool)
 }
 
 // column is one field, in all the elements of the lists and maps that it lies in. Its digest leaves out
@@ -73,7 +88,9 @@ type column struct {
 	name    string
 	sum     uint64
 	ignored bool
-	within  map[uint32]*column // by the checksums of their names
+	// loose says that its digest, and those within it, might change though the stored form does not. They are not stored.
+	loose  bool
+	within map[uint32]*column // by the checksums of their names
 
 	integer bool
 	// If it is an integer, these are where it was found, and what it was there. They are kept only if [digester.numbers] is set.
@@ -165,7 +182,7 @@ func (c *column) stepTo(digest uint32) int64 {
 
 // entries appends the stored form of a column, and of those within it.
 func (c *column) entries(to []byte, key uint32, depth int) []byte {
-	if c.ignored || depth > math.MaxUint8 {
+	if c.ignored || c.loose || depth > math.MaxUint8 {
 		return to
 	}
 	to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), c.digest())
@@ -178,18 +195,31 @@ func (c *column) entries(to []byte, key uint32, depth int) []byte {
 	return to
 }
 
+// loosenWhereUnlike takes the same column of the value that was read back.
+func (c *column) loosenWhereUnlike(back *column) {
+	if c.loose = c.loose || back == nil || back.loose || back.sum != c.sum; !c.loose {
+		for key, inner := range c.within {
+			inner.loosenWhereUnlike(back.within[key])
+		}
+	}
+}
+
+func (c *column) anyLoose() bool {
+	return c.loose || slices.ContainsFunc(slices.Collect(maps.Values(c.within)), (*column).anyLoose)
+}
+
 func vacancyEntry(depth int) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{byte(depth + 1)}, vacancyKey), 0, 0, 0, 0)
 }
 
-// noteVacancies finds the columns that are to have [vacancyKey], and reports whether there are any.
-func (c *column) noteVacancies(t reflect.Type, form []byte, index int) bool {
-	c.vacancy = c.dynamic && !c.bare && derivedIn([]*column{c}, t, form, index, true, 0) != nil
-	some := c.vacancy
+// noteVacancies finds the columns that are to have [vacancyKey].
+func (c *column) noteVacancies(t reflect.Type, form []byte, index int) {
+	c.vacancy = !c.loose && c.dynamic && !c.bare && derivedIn([]*column{c}, t, form, index, true, 0) != nil
 	for _, inner := range c.within {
-		some = !c.vacancy && inner.noteVacancies(t, form, index) || some
+		if !c.loose && !c.vacancy {
+			inner.noteVacancies(t, form, index)
+		}
 	}
-	return some
 }
 
 var interfaceTakers sync.Map // of bool, by reflect.Type
@@ -239,8 +269,9 @@ func keysOf(parts []part) []uint32 {
 type digester struct {
 	pkg    string // the state's
 	budget int
-	// unsure says that the digest might change though the stored form does not.
+	// unsure says that all of the field is [column.loose].
 	unsure bool
+	lax    bool // the walk is in a type that [comparesItself]
 	// visited has the pointers, slices and maps of the value. The second of two values must share none, or it is not made from the form alone.
 	visited map[unsafe.Pointer]bool
 	second  bool
@@ -274,6 +305,7 @@ func digestOfBytes(data []byte) uint64 {
 func (d *digester) add(c *column, place, digest uint64) {
 	if digest != 0 {
 		c.sum += mix(place, digest)
+		c.loose = c.loose || d.lax || d.shared
 		d.nonzero++
 	}
 }
@@ -284,16 +316,18 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		d.unsure, d.missed, d.budget = true, true, 0
 		return
 	}
-	kind, before, shared := v.Kind(), d.nonzero, d.shared
-	if (kind == reflect.Slice || kind == reflect.Map) && v.Len() > 0 || kind == reflect.Pointer && !v.IsNil() && v.Type().Elem().Size() > 0 {
-		d.visit(v)
-	}
-	switch {
-	case isTime(v):
+	if isTime(v) {
 		if t := v.Convert(timeType).Interface().(time.Time); !t.IsZero() {
 			d.add(c, place, mix(uint64(t.Unix()), uint64(t.Nanosecond())))
 		}
 		return
+	}
+	kind, before, shared, lax := v.Kind(), d.nonzero, d.shared, d.lax
+	d.lax = lax || comparesItself(v.Type())
+	if (kind == reflect.Slice || kind == reflect.Map) && v.Len() > 0 || kind == reflect.Pointer && !v.IsNil() && v.Type().Elem().Size() > 0 {
+		d.visit(v)
+	}
+	switch {
 	case kind == reflect.Bool && v.Bool():
 		d.add(c, place, 1)
 	case v.CanInt():
@@ -317,14 +351,14 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		}
 	case kind == reflect.Map:
 		for key, value := range v.Seq2() {
-			at, value, before := mix(place, d.whole(withAddress(key), depth+1)), withAddress(value), d.disturbed
+			at, value, before := mix(place, d.whole(withAddress(key), c, depth+1)), withAddress(value), d.disturbed
 			d.add(c, ^at, 1)
 			if d.walk(value, c, at, depth+1); d.disturbed > before && !d.shared {
 				v.SetMapIndex(key, value)
 			}
 		}
 	case kind == reflect.Pointer && !v.IsNil() && guarded(v.Type()):
-		d.unsure = true
+		c.loose = true
 	case (kind == reflect.Pointer || kind == reflect.Interface) && !v.IsNil():
 		inner, disturbed := withAddress(v.Elem()), d.disturbed
 		if held := reflect.Indirect(inner); kind == reflect.Interface && (!held.IsValid() || !guarded(inner.Type()) && held.IsZero()) {
@@ -346,8 +380,8 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		}
 		d.open[v.Type()] = outer
 	}
-	d.shared = shared
-	d.unsure = d.unsure || d.nonzero > before && equalityOf(v.Type()) != nil // its Equal may ignore what is not kept
+	c.loose = c.loose || d.shared || d.lax && d.nonzero > before
+	d.shared, d.lax = shared, lax
 }
 
 func isTime(v reflect.Value) bool {
@@ -381,19 +415,19 @@ func (d *digester) field(p part, c *column, place uint64, depth int) {
 	}
 }
 
-// whole is one digest of all that is in a map's key.
-func (d *digester) whole(key reflect.Value, depth int) uint64 {
+// whole is one digest of all that is in the key of a map, which lies in a column.
+func (d *digester) whole(key reflect.Value, in *column, depth int) uint64 {
 	var c column
 	open, target := d.open, d.target
 	d.open, d.target = map[reflect.Type]*column{}, nil
 	d.walk(key, &c, 0, depth)
-	d.open, d.target = open, target
+	d.open, d.target, in.loose = open, target, in.loose || c.anyLoose() // the place of all that is under the key depends on it
 	return c.total()
 }
 
 func (d *digester) visit(v reflect.Value) {
 	if d.second && d.visited[v.UnsafePointer()] {
-		d.unsure, d.shared = true, true
+		d.shared = true
 	} else if !d.second && d.visited != nil {
 		d.visited[v.UnsafePointer()] = true
 	}
@@ -408,20 +442,20 @@ func (d *digester) of(p part, key uint32) *column {
 }
 
 // withDigests appends to a form the digests of the value that it was made from, and that it has been read back as.
-// A field that might be read as something else later, by the very same code, gets none.
+// A field that might be read as something else later, by the very same code, gets none. Those beside it still do.
 func withDigests(form []byte, was, is reflect.Value) []byte {
 	pkg, count, size := was.Type().PkgPath(), 0, len(form)
-	if equalityOf(was.Type()) == nil {
+	if !comparesItself(was.Type()) {
 		parts, back := partsOf(was, pkg), partsOf(is, pkg)
 		for i, key := range keysOf(parts) {
 			d := digester{pkg: pkg, visited: map[unsafe.Pointer]bool{}}
 			c := d.of(parts[i], key)
-			entries := c.entries(nil, key, 0)
-			if d.second = true; !bytes.Equal(entries, d.of(back[i], key).entries(nil, key, 0)) || d.unsure {
+			d.second = true
+			if c.loosenWhereUnlike(d.of(back[i], key)); d.unsure {
 				continue
-			} else if c.noteVacancies(was.Type(), form[:size], i) {
-				entries = c.entries(nil, key, 0)
 			}
+			c.noteVacancies(was.Type(), form[:size], i)
+			entries := c.entries(nil, key, 0)
 			if more := len(entries) / digestEntry; count+more <= math.MaxUint16 {
 				form, count = append(form, entries...), count+more
 			}
@@ -477,10 +511,14 @@ func checkDigests(state any, form, digests []byte) error {
 		} else if c != nil {
 			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", c.name, v.Type())
 		} else {
-			return fmt.Errorf("%v has no place for a field that was stored in its binary form: either it was renamed or removed, or a later release has added it", v.Type())
+			return errNoPlace(v.Type())
 		}
 	}
 	return nil
+}
+
+func errNoPlace(t reflect.Type) error {
+	return &UnknownField{In: t, because: "has no place for a field that was stored in its binary form"}
 }
 
 // derivedIn returns the last of a chain of fields that can be disturbed, if it has no part in the form. UnmarshalBinary
@@ -528,6 +566,9 @@ func writtenAlike(state, twin reflect.Value, form []byte, index int, c *column, 
 		return false
 	}
 	first, err := marshalBinary(twin.Interface())
+	if stored := gobValueBytes(form); stored > 0 && gobValueBytes(first) >= stored {
+		form = first // the rest of a gob differs from one process to the next
+	}
 	if err == nil && bytes.Equal(again, first) && bytes.HasPrefix(again, form) {
 		return true
 	}

@@ -1,0 +1,50 @@
+package schema
+
+// maxGobHeader is how many bytes of its own, such as a version, a form may have before a gob.
+const maxGobHeader = 8
+
+// gobValueBytes returns how many bytes of a form are the values of a gob, or 0 if it is none.
+//
+// The rest describes types, and numbers them in the order in which the process first used them. So the
+// same program writes the same value in other bytes after a restart. But it takes as many of these, unless it has lost some.
+func gobValueBytes(form []byte) int {
+	for header := range min(maxGobHeader+1, len(form)) {
+		if size := valuesOfGob(form[header:]); size > 0 {
+			return size
+		}
+	}
+	return 0
+}
+
+// valuesOfGob reads a stream of messages. Each has its length, and then a type's number, which is negative for a description.
+func valuesOfGob(stream []byte) (size int) {
+	for first := true; len(stream) > 0; first = false {
+		length, rest := gobNumber(stream)
+		if length == 0 || length > uint64(len(rest)) {
+			return 0
+		}
+		number, body := gobNumber(rest[:length])
+		if negative := number&1 == 1; !negative && first {
+			return 0
+		} else if !negative {
+			size += len(body)
+		}
+		stream = rest[length:]
+	}
+	return size
+}
+
+// gobNumber reads a byte below 128, or the negated count of the bytes that follow. It returns 0 for anything else.
+func gobNumber(data []byte) (number uint64, rest []byte) {
+	if data[0] < 128 {
+		return uint64(data[0]), data[1:]
+	}
+	count := 256 - int(data[0])
+	if count > 8 || count >= len(data) {
+		return 0, nil
+	}
+	for _, b := range data[1 : 1+count] {
+		number = number<<8 | uint64(b)
+	}
+	return number, data[1+count:]
+}
