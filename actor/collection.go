@@ -41,6 +41,11 @@ func (c *collection) decode(name string, data []byte, into any) error {
 	return c.conversions.decode(data, into, "a value of the collection "+name, "actor.Holds")
 }
 
+// judge fails for a stored value that this release must not replace or delete, since it could not read it.
+func (c *collection) judge(name string, data []byte) error {
+	return c.conversions.judge(data, c.value, "a value of the collection "+name, "actor.Holds")
+}
+
 // viewItem renders a stored value for a reader, as a handler would get it.
 func (k *kind[S]) viewItem(name string, data []byte) ([]byte, error) {
 	c := k.collections[name]
@@ -170,7 +175,11 @@ func (c Collection[S, K, V]) decode(t *Turn[S], data []byte) (value V) {
 // write changes an item, and the length with it.
 func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 	row := app.ItemRow(string(c), string(key))
-	had, has := c.read(t, row) != nil, data != nil
+	old := c.read(t, row)
+	had, has := old != nil, data != nil
+	if had { // it may hold what a later release has added, and this handler knows nothing of
+		t.misread(t.collections[string(c)].judge(string(c), old))
+	}
 	if had || has {
 		t.rows.Set(&app.Row{Name: row, Value: data})
 	}

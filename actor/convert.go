@@ -73,9 +73,21 @@ func (cs conversions) decode(data []byte, into any, what, where string) error {
 	case fits:
 		return fmt.Errorf("cannot convert %s to %v: %w", what, t, err)
 	default:
-		return fmt.Errorf("cannot read %s as %v; if the type has changed, keep the old one and give %s an actor.Convert(func(Old) (%s, error)), %s: %w",
-			what, t, where, t.Name(), orDrop, perhapsNewer(err))
+		return errMisfit(t, what, where, err)
 	}
+}
+
+// judge is [conversions.decode] for a value that is only to be replaced. One that fits an earlier form need not convert.
+func (cs conversions) judge(data []byte, t reflect.Type, what, where string) error {
+	if fits, err := cs.read(data, reflect.New(t).Interface(), false); !fits && err != nil {
+		return errMisfit(t, what, where, err)
+	}
+	return nil
+}
+
+func errMisfit(t reflect.Type, what, where string, err error) error {
+	return fmt.Errorf("cannot read %s as %v; if the type has changed, keep the old one and give %s an actor.Convert(func(Old) (%s, error)), %s: %w",
+		what, t, where, t.Name(), orDrop, perhapsNewer(err))
 }
 
 // reading is one of the types that some JSON fits.
@@ -108,7 +120,9 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 		}
 		old := reflect.New(c.from).Interface()
 		if gaps, oldErr := schema.Weigh(data, old, fromClient); oldErr == nil {
-			readings = append(readings, reading{old, &cs[i], gaps})
+			if fromClient || !c.swallows(data, err) {
+				readings = append(readings, reading{old, &cs[i], gaps})
+			}
 		} else if fromClient && unknownFields(oldErr) < unknownFields(err) {
 			err = oldErr // the client means this form, and can do more with its error
 		}
@@ -138,6 +152,24 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 		return false, err
 	}
 	return true, nil
+}
+
+// swallows reports whether the conversion would drop a field that the present type lacks, and that the earlier one takes
+// only because it takes any name, as a map does. That may be a later release's field. misfit is the present type's error.
+func (c Conversion) swallows(data []byte, misfit error) bool {
+	unknown, ok := errors.AsType[*schema.UnknownField](misfit)
+	if !ok || !schema.TakesOnlyAsKey(c.from, unknown.Name) {
+		return false
+	}
+	converted := func(data []byte) any {
+		old, value := reflect.New(c.from).Interface(), reflect.New(c.to).Interface()
+		if schema.Decode(data, old) != nil || c.apply(old, value) != nil {
+			return nil
+		}
+		return value
+	}
+	with, without := converted(data), converted(schema.WithoutMember(data, unknown.Name))
+	return with != nil && without != nil && schema.Equal(with, without)
 }
 
 // decodedSize is [schema.DecodedSize] for all the forms that [conversions.read] tries.
