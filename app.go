@@ -68,15 +68,17 @@ func (a App) Main() {
 	}
 	root.AddCommand(a.devCommand(), a.serveCommand(), program.VersionCommand())
 	cmd, err := root.ExecuteContextC(ctx)
-	if err == nil {
-		os.Exit(0)
+	code := 0
+	if err != nil {
+		code = exitFailed
+		fmt.Fprintf(stderr, "%s: %v\n", root.Name(), err)
 	}
-	fmt.Fprintf(os.Stderr, "%s: %v\n", root.Name(), err)
-	if !parsed {
-		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
-		os.Exit(exitUsage)
+	if err != nil && !parsed {
+		code = exitUsage
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 	}
-	os.Exit(exitFailed)
+	stderr.flush()
+	os.Exit(code)
 }
 
 // logFlags are how a node logs.
@@ -92,8 +94,12 @@ func (l *logFlags) addTo(cmd *cobra.Command) {
 
 func (l *logFlags) logger() *slog.Logger {
 	options := &slog.HandlerOptions{Level: l.level}
+	log := slog.New(slog.NewTextHandler(stderr, options))
 	if l.json {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+		log = slog.New(slog.NewJSONHandler(stderr, options))
 	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
+	stderr.onResume(func(dropped int) {
+		log.Warn("standard error was not read for a while, and lines were dropped", "lines", dropped)
+	})
+	return log
 }

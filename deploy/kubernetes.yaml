@@ -37,7 +37,7 @@ spec:
   serviceName: parcelwise-peers
   replicas: 3
   podManagementPolicy: Parallel # a restarted node needs its peers to become ready
-  minReadySeconds: 15 # for it to catch up before the next one stops
+  minReadySeconds: 15 # for it to take its shards back before the next one stops
   selector:
     matchLabels: {app: parcelwise}
   template:
@@ -96,8 +96,8 @@ spec:
             httpGet: {scheme: HTTPS, path: /healthz, port: https}
             timeoutSeconds: 5
             failureThreshold: 6
-          readinessProbe:
-            httpGet: {scheme: HTTPS, path: /readyz, port: https}
+          readinessProbe: # an update and the disruption budget go by this, so it waits for the pod's replicas too
+            httpGet: {scheme: HTTPS, path: "/readyz?caught_up=true", port: https}
             periodSeconds: 2
             timeoutSeconds: 2
           resources: # --memory follows the limit. A limit on CPU would pause the node.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -69,6 +70,8 @@ func health(cluster api.Cluster) string {
 		return "partly unavailable"
 	case cluster.Shards.Stalled > 0:
 		return "partly stalled"
+	case slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.NearlyFull }):
+		return "short of disk space: see `keelhaul doctor`"
 	case cluster.Shards.UnderReplicated > 0 || alive(cluster) < len(cluster.Nodes):
 		return "serving, but degraded"
 	case cluster.IndispensableMachine != "":
@@ -120,6 +123,9 @@ func writeStatus(w io.Writer, cluster api.Cluster) {
 	for _, n := range cluster.Nodes {
 		if n.Behind {
 			n.State += ", behind"
+		}
+		if n.NearlyFull {
+			n.State += ", nearly full"
 		}
 		if n.Stalled > 0 {
 			n.State += ", stalled"

@@ -28,6 +28,10 @@ type Cluster struct {
 	// that its loss would stop the cluster. IndispensableZone is such a zone.
 	IndispensableMachine string `json:"indispensable_machine,omitempty"`
 	IndispensableZone    string `json:"indispensable_zone,omitempty"`
+	// ThinRoster says that so many members are dead that the loss of one more would leave no majority.
+	ThinRoster bool `json:"thin_roster,omitempty"`
+	// Emptied names the members that are back without their disks, and have not been admitted again.
+	Emptied []string `json:"emptied,omitempty"`
 	// Awaited is the id of the cluster that a node without a table remembers, or sees its
 	// peers in. While it is set, no other can be founded.
 	Awaited string `json:"awaited,omitempty"`
@@ -79,6 +83,8 @@ type Node struct {
 	// Behind is set from when it drops out, or a replica of its lags or is missing, until all have caught up.
 	// Its shards count as under-replicated.
 	Behind bool `json:"behind,omitempty"`
+	// NearlyFull says that its disk is down to its reserve. Its shards count as under-replicated.
+	NearlyFull bool `json:"nearly_full,omitempty"`
 	// Stalled counts the shards that have had work on it for 15 s, and have committed nothing.
 	Stalled int `json:"stalled,omitempty"`
 	// Directory says whether it also keeps a replica of the directory.

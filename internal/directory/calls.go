@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -121,6 +122,14 @@ func (d *Directory) callOnce(ctx context.Context, to ident.Node, request *pb.Req
 	}
 	d.Heard(to, a.Version)
 	return &a, nil
+}
+
+// Answers reports whether a node can be called.
+func (d *Directory) Answers(ctx context.Context, n ident.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*d.Transport.Slack())
+	defer cancel()
+	_, err := d.Transport.Call(ctx, n, transport.KindDirectory, codec.Encode(&pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}}))
+	return err == nil
 }
 
 // An outcome is one node's part in callAll.

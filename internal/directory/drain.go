@@ -32,23 +32,24 @@ func (d *Directory) ChangeNode(ctx context.Context, change api.NodeChange) error
 	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_SetState{SetState: &pb.StateChange{Name: change.Name, State: uint32(state)}}})
 }
 
-func (g *governor) setState(t *placement.Table, change *pb.StateChange) (placement.Rows, error) {
+func (g *governor) setState(t *placement.Table, change *pb.StateChange, present func(ident.Node) bool) (placement.Rows, error) {
 	m := t.Named(change.Name)
 	if m == nil {
 		return placement.Rows{}, api.Errorf(api.CodeNotFound, "no member is named %.100q; `keelhaul status` lists them", change.Name)
 	}
 	view, state := g.members.View(), placement.State(change.State)
-	rows, err := t.SetState(m.ID, state, view.Willing)
+	working := func(n ident.Node) bool { return view.Willing(n) && (n == m.ID || present(n)) }
+	rows, err := t.SetState(m.ID, state, working)
 	if err == nil && state == placement.Retired {
-		err = checkCaughtUp(t, view, m)
+		err = checkCaughtUp(t, view, m, working)
 	}
 	return conflictIf(rows, err)
 }
 
 // checkCaughtUp refuses to give up a disk while one of its groups has a majority only by
 // counting replicas that are behind. A drain needs no such check: it copies before it drops.
-func checkCaughtUp(t *placement.Table, view *membership.View, m *placement.Member) error {
-	current := func(n ident.Node) bool { return n != m.ID && view.Willing(n) && !view.Behind(n) }
+func checkCaughtUp(t *placement.Table, view *membership.View, m *placement.Member, working func(ident.Node) bool) error {
+	current := func(n ident.Node) bool { return n != m.ID && working(n) && !view.Behind(n) }
 	for s := range t.Groups {
 		if slices.Contains(s.Replicas, m.ID) && !s.Quorate(current) {
 			return fmt.Errorf("%v needs %s until its other replicas have caught up: try again when `keelhaul status` shows no node as behind", s, m.Name)

@@ -288,10 +288,19 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		if err := g.callBack(calling, m); err != nil {
 			return err
 		}
-		present := g.callFellows(calling, m)
+		present := g.members.View().Alive
+		if former != m.ID {
+			present = g.callFellows(calling, former)
+		}
 		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m, former, present) })
 	case *pb.Request_SetState:
-		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState) })
+		present := g.members.View().Alive
+		if placement.State(r.SetState.GetState()) == placement.Retired {
+			calling, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
+			defer cancel()
+			present = g.callFellows(calling, holder(g.Table(), r.SetState.GetName()))
+		}
+		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState, present) })
 	case *pb.Request_Amend:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
 	case *pb.Request_FinishRestore:
@@ -354,22 +363,24 @@ func (g *governor) callBack(ctx context.Context, m placement.Member) error {
 	return nil
 }
 
-// callFellows returns those that are present, of the nodes that share a group with a newcomer's former disk.
-// Gossip is slow to give up on a disk, and whatever took this one away may have just taken theirs.
-func (g *governor) callFellows(ctx context.Context, m placement.Member) map[ident.Node]bool {
+// callFellows tells which nodes are present, before a disk is retired. It calls those that share a group with that disk,
+// and all if they are few, or many are dead. Gossip is slow to give up on a disk, and whatever took this one away may have just taken theirs.
+func (g *governor) callFellows(ctx context.Context, disk ident.Node) (isPresent func(ident.Node) bool) {
 	t, view, present := g.Table(), g.members.View(), map[ident.Node]bool{g.Self.ID: true}
-	old := t.Named(m.Name)
-	if old == nil || old.ID == m.ID || checkSpare(t, view, old, view.Willing) != nil {
-		return present
+	if !t.Seated(disk) {
+		return view.Alive
 	}
 	var fellows []ident.Node
 	for s := range t.Groups {
-		if slices.Contains(s.Replicas, old.ID) {
+		if slices.Contains(s.Replicas, disk) {
 			fellows = append(fellows, s.Replicas...)
 		}
 	}
+	if len(t.Members) < nudgeAllBelow || thinRoster(t, view) {
+		fellows = memberIDs(t.Members)
+	}
 	slices.Sort(fellows)
-	fellows = slices.DeleteFunc(slices.Compact(fellows), func(n ident.Node) bool { return n == old.ID || present[n] || !view.Willing(n) })
+	fellows = slices.DeleteFunc(slices.Compact(fellows), func(n ident.Node) bool { return n == disk || present[n] || !view.Alive(n) })
 	asked := time.Now()
 	outcomes := g.callAll(ctx, fellows, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
 
@@ -387,7 +398,10 @@ func (g *governor) callFellows(ctx context.Context, m placement.Member) map[iden
 		g.silences[n] = silence{began, now}
 		present[n] = now.Sub(began) >= gossipLag // it runs, then, and only the way from here is cut
 	}
-	return present
+	return func(n ident.Node) bool {
+		answered, called := present[n]
+		return answered || !called && view.Alive(n)
+	}
 }
 
 // holder is the disk that has a seat under that name, or zero.
@@ -398,7 +412,7 @@ func holder(t *placement.Table, name string) ident.Node {
 	return 0
 }
 
-func (g *governor) admit(t *placement.Table, m placement.Member, former ident.Node, present map[ident.Node]bool) (placement.Rows, error) {
+func (g *governor) admit(t *placement.Table, m placement.Member, former ident.Node, present func(ident.Node) bool) (placement.Rows, error) {
 	view := g.members.View()
 	rows, err := conflictIf(t.Admit(m, view.Alive))
 	if err != nil || rows.Empty() {
@@ -408,8 +422,12 @@ func (g *governor) admit(t *placement.Table, m placement.Member, former ident.No
 		if old.ID != former { // the newcomer may have died while its request waited, and this be its successor
 			return placement.Rows{}, api.Errorf(api.CodeOverloaded, "another disk has just been admitted as %s", m.Name)
 		}
-		// Gossip's reason first, since nobody has been called if it has one.
-		if err := cmp.Or(checkSpare(t, view, old, view.Willing), checkSpare(t, view, old, func(n ident.Node) bool { return present[n] })); err != nil {
+		// One host name may have stood for two machines in turn.
+		newcomer, _ := view.Member(m.ID)
+		if running, alive := view.Member(old.ID); alive && running.Resolved != 0 && running.Resolved != newcomer.Resolved {
+			return placement.Rows{}, api.Errorf(api.CodeConflict, "a node named %q is running at the address that %s stood for before: stop it first, or choose another --name", m.Name, old.Addr)
+		}
+		if err := checkSpare(t, view, old, func(n ident.Node) bool { return view.Alive(n) && present(n) }); err != nil {
 			return placement.Rows{}, err
 		}
 		return rows, nil
@@ -419,17 +437,4 @@ func (g *governor) admit(t *placement.Table, m placement.Member, former ident.No
 		return placement.Rows{}, api.Errorf(api.CodeOverloaded, "nodes are admitted a few at a time")
 	}
 	return rows, nil
-}
-
-// checkSpare refuses to retire a disk for its successor while one of its groups has a majority only by counting
-// a node that is absent or does not vote. That one may be on an old copy too, and this disk the last with some turns.
-func checkSpare(t *placement.Table, view *membership.View, old *placement.Member, present func(ident.Node) bool) error {
-	for s := range t.Groups {
-		votes := func(n ident.Node) bool { return n != old.ID && t.Seated(n) && view.Votes(n, s.ID) && present(n) }
-		if slices.Contains(s.Replicas, old.ID) && !s.Quorate(votes) {
-			return api.Errorf(api.CodeConflict, "%v has no majority without the disk that %s had before, until its other nodes are ready: "+
-				"if this lasts, put that disk back, or see what they wait for", s, old.Name)
-		}
-	}
-	return nil
 }

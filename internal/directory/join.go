@@ -26,6 +26,9 @@ func (d *Directory) join() {
 		if peer == 0 {
 			peer = d.anyEnrolled()
 		}
+		if m, _ := d.members.View().Member(peer); m.Addr == d.Self.Addr {
+			peer = 0 // a former disk, whose address now leads here
+		}
 		if peer != 0 {
 			var err error
 			if seen, err = d.tryJoining(peer, seen); err == nil {

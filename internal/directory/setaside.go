@@ -243,7 +243,8 @@ func (d *Directory) supersedeSetAside() {
 		if t == nil || !d.Disk.Trusted() || !d.members.InMajority() {
 			continue
 		}
-		if counts := countShards(t, d.members.View(), true); counts.Unavailable+counts.UnderReplicated > 0 {
+		none := func(ident.Node) bool { return false } // a disk that is nearly full has the data, and needs the room
+		if counts := countShards(t, d.members.View(), true, none); counts.Unavailable+counts.UnderReplicated > 0 {
 			continue
 		}
 		for _, store := range stores {

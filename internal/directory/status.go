@@ -38,13 +38,17 @@ func (d *Directory) Status() api.Cluster {
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring = t.Backup, t.Restoring
 	status.Nodes = nodeStatuses(t, view)
-	status.Shards = countShards(t, view, status.InMajority)
+	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })
+	if status.ThinRoster = thinRoster(t, view); status.ThinRoster { // as for the directory's group
+		status.Shards.UnderReplicated = max(status.Shards.UnderReplicated, 1)
+	}
 	exposure := t.Exposure(view.Alive)
 	status.IndispensableMachine, status.IndispensableZone = exposure.Machine(), exposure.Zone()
 
 	// A node that is back with an empty disk has lost the old one, although that
 	// stays on the roster for as long as a majority depends on it.
 	wiped := wipedMembers(t, view)
+	status.Emptied = names(t, wiped)
 	kept := func(n ident.Node) bool { return t.Seated(n) && !slices.Contains(wiped, n) }
 	status.DirectoryLost = !t.Directory.Quorate(kept)
 	for i := range t.Shards {
@@ -104,6 +108,7 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 		node := nodeStatus(m, api.NodeAlive)
 		if seen, alive := view.Member(m.ID); alive {
 			node.Speaks, node.Behind, node.Stalled = seen.Version, seen.Behind, int(seen.Stalled)
+			node.NearlyFull = nearlyFull(view, m.ID)
 		}
 		if !view.Alive(m.ID) {
 			node.State = api.NodeDead
@@ -123,10 +128,11 @@ func nodeStatuses(t *placement.Table, view *membership.View) (nodes []api.Node) 
 	return nodes
 }
 
-func countShards(t *placement.Table, view *membership.View, inMajority bool) api.ShardCounts {
+// countShards also takes the replicas on weak nodes for lacking.
+func countShards(t *placement.Table, view *membership.View, inMajority bool, weak func(ident.Node) bool) api.ShardCounts {
 	// In a minority no node is willing, but their replicas are none the worse for it.
 	sound := func(n ident.Node) bool { return t.Seated(n) && (view.Willing(n) || !inMajority && view.Alive(n)) }
-	lacking := func(n ident.Node) bool { return !sound(n) || inMajority && view.Behind(n) }
+	lacking := func(n ident.Node) bool { return !sound(n) || inMajority && view.Behind(n) || weak(n) }
 	exposure := t.Exposure(view.Alive)
 	short := func(s *placement.Shard, copies int) bool {
 		return len(s.Replicas) < copies || slices.ContainsFunc(s.Replicas, lacking) || exposure.Misplaced(s)

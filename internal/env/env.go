@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"runtime"
 	"sync"
 	"time"
@@ -30,6 +31,8 @@ type Env struct {
 	FS      files.FS
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	// LookUp, unless nil, stands in for the system's resolver of host names.
+	LookUp func(ctx context.Context, host string) ([]netip.Addr, error)
 	// Files is left zero by [System]: it is for a node whose Net and FS are both real.
 	Files FileLimit
 	// Waited is for how long the process's threads, together, have been ready to run

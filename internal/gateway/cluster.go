@@ -71,5 +71,10 @@ func (g *Gateway) readyz(x *exchange) error {
 	if err := g.Cluster.Ready(); err != nil {
 		return err
 	}
+	if x.r.URL.Query().Get("caught_up") == "true" {
+		if err := g.Cluster.CaughtUp(); err != nil {
+			return err
+		}
+	}
 	return x.respond(health{"ready"})
 }

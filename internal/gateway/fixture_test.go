@@ -92,6 +92,7 @@ func (f *fake) Standing() api.Standing      { return api.Standing{Node: "n1"} }
 func (f *fake) Status() api.Cluster         { return api.Cluster{Standing: f.Standing()} }
 func (f *fake) Routes() (api.Routes, error) { return api.Routes{}, nil }
 func (f *fake) Vouch() error                { return failure("fail:conflict") }
+func (f *fake) CaughtUp() *api.Error        { return nil }
 func (f *fake) Ready() *api.Error           { return failure("fail:minority") }
 
 func (f *fake) ChangeNode(context.Context, api.NodeChange) error { return nil }

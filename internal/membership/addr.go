@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
@@ -23,9 +24,26 @@ func splitAddr(hostPort string) (host string, port uint16, err error) {
 	return host, uint16(n), nil
 }
 
+// literal returns the address in hostPort, unless that has a host name. It takes an IPv4
+// address in brackets too, which is how one template serves for both families.
+func literal(hostPort string) (addr netip.AddrPort, ok bool) {
+	host, port, _ := splitAddr(hostPort)
+	ip, err := netip.ParseAddr(host)
+	return netip.AddrPortFrom(ip.Unmap(), port), err == nil
+}
+
+// IsHostName reports whether hostPort has a name, which may stand for other addresses later.
+func IsHostName(hostPort string) bool { _, ok := literal(hostPort); return !ok }
+
+// Moved reports whether the name that this node advertises no longer stands for the address that it gives its peers.
+func (m *Membership) Moved(ctx context.Context) bool {
+	addrs, err := resolve(ctx, m.cfg.Env, m.cfg.Self.Addr)
+	return err == nil && !slices.Contains(addrs, m.addr)
+}
+
 // resolve returns the addresses that hostPort stands for. Only a host name
 // reaches the system's resolver, so a simulation that uses none stays sealed.
-func resolve(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+func resolve(ctx context.Context, e env.Env, hostPort string) ([]netip.AddrPort, error) {
 	host, port, err := splitAddr(hostPort)
 	if err != nil {
 		return nil, err
@@ -35,7 +53,12 @@ func resolve(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	var ips []netip.Addr
+	if e.LookUp != nil {
+		ips, err = e.LookUp(ctx, host)
+	} else {
+		ips, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	}
 	addrs := make([]netip.AddrPort, len(ips))
 	for i, ip := range ips {
 		addrs[i] = netip.AddrPortFrom(ip.Unmap(), port)
@@ -45,8 +68,8 @@ func resolve(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 
 // advertised returns the one IP address that memberlist needs for this node.
 // It prefers IPv4, as net.Listen does when it is given a name.
-func advertised(hostPort string) (netip.AddrPort, error) {
-	addrs, err := resolve(context.Background(), hostPort)
+func advertised(e env.Env, hostPort string) (netip.AddrPort, error) {
+	addrs, err := resolve(context.Background(), e, hostPort)
 	if err != nil {
 		return netip.AddrPort{}, err
 	}

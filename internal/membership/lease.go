@@ -160,8 +160,7 @@ func (m *Membership) addrOf(id ident.Node) (netip.AddrPort, bool) {
 		return addr, true
 	}
 	if i, ok := m.contacts.index[id]; ok {
-		addr, err := netip.ParseAddrPort(m.contacts.seats[i].Addr)
-		return addr, err == nil
+		return literal(m.contacts.seats[i].Addr)
 	}
 	return netip.AddrPort{}, false
 }

@@ -143,7 +143,7 @@ func Start(cfg Config) (*Membership, error) {
 	if err := self.checkSize(); err != nil {
 		return nil, err
 	}
-	addr, err := advertised(cfg.Self.Addr)
+	addr, err := advertised(cfg.Env, cfg.Self.Addr)
 	if err != nil {
 		return nil, fmt.Errorf("cannot advertise %q: %w", cfg.Self.Addr, err)
 	}

@@ -24,6 +24,7 @@ const (
 	seekInterval = 500 * time.Millisecond
 	seekTries    = 3                // addresses tried in one round
 	seekRest     = 30 * time.Second // for an address that answered, yet is no member's
+	nameRest     = time.Second      // for a name, while members are missing: it may stand for them too
 )
 
 // patience is how long the lists of n members may differ before we stop trusting
@@ -96,7 +97,11 @@ func (m *Membership) seek(ctx context.Context) {
 func (m *Membership) seekOnce(ctx context.Context, resting map[string]time.Time) {
 	addrs, alone := m.missing(), len(m.View().members) <= 1
 	maps.DeleteFunc(resting, func(addr string, since time.Time) bool {
-		return alone || time.Since(since) > seekRest || !slices.Contains(addrs, addr)
+		rest := seekRest
+		if IsHostName(addr) && (!m.InMajority() || m.lacksSeats()) {
+			rest = nameRest
+		}
+		return alone || time.Since(since) > rest || !slices.Contains(addrs, addr)
 	})
 	addrs = slices.DeleteFunc(addrs, func(addr string) bool { return !resting[addr].IsZero() })
 	for _, i := range m.cfg.Env.Rand.Perm(len(addrs))[:min(len(addrs), seekTries)] {
@@ -111,6 +116,13 @@ func (m *Membership) seekOnce(ctx context.Context, resting map[string]time.Time)
 	}
 }
 
+func (m *Membership) lacksSeats() bool {
+	v := m.View()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(m.contacts.seats, func(s Seat) bool { return s.ID != 0 && !v.Alive(s.ID) })
+}
+
 // missing lists the addresses to seek. Seats that have an IP address are not
 // among them: beats reach those at less cost.
 func (m *Membership) missing() []string {
@@ -118,10 +130,8 @@ func (m *Membership) missing() []string {
 	addrs := slices.Clone(m.cfg.Join)
 	m.mu.Lock()
 	for _, s := range m.contacts.seats {
-		if s.ID != 0 && !v.Alive(s.ID) {
-			if _, err := netip.ParseAddrPort(s.Addr); err != nil {
-				addrs = append(addrs, s.Addr)
-			}
+		if s.ID != 0 && !v.Alive(s.ID) && IsHostName(s.Addr) {
+			addrs = append(addrs, s.Addr)
 		}
 	}
 	m.mu.Unlock()
@@ -137,10 +147,18 @@ func (m *Membership) missing() []string {
 }
 
 // join swaps lists with a node at hostPort. A name may stand for many nodes,
-// this one among them, so they are tried in random order until one answers.
+// so those that this one has not met are tried in random order until one answers.
 func (m *Membership) join(ctx context.Context, hostPort string) error {
-	addrs, err := resolve(ctx, hostPort)
-	addrs = slices.DeleteFunc(addrs, func(a netip.AddrPort) bool { return a == m.addr })
+	addrs, err := resolve(ctx, m.cfg.Env, hostPort)
+	met := map[netip.AddrPort]bool{m.addr: true}
+	if IsHostName(hostPort) {
+		m.mu.Lock()
+		for _, addr := range m.census.addrs {
+			met[addr] = true
+		}
+		m.mu.Unlock()
+	}
+	addrs = slices.DeleteFunc(addrs, func(a netip.AddrPort) bool { return met[a] })
 	for _, i := range m.cfg.Env.Rand.Perm(len(addrs))[:min(len(addrs), seekTries)] {
 		if err = m.exchange(addrs[i]); err == nil {
 			break

@@ -46,10 +46,20 @@ func (c cluster) Ready() *api.Error {
 		return err
 	case l.stalled.Load():
 		return l.unavailable("its disk has stalled")
+	case l.cutOff.Load():
+		return l.unavailable(cutOffReason)
 	case unsure != nil:
 		return l.unavailable(*unsure)
 	case !l.warm.Load():
 		return l.unavailable("the shards are finding their hosts")
+	}
+	return nil
+}
+
+// CaughtUp stays nil once it has been, so that a lag under load takes no node from its load balancer.
+func (c cluster) CaughtUp() *api.Error {
+	if !c.life.whole.Load() {
+		return c.life.unavailable("it takes sends, but its replicas are still catching up or being rebuilt; stop no other node")
 	}
 	return nil
 }

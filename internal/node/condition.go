@@ -38,6 +38,8 @@ type condition struct {
 	stalled atomic.Bool
 	leaving atomic.Bool
 	warm    atomic.Bool // since this node became fit, the shards have found hosts, or warmUpLimit has passed
+	whole   atomic.Bool // at some time in this life it has had all its replicas, and they had caught up
+	cutOff  atomic.Bool // written by watchReach
 
 	unsure atomic.Pointer[string] // why some replicas do not vote yet, if any
 
@@ -155,6 +157,9 @@ func (s *supervisor) review() {
 		s.warm.Store(false)
 	}
 	s.fit = fit
+	if fit && !s.whole.Load() && !s.behind && table.Seated(s.self.ID) && !table.Owed(s.self.ID) {
+		s.whole.Store(true)
+	}
 
 	if fit && !unsure && !s.warm.Load() && !table.Restoring && (s.hosted(table) || time.Since(s.fitSince) >= warmUpLimit) {
 		s.warm.Store(true)

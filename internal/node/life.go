@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -182,6 +183,12 @@ func (l *life) live(ctx context.Context) error {
 	l.chores.Go(func() { l.watchRoom(living) })
 	l.chores.Go(func() { l.spreadProofs(living) })
 	l.chores.Go(func() { l.spreadHangs(living) })
+	l.chores.Go(func() { l.watchReach(living) })
+	moved := make(chan error, 1)
+	go func() {
+		moved <- l.awaitMove(living)
+		stop()
+	}()
 	spinning := make(chan error, 1)
 	go func() {
 		spinning <- l.quarantine.AwaitSpinning(living, l.cfg.Cores)
@@ -193,6 +200,9 @@ func (l *life) live(ctx context.Context) error {
 	if err := <-spinning; err != nil {
 		l.warnPeers()
 		return err
+	}
+	if err := <-moved; err != nil && ctx.Err() == nil {
+		return cmp.Or(l.disk.Err(), err)
 	}
 	if l.disk.Err() == nil {
 		l.leave()

@@ -63,6 +63,8 @@ func Run(ctx context.Context, cfg Config) error {
 			cfg.Env.Log.Warn("starting afresh with an empty disk", "because", failure)
 		case errors.Is(failure, disk.ErrReverted):
 			cfg.Env.Log.Warn("starting again as after a reboot", "because", failure)
+		case errors.Is(failure, errMoved):
+			cfg.Env.Log.Warn("starting again", "because", failure)
 		default:
 			again = false
 		}

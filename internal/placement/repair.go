@@ -49,6 +49,9 @@ func (p *planner) repair(s *Shard) {
 			}
 		}
 	}
+	if s.ID == ident.Directory {
+		goal = p.withoutIrreplaceable(goal)
+	}
 	for len(goal) < size {
 		next := p.recruit(s, goal, size)
 		if next == nil {
@@ -57,6 +60,16 @@ func (p *planner) repair(s *Shard) {
 		goal = append(goal, next)
 	}
 	p.aim(s, goal)
+}
+
+// withoutIrreplaceable lets a drain end when every working node keeps the directory already. That would like five
+// replicas while five members take a share, dead ones too, and can do with three.
+func (p *planner) withoutIrreplaceable(goal []*site) []*site {
+	working := slices.DeleteFunc(slices.Clone(goal), func(s *site) bool { return p.troubled(s.ID) })
+	if len(working) >= 3 && len(working) == len(p.eligible) && slices.ContainsFunc(goal, func(s *site) bool { return s.State == Draining }) {
+		return slices.DeleteFunc(goal, func(s *site) bool { return p.mustLeave(&p.table.Directory, s) })
+	}
+	return goal
 }
 
 // mustLeave reports whether a site is draining or retired, or has been absent for too long.

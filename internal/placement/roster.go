@@ -40,6 +40,17 @@ func (t *Table) Admit(m Member, alive func(ident.Node) bool) (Rows, error) {
 	return Rows{Members: []Member{old.in(Retired), m}}, nil
 }
 
+// Owed reports whether some group lacks a replica that is to be rebuilt on this member.
+func (t *Table) Owed(id ident.Node) bool {
+	former := func(n ident.Node) bool { return !t.Seated(n) && t.Member(n).Name == t.Member(id).Name }
+	for s := range t.Groups {
+		if slices.ContainsFunc(s.Replicas, former) || len(s.Replicas) < len(s.Target) && slices.Contains(s.Target, id) && !slices.Contains(s.Replicas, id) {
+			return true
+		}
+	}
+	return false
+}
+
 func (t *Table) freeSeat() (seat int) {
 	for seat < len(t.Members) && t.Members[seat].Seat == seat {
 		seat++

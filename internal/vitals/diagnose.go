@@ -120,7 +120,14 @@ func (d *diagnosis) shards() {
 			"A failover takes seconds, so look again. If it lasts, check that the replicas reach each other on the port after --listen.")
 	case c.Shards.UnderReplicated > 0:
 		d.add("under_replicated", api.Warning, nil, fmt.Sprintf("A replica is missing for %d of %d shards.", c.Shards.UnderReplicated, c.Shards.Total),
-			"Stop no other node now. A replica that is behind, or shares a machine or zone with another, counts too; both mend by themselves, unless a disk lacks room. Replicas are rebuilt after --repair-after, if there is a node to take them.")
+			"Stop no other node now. A replica that is behind, or shares a machine or zone with another, counts too; both mend by themselves, unless a disk lacks room. So does one on a disk that is nearly full. Replicas are rebuilt after --repair-after, if there is a node to take them.")
+	}
+	if c.InMajority && c.ThinRoster {
+		d.add("thin_roster", api.Warning, nil, "So many members are dead that the cluster would stop without one more, whatever replicas it keeps.",
+			"Stop no other node now. Start those that are down, or if they are gone for good, `keelhaul node remove NAME`.")
+	} else if !c.InMajority {
+		d.about("emptied", api.Critical, c.Emptied, "Back with an empty disk, which does not count toward a majority: %s.",
+			"Put the old disk back, or start the nodes that are down. If none of those disks is left, only `keelhaul recover` can restart the cluster.")
 	}
 	d.stalls()
 	d.about("diverged", api.Critical, d.reporting(func(r *api.Report) bool { return r.Divergences > 0 }),

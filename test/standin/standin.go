@@ -133,6 +133,8 @@ func placement(shard int) api.Placement {
 
 func (n *node) Ready() *api.Error { return nil }
 
+func (n *node) CaughtUp() *api.Error { return nil }
+
 func (n *node) Init(context.Context, api.Init) error {
 	return api.Errorf(api.CodeAlreadyInitialized, "the cluster is founded already")
 }
