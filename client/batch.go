@@ -42,11 +42,13 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.uncertain
 	}
 	upload := uploadTime(len(body), cutOffs)
-	var answer []byte
+	outcomes := make([]outcome, len(calls))
 	var advice advice
 	err := c.hail(n, upload, cutOffs)
 	if err == nil {
-		answer, advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt)
+		advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt, func(answer []byte) error {
+			return decodeResults(answer, outcomes)
+		})
 	}
 	over.Store(true)
 	count(0)
@@ -56,12 +58,6 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 		cutOffs = 0
 	} else if since != nil && time.Since(*since) >= (c.attemptTimeout+upload)/2 {
 		cutOffs++
-	}
-	outcomes := make([]outcome, len(calls))
-	if err == nil {
-		if err = decodeResults(answer, outcomes); err != nil {
-			err = fmt.Errorf("%s: %w", n.url, err)
-		}
 	}
 	for i := range outcomes {
 		o := &outcomes[i]
@@ -158,7 +154,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 		return fmt.Errorf("a batch of %d sends got %d results", len(outcomes), len(document.Results))
 	}
 	for i, r := range document.Results {
-		if r.Status == http.StatusOK {
+		if r.Status == http.StatusOK && r.Position > 0 {
 			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, Reply: []byte(r.Reply)}
 		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled}); problem.Genuine(r.Status) {
 			outcomes[i].err = problem

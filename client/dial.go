@@ -142,6 +142,14 @@ type link struct {
 	answered atomic.Bool
 }
 
+// discard closes a connection that has carried something else than a node's answer. The true one may
+// still be on its way, and would be taken for that to the next request. The link may be nil.
+func (l *link) discard() {
+	if l != nil {
+		l.Close()
+	}
+}
+
 // linkOf returns nil for a connection of the caller's transport.
 func linkOf(conn net.Conn) *link {
 	if secure, ok := conn.(*tls.Conn); ok {

@@ -3,12 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"reflect"
 	"strconv"
 	"sync/atomic"
 	"time"
@@ -28,7 +28,10 @@ const (
 	maxRetryAfter = 60 // seconds
 )
 
-var errSilent = errors.New("it stayed silent for too long")
+var (
+	errSilent  = errors.New("it stayed silent for too long")
+	errCrossed = errors.New("it gave the answer to another request, as a cache or a faulty proxy does")
+)
 
 // uploadTime is what a body gets on top of an attempt's usual time, after so many were cut off.
 func uploadTime(bytes, cutOffs int) time.Duration {
@@ -49,13 +52,13 @@ func adviceOf(h http.Header) advice {
 	return advice{number(api.HeaderQueue, 1000*maxRetryAfter) * time.Millisecond, number("Retry-After", maxRetryAfter) * time.Second}
 }
 
-// exchange makes one request, and returns the body of a good answer. The error is an
+// exchange makes one request, and has decode read the body of a 200. The error is an
 // *api.Error, unwrapped, if and only if a Keelhaul node gave it; any other means that
 // the node is not to be counted on.
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, attempt api.Attempt) ([]byte, advice, error) {
+func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, attempt api.Attempt, decode func([]byte) error) (advice, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := c.patience(n)
@@ -78,7 +81,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 
 	req, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, advice{}, err
+		return advice{}, err
 	}
 	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(1, (patience*5/7+upload).Milliseconds()), 10))
 	c.credentials.Load().Authorize(req)
@@ -87,29 +90,43 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 		req.Header.Set(api.HeaderAttempt, attempt.String())
 	}
 	resp, err := c.roundTrip(n, req)
+	if errors.Is(err, errCrossed) {
+		by.Load().discard()
+	}
 	if err != nil {
-		return nil, advice{}, err
+		return advice{}, err
 	}
 	defer resp.Body.Close()
 
 	answer := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), api.MaxBatchBytes)+bytes.MinRead))
 	if _, err := answer.ReadFrom(watchedReader{io.LimitReader(resp.Body, limits.Response), watchdog, patience}); err != nil {
-		return nil, advice{}, fmt.Errorf("half an answer from %s: %w", n.url, err)
+		return advice{}, fmt.Errorf("half an answer from %s: %w", n.url, err)
 	}
-	if resp.StatusCode == http.StatusOK {
+	if resp.StatusCode != http.StatusOK {
+		err = c.failureOf(n, resp, answer.Bytes())
+	} else if err = decode(answer.Bytes()); err != nil {
+		err = fmt.Errorf("%s answered 200, and not as a Keelhaul node would: %w", n.url, err)
+	} else {
 		n.closes.Store(resp.Close)
 		n.noteAnswer(by.Load(), body != nil)
-		return answer.Bytes(), adviceOf(resp.Header), nil
 	}
-	return nil, adviceOf(resp.Header), c.failureOf(n, resp, answer.Bytes())
+	if _, verdict := err.(*api.Error); err != nil && !verdict && !errors.As(err, new(strangerError)) {
+		by.Load().discard()
+	}
+	return adviceOf(resp.Header), err
 }
 
 // roundTrip makes a request of the Client's own cluster, and of no other.
 func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
 	c.identity.name(req)
+	api.AskFresh(req)
 	resp, err := c.transport.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", n.url, err)
+	}
+	if api.Crossed(req, resp) {
+		resp.Body.Close()
+		return nil, fmt.Errorf("no answer from %s: %w", n.url, errCrossed)
 	}
 	if err := c.identity.check(n, resp); err != nil {
 		resp.Body.Close()
@@ -153,12 +170,9 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
-	answer, advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, 0, api.Attempt{})
-	if err != nil {
-		return advice.retryAfter, err
-	}
-	if err := json.Unmarshal(answer, document); err != nil {
-		return 0, fmt.Errorf("the answer of %s is malformed: %w", n.url, err)
-	}
-	return 0, nil
+	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, 0, api.Attempt{}, func(answer []byte) error {
+		reflect.ValueOf(document).Elem().SetZero() // of whatever an earlier attempt left there
+		return api.DecodeAnswer(answer, document)
+	})
+	return advice.retryAfter, err
 }

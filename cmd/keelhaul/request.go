@@ -10,6 +10,7 @@ import (
 	"net/http"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // call makes one request of the first --url node that answers. It sends in as
@@ -45,24 +46,47 @@ func (c *cli) callNode(ctx context.Context, method, base, path string, body []by
 	if body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}
+	api.AskFresh(req)
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return noAnswer(base, err)
 	}
 	defer resp.Body.Close()
+	err = readAnswer(base, req, resp, out)
+	if errors.Is(err, errUnreachable) {
+		c.http.CloseIdleConnections() // the true answer may still be on its way
+	}
+	return err
+}
 
-	if resp.StatusCode/100 != 2 {
-		answer, _ := io.ReadAll(io.LimitReader(resp.Body, api.MaxBodyBytes)) // half of one does not decode
-		if problem := api.DecodeError(answer); problem != nil {
+// readAnswer takes whatever is not surely a node's answer to this request for no answer.
+func readAnswer(base string, req *http.Request, resp *http.Response, out any) error {
+	if api.Crossed(req, resp) {
+		return fmt.Errorf("%w from %s: it gave the answer to another request, as a cache or a faulty proxy does", errUnreachable, base)
+	}
+	answer, err := io.ReadAll(io.LimitReader(resp.Body, limits.Response))
+	if err != nil {
+		return noAnswer(base, err)
+	}
+	if resp.StatusCode != http.StatusOK {
+		if problem := api.DecodeError(answer); problem != nil && problem.Genuine(resp.StatusCode) {
 			return problem
 		}
-		return fmt.Errorf("%s answered %q, and not as Keelhaul would; --url takes a node's --http address, with https:// if it has keys", base, resp.Status)
+		err := fmt.Errorf("%s answered %q, and not as Keelhaul would; --url takes a node's --http address, with https:// if it has keys", base, resp.Status)
+		if req.Method == http.MethodGet && resp.StatusCode/100 == 4 {
+			return err // nothing is in doubt, and it is most likely the wrong address
+		}
+		return fmt.Errorf("%w: %w", errUnreachable, err)
 	}
 	if out == nil {
 		return nil
 	}
-	if err := json.NewDecoder(resp.Body).Decode(out); err != nil {
-		return fmt.Errorf("reading the answer of %s: %w", base, err)
+	err = api.DecodeAnswer(answer, out)
+	if turn, ok := out.(*api.Unparked); ok && err == nil && turn.Position == 0 && resp.Header.Get(api.HeaderCluster) == "" {
+		err = errors.New("it names no cluster") // this document may be empty, so its form proves nothing
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s answered 200, and not as Keelhaul would: %w", errUnreachable, base, err)
 	}
 	return nil
 }

@@ -125,6 +125,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, start time.Time)
 
 // receive finds a request's route, starts its clock, and says if it may not go on.
 func (g *Gateway) receive(x *exchange) (*route, error) {
+	x.markAnswer()
 	route := g.routes.find(x)
 	err := x.begin()
 	if denied := g.authorize(x, route.audience); denied != nil {

@@ -76,7 +76,6 @@ func (g *Gateway) watch(x *exchange) error {
 	x.status, x.streaming = http.StatusOK, true
 	header := x.w.Header()
 	header.Set("Content-Type", "text/event-stream")
-	header.Set("Cache-Control", "no-store")
 	header.Set("X-Accel-Buffering", "no") // or nginx holds events back
 	// An id without an event lets a client resume even if it has seen no turn.
 	if w.write(fmt.Appendf(nil, "id: %d\n\n", w.next-1)) && x.r.Method != http.MethodHead {

@@ -1,5 +1,6 @@
 import type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
 import { problemOf, retryable, Unknown } from "./errors.js";
+import { ackMembers } from "./exchange.js";
 import { sliceOf } from "./hash.js";
 import { parse, stringify } from "./json.js";
 import type { Lines, Send } from "./lines.js";
@@ -46,6 +47,7 @@ export class Actor<T extends ActorType = ActorType> {
     const envelope = JSON.stringify({ type: this.type, key: this.key, message, id });
     const request: Send = {
       id,
+      members: ackMembers,
       slice: this.#slice,
       path: `${this.#path}/${segment(message)}`,
       body: encoded,
@@ -71,13 +73,13 @@ export class Actor<T extends ActorType = ActorType> {
 
   /** Returns the state, with every turn that was committed before the call. */
   read(options: CallOptions = {}): Promise<Snapshot<T["state"]>> {
-    return this.nodes.document(this.#get(""), this.#limit(options));
+    return this.nodes.document(this.#get("", ["position", "state"]), this.#limit(options));
   }
 
   /** Yields the turns that are still kept, from a position on. The time-out is for each page. */
   async *history({ from = 1, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
     for (;;) {
-      const page = this.#get(`/history?from=${from}`);
+      const page = this.#get(`/history?from=${from}`, ["turns"]);
       const { turns } = await this.nodes.document<{ turns: Turn[] }>(page, this.#limit(options));
       const last = turns.at(-1);
       if (!last) return;
@@ -107,8 +109,8 @@ export class Actor<T extends ActorType = ActorType> {
     }
   }
 
-  #get(view: string): ActorRequest {
-    return { path: this.#path + view, slice: this.#slice };
+  #get(view: string, members?: string[]): ActorRequest {
+    return { path: this.#path + view, members, slice: this.#slice };
   }
 
   #limit({ timeoutMs = this.timeoutMs, signal }: CallOptions): Limit {

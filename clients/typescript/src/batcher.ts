@@ -6,7 +6,8 @@
 // A batch is answered only when its slowest send is. So the node gets little time for it, after which it answers the
 // rest and gives that one a 503.
 
-import { type Answer, answerWithin, isAck, type Node, type Patience, Rejected, type Request } from "./exchange.js";
+import { ackMembers, type Answer, answerWithin, hasMembers, Rejected } from "./exchange.js";
+import type { Node, Patience, Request } from "./exchange.js";
 import { stringify } from "./json.js";
 
 const gapMs = 1;
@@ -133,7 +134,7 @@ export class Batcher {
 
 function deliver({ request, resolve, reject }: Waiter, answer: Answer<Result>): void {
   const { status, ...ack } = answer.body;
-  if (status === 200 && isAck(ack)) return resolve({ ...answer, body: ack });
+  if (status === 200 && hasMembers(ack, ackMembers)) return resolve({ ...answer, body: ack });
   const rejected = new Rejected(status, stringify(answer.body), answer.retryAfterMs);
   request.uncertain ||= rejected.uncertain;
   reject(rejected);

@@ -7,16 +7,21 @@ import { parse } from "./json.js";
 /** A node is told to answer in this much of our patience, and then silence means that it is lost. */
 export const answerWithin = 0.75;
 const longestRetryAfterMs = 60_000;
+/** Drawn for each attempt, and repeated by the node. */
+const echoHeader = "Keelhaul-Echo";
+export const ackMembers = ["position", "token", "duplicate", "reply"];
 
 /** As much of `fetch` as the client uses. */
 export type Fetch = (
   url: string,
-  init: { method: string; headers: Record<string, string>; body?: string; signal: AbortSignal },
+  init: { method: string; headers: Record<string, string>; body?: string; signal: AbortSignal; redirect?: "manual" },
 ) => Promise<Response>;
 
 /** A request, over all its attempts. */
 export interface Request {
   path: string;
+  /** That a node's 200 always has, and a proxy's page would not. */
+  members?: readonly string[];
   /** Of the message, if it is a send. */
   id?: string;
   body?: string;
@@ -85,7 +90,7 @@ export class Node {
   async document<T>(request: Request, patience: Patience): Promise<Answer<T>> {
     const answer = await this.open(request, patience);
     const body = parse(await whole(answer.body));
-    if (request.id !== undefined && !isAck(body)) throw new Error("got 200, and not from a Keelhaul node");
+    if (!hasMembers(body, request.members ?? [])) throw new Error("got 200, and not from a Keelhaul node");
     return { ...answer, body: body as T };
   }
 
@@ -96,6 +101,8 @@ export class Node {
   ): Promise<Answer<AsyncIterable<string>>> {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
+    const echo = (headers[echoHeader] = crypto.randomUUID());
+    if (request.body === undefined) headers["Cache-Control"] = "no-cache"; // nodes of earlier releases do not say no-store
     if (request.number) headers["Keelhaul-Attempt"] = `${sender} ${request.number}${request.settle ? " settle" : ""}`;
     const token = this.token();
     if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
@@ -120,9 +127,16 @@ export class Node {
     request.uncertain = true;
     const { fetch } = this; // a browser's refuses to be called as a method
     const method = request.body === undefined ? "GET" : "POST";
+    // No node redirects. The answer at the other end would say nothing of what became of the request here.
     const response = await patiently(
-      fetch(this.url + request.path, { method, headers, body: request.body, signal: attempt.signal }),
+      fetch(this.url + request.path, { method, headers, body: request.body, signal: attempt.signal, redirect: "manual" }),
     );
+    // Nodes of earlier releases give no echo, and a proxy may drop it.
+    if (response.redirected || (response.headers.get(echoHeader) ?? echo) !== echo) {
+      response.body?.cancel().catch(() => {});
+      attempt.abort(); // which closes the connection, unless all of the answer has come
+      throw new Error(`${this.url} gave the answer to another request, as a cache or a faulty proxy does`);
+    }
     if (this.#isOfAnotherCluster(response)) {
       response.body?.cancel().catch(() => {});
       throw new Error(`${this.url} answered for another cluster than ${this.identity.cluster}`);
@@ -163,8 +177,8 @@ export class Node {
   }
 }
 
-export function isAck(document: unknown): boolean {
-  return typeof (document as { position?: unknown } | null)?.position === "number";
+export function hasMembers(document: unknown, members: readonly string[]): boolean {
+  return typeof document === "object" && document !== null && members.every((member) => member in document);
 }
 
 async function whole(chunks: AsyncIterable<string>): Promise<string> {

@@ -14,7 +14,7 @@ const handshakeMs = 200; // after which one no longer counts: its node is far, o
  */
 export function trusting(ca: string): Fetch {
   const pools = new Map<string, Pool>();
-  return async (url, { body, ...init }) => {
+  return async (url, { body, redirect: _neverFollowed, ...init }) => {
     const { origin } = new URL(url);
     const pool = pools.get(origin) ?? new Pool(ca);
     pools.set(origin, pool);

@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 from ._documents import Ack, Snapshot, Turn, decode
 from ._errors import Unknown, problem_of
-from ._exchange import BROKEN, Request
+from ._exchange import ACK, BROKEN, Request
 from ._hash import slice_of
 from ._nodes import FIRST_PAUSE, RETRYABLE
 from ._process import PerProcess
@@ -53,6 +53,7 @@ class Actor:
             f"{self._path}/{_segment(message)}",
             encoded,
             {"Idempotency-Key": id.encode(), "Content-Type": b"application/json"},
+            members=ACK,
             slice=self._slice,
             id=id,
             entry=b'%b, "body": %b}' % (envelope[:-1], encoded),
@@ -75,12 +76,12 @@ class Actor:
 
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""
-        return decode(Snapshot, self._document("", timeout))
+        return decode(Snapshot, self._document("", ("position", "state"), timeout))
 
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
         """Yield the turns that are still kept, from a position on. The time-out is for each page."""
         while True:
-            page = self._document(f"/history?from={start}", timeout)
+            page = self._document(f"/history?from={start}", ("turns",), timeout)
             if not page["turns"]:
                 return
             yield from (decode(Turn, turn) for turn in page["turns"])
@@ -111,8 +112,9 @@ class Actor:
                             raise problem
             time.sleep(random.uniform(FIRST_PAUSE, 4 * FIRST_PAUSE))
 
-    def _document(self, view: str, timeout: float | None) -> Any:
-        return self._process.get().nodes.document(self._get(view), self._deadline(timeout))
+    def _document(self, view: str, members: tuple[str, ...], timeout: float | None) -> Any:
+        request = Request(self._path + view, members=members, slice=self._slice)
+        return self._process.get().nodes.document(request, self._deadline(timeout))
 
     def _get(self, view: str) -> Request:
         return Request(self._path + view, slice=self._slice)

@@ -17,7 +17,7 @@ from http.client import HTTPException
 from typing import Any
 
 from ._errors import problem_of, verdict_of
-from ._exchange import ANSWER_WITHIN, ATTEMPT, BROKEN, Answer, Node, Rejected, Request, is_ack, next_attempt
+from ._exchange import ACK, ANSWER_WITHIN, ATTEMPT, BROKEN, Answer, Node, Rejected, Request, has_members, next_attempt
 
 GAP = 0.001  # seconds
 MAX_SENDS, FULL_BYTES = 500, 512 << 10  # the send that crosses the second is the last
@@ -30,7 +30,8 @@ class _Batch:
         self.size = 0
         self.patience = math.inf  # the least of its senders'
         # It is numbered now, since it may leave after one of its sends has been given up and settled.
-        self.request = Request("/v1/batch", headers={"Content-Type": b"application/json", ATTEMPT: next_attempt()})
+        headers = {"Content-Type": b"application/json", ATTEMPT: next_attempt()}
+        self.request = Request("/v1/batch", headers=headers, members=("results",))
         self.done = threading.Event()
         self.outcome: Answer | Exception | None = None  # none if each send must go alone
 
@@ -131,6 +132,6 @@ def _results(document: Any, count: int) -> list[Any]:
         raise HTTPException(f"a batch of {count} sends did not get as many results")
     for result in results:
         status = result.get("status", 0) if isinstance(result, dict) else 0
-        if not (is_ack(result) if status == 200 else verdict_of(status, result)):
+        if not (has_members(result, ACK) if status == 200 else verdict_of(status, result)):
             raise HTTPException("a send of a batch got a result that no Keelhaul node would give")
     return results

@@ -23,6 +23,10 @@ LONGEST_IDLE = 30  # seconds, well short of when a node hangs up
 MAX_IDLE_CONNECTIONS = 32  # to each node
 BROKEN = (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError)  # no answer, or not a node's
 
+ECHO = "Keelhaul-Echo"  # drawn for each attempt, and repeated by the node
+ACK = ("position", "token", "duplicate", "reply")
+MAX_INTERIM_ANSWERS = 32
+
 ATTEMPT = "Keelhaul-Attempt"
 _names: dict[int, str] = {}  # by process
 _numbers = itertools.count(1)
@@ -43,6 +47,7 @@ class Request:
     path: str
     body: bytes | None = None
     headers: dict[str, bytes] = field(default_factory=dict)
+    members: tuple[str, ...] = ()  # that a node's 200 always has, and a proxy's page would not
     slice: int = 0  # of the actor
     id: str = ""  # of the message, if it is a send
     entry: bytes = b""  # that send, as a batch would hold it
@@ -78,6 +83,18 @@ class Stranger(Rejected):
             self.failure = HTTPException(str(problem))
 
 
+class _FinalResponse(HTTPResponse):
+    """Reads on past interim answers, such as 103 Early Hints. The base class knows only 100."""
+
+    def begin(self) -> None:
+        for _ in range(MAX_INTERIM_ANSWERS):
+            super().begin()
+            if self.status >= 200:
+                return
+            self.headers = None  # type: ignore[assignment]  # or it would not begin again
+        raise HTTPException("got nothing but interim answers")
+
+
 class Node:
     """One address, and the connections to it that are kept for the next request."""
 
@@ -99,7 +116,7 @@ class Node:
         connection, response = self.open(request, patience, answer_within or patience * ANSWER_WITHIN)
         try:
             document = json.loads(response.read())
-            if request.id and not is_ack(document):
+            if not has_members(document, request.members):
                 raise HTTPException("got 200, and not from a Keelhaul node")
         except BaseException:
             connection.close()
@@ -112,6 +129,9 @@ class Node:
     ) -> tuple[HTTPConnection, HTTPResponse]:
         """Make one attempt, as far as the headers of a 200."""
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
+        headers[ECHO] = (echo := os.urandom(8).hex()).encode()
+        if request.body is None:
+            headers["Cache-Control"] = b"no-cache"  # nodes of earlier releases do not say no-store
         if request.id:
             headers[ATTEMPT] = next_attempt() + (b" settle" if request.settle else b"")
         if token := self._token():
@@ -124,6 +144,9 @@ class Node:
             method = "GET" if request.body is None else "POST"
             connection.request(method, self.url.path.rstrip("/") + request.path, request.body, headers)
             response = connection.getresponse()
+            # Nodes of earlier releases give no echo, and a proxy may drop it.
+            if response.getheader(ECHO, echo) != echo:
+                raise HTTPException("got the answer to another request, as from a cache or a faulty proxy")
             self._check_cluster(response)
             if response.status == 200:
                 return connection, response
@@ -135,7 +158,10 @@ class Node:
         except BaseException:
             connection.close()
             raise
-        self._keep(connection)
+        if isinstance(failure, Problem):
+            self._keep(connection)
+        else:  # the true answer may still be on its way, and would be taken for that to the next request
+            connection.close()
         settled = isinstance(failure, Problem) and failure.settled
         request.uncertain = was_uncertain and not settled or rejected.uncertain
         raise rejected
@@ -167,6 +193,7 @@ class Node:
             connection = HTTPSConnection(self.url.netloc, timeout=patience, context=self._tls)
         else:
             connection = HTTPConnection(self.url.netloc, timeout=patience)
+        connection.response_class = _FinalResponse
         connection.connect()
         return connection
 
@@ -179,8 +206,8 @@ class Node:
         connection.close()
 
 
-def is_ack(document: Any) -> bool:
-    return isinstance(document, dict) and document.keys() >= {"position", "token", "duplicate", "reply"}
+def has_members(document: Any, members: tuple[str, ...]) -> bool:
+    return isinstance(document, dict) and all(member in document for member in members)
 
 
 def _failure(response: HTTPResponse) -> Exception:
