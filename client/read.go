@@ -126,7 +126,7 @@ func (c *Client) persist(ctx context.Context, slice ident.Slice, doing string, t
 			c.dispatch()
 			c.mu.Unlock()
 		}
-		if problem, ok := err.(*api.Error); err == nil || (ok && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed)) {
+		if err == nil || isVerdict(err) {
 			return err
 		}
 		if ctx.Err() != nil {

@@ -25,6 +25,10 @@ const watchBeat = 3 * time.Second
 // nodes fail meanwhile. To see a state and all that follows it, [Client.Read] it
 // and watch from its position plus one.
 //
+// The next turn is as the first node to answer sees it, a round trip after the iteration begins
+// as a rule. Several are asked at once. If none answers that attempt, the watch ends with an
+// [Error] of status 503, since to begin later could skip turns. One from a position keeps trying.
+//
 // The sequence ends only with an error: that of ctx, say, or one with
 // [CodeExpired] if the history no longer has the next turn.
 func (c *Client) Watch(ctx context.Context, actorType, key string, from uint64) iter.Seq2[Turn, error] {
@@ -34,18 +38,27 @@ func (c *Client) Watch(ctx context.Context, actorType, key string, from uint64) 
 			yield(Turn{}, errBadKey())
 			return
 		}
-		w := &watch{Client: c, path: api.ActorPath(of) + "/watch", next: from, yield: yield}
-		if err := c.persist(ctx, of.Slice(), "watching "+of.String(), w.follow); err != nil {
+		w := &watch{Client: c, path: watchPath(of), next: from, yield: yield}
+		var err error
+		if from == 0 {
+			w.next, err = c.nextTurn(ctx, of)
+		}
+		if err == nil {
+			err = c.persist(ctx, of.Slice(), "watching "+of.String(), w.follow)
+		}
+		if err != nil {
 			yield(Turn{}, err)
 		}
 	}
 }
 
+func watchPath(of ident.Actor) string { return api.ActorPath(of) + "/watch" }
+
 // watch is one call of [Client.Watch], over all its connections.
 type watch struct {
 	*Client
 	path    string
-	next    uint64 // zero until a node has said where "now" is
+	next    uint64 // if zero, it only asks where "now" is, and stops
 	yield   func(Turn, error) bool
 	stopped bool // by the caller
 }
@@ -130,7 +143,7 @@ func (w *watch) dispatch(id, event string, data []byte) error {
 		if err := json.Unmarshal(data, &turn); err != nil {
 			return err
 		}
-		if uint64(turn.Position) != w.next {
+		if uint64(turn.Position) != w.next || w.next == 0 {
 			return fmt.Errorf("it sent turn %d in place of %d", turn.Position, w.next)
 		}
 		w.next++
@@ -140,7 +153,7 @@ func (w *watch) dispatch(id, event string, data []byte) error {
 		if err != nil {
 			return err
 		}
-		w.next = last + 1
+		w.next, w.stopped = last+1, true
 	}
 	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -28,8 +27,8 @@ func (c *cli) withActor(ctx context.Context, arg string, f func(context.Context,
 		return err
 	}
 	// The client would wait for a cluster to appear. A person who mistyped an
-	// address would rather be told.
-	if err := c.call(ctx, http.MethodGet, "/healthz", nil, nil); err != nil {
+	// address would rather be told. All nodes are asked at once, since a watch must not begin late.
+	if err := c.read(ctx, "/healthz", nil, 0); err != nil {
 		return err
 	}
 	cluster, err := c.newClient()

@@ -7,17 +7,26 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
+	"reflect"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
-// call makes one request of the first --url node that answers. It sends in as
+// headStart is how long one --url node may stay silent before a read is put to the next as well.
+const headStart = time.Second
+
+// call makes a request of the first --url node that answers. It sends in as
 // JSON unless that is nil, and decodes the answer into out unless that is nil.
 // A refusal is an *api.Error. Each node has --timeout to answer, unless ctx has
 // a deadline of its own.
 func (c *cli) call(ctx context.Context, method, path string, in, out any) error {
+	if method == http.MethodGet {
+		return c.read(ctx, path, out, headStart)
+	}
 	var body []byte
 	var err error
 	if in != nil {
@@ -25,12 +34,63 @@ func (c *cli) call(ctx context.Context, method, path string, in, out any) error 
 			return err
 		}
 	}
+	var doubt error // of an attempt that may have been carried out
 	for _, base := range c.urls {
 		if err = c.callNode(ctx, method, base, path, body, out); !errors.Is(err, errUnreachable) {
 			break
+		} else if dial, ok := errors.AsType[*net.OpError](err); !ok || dial.Op != "dial" {
+			doubt = err
 		}
 	}
+	if doubt != nil && err != nil && !errors.Is(err, errUnreachable) {
+		return fmt.Errorf("%w\nIt may have been done all the same. The next node said: %v", doubt, err)
+	}
 	return err
+}
+
+// read gets a document from the first --url node that has it. It turns to the next when one fails in a way
+// that another might not, or has been silent for its head start. The silent one may still be the first.
+func (c *cli) read(ctx context.Context, path string, out any, headStart time.Duration) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		document reflect.Value // its own, since attempts overlap
+		err      error
+	}
+	answers := make(chan answer, len(c.urls))
+	ask := func(base string) {
+		var a answer
+		var into any
+		if out != nil {
+			a.document = reflect.New(reflect.TypeOf(out).Elem())
+			into = a.document.Interface()
+		}
+		a.err = c.callNode(ctx, http.MethodGet, base, path, nil, into)
+		answers <- a
+	}
+
+	var failure error
+	for asked, answered := 0, 0; answered < len(c.urls); {
+		var next <-chan time.Time
+		if asked < len(c.urls) {
+			go ask(c.urls[asked])
+			asked, next = asked+1, time.After(headStart)
+		}
+		select {
+		case <-next:
+		case a := <-answers:
+			answered++
+			if a.err == nil && out != nil {
+				reflect.ValueOf(out).Elem().Set(a.document.Elem())
+			}
+			if _, fromNode := a.err.(*api.Error); a.err == nil || fromNode && !transient(a.err) {
+				return a.err
+			} else if fromNode || failure == nil { // what a node says is worth more than silence
+				failure = a.err
+			}
+		}
+	}
+	return failure
 }
 
 func (c *cli) callNode(ctx context.Context, method, base, path string, body []byte, out any) error {

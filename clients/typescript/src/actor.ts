@@ -5,6 +5,7 @@ import { sliceOf } from "./hash.js";
 import { parse, stringify } from "./json.js";
 import type { Lines, Send } from "./lines.js";
 import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
+import type { Stream } from "./stream.js";
 
 export interface CallOptions {
   /** How long to keep trying, in place of the client's time-out. */
@@ -91,20 +92,24 @@ export class Actor<T extends ActorType = ActorType> {
   /**
    * Yields turns as they are committed, each once and in order, whatever nodes fail meanwhile.
    *
-   * It starts at a position, or else with the first turn after the iteration begins. It ends only with an error: the
-   * signal's, `Unavailable` if no node can be reached within the time-out, or the `Problem` "expired".
+   * It starts at a position, or else with the actor's next turn. That is as the first node to answer sees it, a round
+   * trip after the iteration begins as a rule. Several are asked at once, and if none answers that attempt the watch
+   * fails, since to begin later could skip turns.
+   *
+   * It ends only with an error: `Unavailable` for that, or if no node can be reached within the time-out; the signal's;
+   * or the `Problem` "expired".
    */
   async *watch({ from, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
+    if (from === undefined) from = await this.nodes.nextTurn(this.#get("/watch"), options.signal);
     for (;;) {
-      const request = this.#get(`/watch${from === undefined ? "" : `?from=${from}`}`);
-      const stream = await this.nodes.stream(request, this.#limit(options));
-      for await (const { id, event, data = "" } of events(stream)) {
-        if (id) from = Number(id) + 1; // the first has nothing else, and says where "now" is
+      const stream: Stream = await this.nodes.stream(this.#get(`/watch?from=${from}`), from, this.#limit(options));
+      for await (const { event, data = "" } of stream) {
         if (event === "turn") yield parse(data) as Turn;
         const problem = event === "problem" && problemOf(data);
         // A verdict on the stream's token may not hold for the current one.
         if (problem && !retryable(problem) && ![401, 403].includes(problem.status)) throw problem;
       }
+      from = stream.next;
       await sleep(firstPauseMs * (1 + 3 * Math.random()), options.signal);
     }
   }
@@ -134,20 +139,4 @@ function headerOf(id: string): string {
     throw new TypeError(`the id ${JSON.stringify(id)} has a control character, half a character, or a space at one end`);
   }
   return String.fromCharCode(...new TextEncoder().encode(id));
-}
-
-/** Reads server-sent events until the stream ends or breaks. One counts only once its blank line has come. */
-async function* events(stream: AsyncIterable<string>): AsyncGenerator<Record<string, string>> {
-  let rest = "";
-  try {
-    for await (const chunk of stream) {
-      const blocks = (rest + chunk).split("\n\n");
-      rest = blocks.pop()!;
-      for (const block of blocks) {
-        yield Object.fromEntries(block.split("\n").map((line) => line.split(/: (.*)/s)));
-      }
-    }
-  } catch {
-    return;
-  }
 }

@@ -2,8 +2,9 @@
 
 import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
-import { answerWithin, nextNumber, type Node, Rejected, type Request } from "./exchange.js";
+import { answerWithin, nextNumber, type Node, type Patience, Rejected, type Request } from "./exchange.js";
 import { type Host, type Routes, standingPath } from "./routes.js";
+import { Stream } from "./stream.js";
 
 export const firstPauseMs = 25;
 const longestPauseMs = 1000;
@@ -16,6 +17,8 @@ const longUploadMs = 250; // from which on it goes alone
 // Silence cuts attempts off too, and they would grow until one outlasted it by minutes. So after silence, a node gets a
 // longer upload than this only if it answers a small request.
 const blindUploadMs = 5000;
+const askedAtOnce = 5; // nodes, for where a watch starts
+const askAgainWithinMs = 250; // if they fail at once, as on a connection that was dead
 
 /** A request about one actor. */
 export interface ActorRequest extends Request {
@@ -82,11 +85,57 @@ export class Nodes {
     });
   }
 
-  /** Opens a stream, which fails if the node misses its heartbeat. */
-  stream(request: ActorRequest, limit: Limit): Promise<AsyncIterable<string>> {
+  /** Opens a stream of turns from a position. */
+  stream(request: ActorRequest, from: number, limit: Limit): Promise<Stream> {
+    const patience = this.#heartbeat(limit.signal);
+    return this.#persist(request, limit, (_, choose) => Stream.open(choose(), request, patience, from));
+  }
+
+  /**
+   * Returns where a watch without a position starts. Any turn before the answer is left out, and nothing shows it. So
+   * this is not retried at leisure.
+   */
+  async nextTurn(request: ActorRequest, signal?: AbortSignal): Promise<number> {
+    const over = new AbortController(); // for the attempts that have lost
+    const end = () => over.abort();
+    const ask = async (node: Node): Promise<number | Problem> => {
+      try {
+        const stream = await Stream.open(node, request, this.#heartbeat(over.signal));
+        await stream.close();
+        return stream.next;
+      } catch (error) {
+        const failure = error instanceof Rejected ? error.failure : error;
+        if (failure instanceof Problem && !retryable(failure)) return failure;
+        throw failure;
+      }
+    };
+    signal?.addEventListener("abort", end);
+    try {
+      for (const began = performance.now(); ; await sleep(2 * firstPauseMs, signal)) {
+        signal?.throwIfAborted();
+        const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
+        const answer = await Promise.any(nodes.map(ask)).catch((all: AggregateError) => all);
+        if (typeof answer === "number") return answer;
+        if (answer instanceof Problem) throw answer;
+        signal?.throwIfAborted();
+        if (performance.now() > began + askAgainWithinMs) {
+          throw new Unavailable(
+            "no node said where the actor is as the watch began, and to begin later could skip turns; " +
+              `read it, and watch from its position plus one: ${answer.errors[0]}`,
+            { cause: answer.errors[0] },
+          );
+        }
+      }
+    } finally {
+      signal?.removeEventListener("abort", end);
+      end();
+    }
+  }
+
+  /** A stream fails if the node misses its heartbeat. */
+  #heartbeat(signal?: AbortSignal): Patience {
     const beat = Math.max(this.attemptTimeoutMs, 1000); // nodes beat no faster
-    const patience = { ms: 2 * beat, answerWithinMs: beat, signal: limit.signal };
-    return this.#persist(request, limit, async (_, choose) => (await choose().open(request, patience)).body);
+    return { ms: 2 * beat, answerWithinMs: beat, signal };
   }
 
   /** Retries have batches of their own, with all the time there is: they may well be slow again. */

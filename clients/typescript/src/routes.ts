@@ -83,6 +83,11 @@ export class Routes {
     return this.choose(host, tried);
   }
 
+  /** Returns the nodes that are likeliest to answer, and at least one. */
+  several(host: Host, most: number): Node[] {
+    return [...new Set([...this.#candidates(host.node), ...this.#seeds])].slice(0, most);
+  }
+
   answered(node: Node): void {
     this.#down.delete(node);
   }

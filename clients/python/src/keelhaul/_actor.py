@@ -5,13 +5,12 @@ import time
 import uuid
 from collections.abc import Generator, Iterator
 from contextlib import closing
-from http.client import HTTPResponse
 from typing import Any
 from urllib.parse import quote
 
 from ._documents import Ack, Snapshot, Turn, decode
 from ._errors import Unknown, problem_of
-from ._exchange import ACK, BROKEN, Request
+from ._exchange import ACK, Request
 from ._hash import slice_of
 from ._nodes import FIRST_PAUSE, RETRYABLE
 from ._process import PerProcess
@@ -90,17 +89,20 @@ class Actor:
     def watch(self, start: int | None = None, *, timeout: float | None = None) -> Generator[Turn, None, None]:
         """Yield turns as they are committed, each once and in order, whatever nodes fail meanwhile.
 
-        It starts at a position, or else with the first turn after the iteration begins. It ends only with an
-        error: Unavailable if no node can be reached within the time-out, or the Problem "expired".
+        It starts at a position, or else with the actor's next turn. That is as the first node to answer sees it,
+        a round trip after the iteration begins as a rule. Several are asked at once, and if none answers that
+        attempt the watch fails, since to begin later could skip turns.
+
+        It ends only with an error: Unavailable for that, or if no node can be reached within the time-out; or
+        the Problem "expired".
         """
+        if start is None:
+            start = self._process.get().nodes.next_turn(self._get("/watch"))
         while True:
-            query = "" if start is None else f"?from={start}"
             local = self._process.get()
-            connection, response = local.nodes.stream(self._get(f"/watch{query}"), self._deadline(timeout))
-            with closing(connection), response:
-                for event in _events(response):
-                    if "id" in event:  # the first has nothing else, and says where "now" is
-                        start = int(event["id"]) + 1
+            stream = local.nodes.stream(self._get(f"/watch?from={start}"), start, self._deadline(timeout))
+            with closing(stream):
+                for event in stream:
                     if event.get("event") == "turn":
                         yield decode(Turn, json.loads(event["data"]))
                         if self._process.get() is not local:  # the stream is the parent's
@@ -110,6 +112,7 @@ class Actor:
                         # A verdict on the stream's token may not hold for the current one.
                         if problem.code not in RETRYABLE | {"unauthenticated", "forbidden"}:
                             raise problem
+            start = stream.next
             time.sleep(random.uniform(FIRST_PAUSE, 4 * FIRST_PAUSE))
 
     def _document(self, view: str, members: tuple[str, ...], timeout: float | None) -> Any:
@@ -125,17 +128,3 @@ class Actor:
 
 def _segment(text: str) -> str:
     return text.replace(".", "%2E") if text in (".", "..") else quote(text, safe="")
-
-
-def _events(response: HTTPResponse) -> Iterator[dict[str, str]]:
-    """Read server-sent events until the stream ends or breaks. One counts only once its blank line has come."""
-    lines: list[bytes] = []
-    try:
-        for line in response:
-            if line != b"\n":
-                lines.append(line)
-                continue
-            yield {name: value for name, _, value in (x[:-1].decode().partition(": ") for x in lines)}
-            lines = []
-    except BROKEN:
-        return

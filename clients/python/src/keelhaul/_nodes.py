@@ -2,16 +2,18 @@
 
 import math
 import random
+import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
-from http.client import HTTPConnection, HTTPResponse
+from contextlib import closing, suppress
+from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from ._batcher import Batcher
 from ._errors import Problem, Unavailable
 from ._exchange import ANSWER_WITHIN, BROKEN, Node, Rejected, Request
 from ._routes import STANDING, Host, Routes
+from ._stream import Stream
 
 FIRST_PAUSE, LONGEST_PAUSE = 0.025, 1.0  # seconds
 BATCH_TIME = 0.5  # seconds for which a stuck actor holds up the first attempts in its batch
@@ -22,6 +24,8 @@ LONG_UPLOAD = 0.25  # seconds, from which on it goes alone
 # Silence cuts attempts off too, and they would grow until one outlasted it by minutes. So after
 # silence, a node gets an upload of more than so many seconds only if it answers a small request.
 BLIND_UPLOAD = 5.0
+ASKED_AT_ONCE = 5  # nodes, for where a watch starts
+ASK_AGAIN_WITHIN = 0.25  # seconds, if they fail at once, as on a connection that was dead
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
 
 _T = TypeVar("_T")
@@ -50,6 +54,7 @@ class Nodes:
 
     def __init__(self, routes: Routes, attempt_timeout: float) -> None:
         self._routes, self._attempt_timeout = routes, attempt_timeout
+        self._beat = max(attempt_timeout, 1.0)  # of a stream; nodes beat no faster
 
     def close(self) -> None:
         self._routes.close()
@@ -88,12 +93,46 @@ class Nodes:
 
         return self._persist(request, attempt, deadline)
 
-    def stream(self, request: Request, deadline: float) -> tuple[HTTPConnection, HTTPResponse]:
-        """Open a stream, whose reads fail if the node misses its heartbeat."""
-        beat = max(self._attempt_timeout, 1.0)  # nodes beat no faster
+    def stream(self, request: Request, start: int, deadline: float) -> Stream:
+        """Open a stream of turns from a position."""
         return self._persist(
-            request, lambda call: call.choose(call.host()).open(request, 2 * beat, beat), deadline
+            request, lambda call: Stream(call.choose(call.host()), request, self._beat, start), deadline
         )
+
+    def next_turn(self, request: Request) -> int:
+        """Return where a watch without a position starts.
+
+        Any turn before the answer is left out, and nothing shows it. So this is not retried at leisure.
+        """
+        answers: SimpleQueue[int | Exception] = SimpleQueue()
+
+        def ask(node: Node) -> None:
+            try:
+                with closing(Stream(node, request, self._beat, None)) as stream:
+                    answers.put(stream.next)
+            except Exception as error:
+                if isinstance(error, BROKEN):
+                    self._routes.lost(node)
+                answers.put(error)
+
+        began = time.monotonic()
+        while True:
+            nodes = self._routes.several(self._routes.host(request.slice), ASKED_AT_ONCE)
+            for node in nodes:
+                threading.Thread(target=ask, args=(node,), name="keelhaul-watch", daemon=True).start()
+            for _ in nodes:
+                answer = answers.get()
+                if isinstance(answer, int):
+                    return answer
+                failure = answer.failure if isinstance(answer, Rejected) else answer
+                if not isinstance(failure, BROKEN) and getattr(failure, "code", "") not in RETRYABLE:
+                    raise failure
+            if time.monotonic() > began + ASK_AGAIN_WITHIN:
+                raise Unavailable(
+                    "no node said where the actor is as the watch began, and to begin later could skip turns; "
+                    f"read it, and watch from its position plus one: {failure}"
+                ) from failure
+            time.sleep(2 * FIRST_PAUSE)
 
     def _batcher(self, host: Host, node: Node, retry: bool) -> Batcher:
         """Retries have batches of their own, with all the time there is: they may well be slow again."""

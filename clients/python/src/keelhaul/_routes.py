@@ -81,6 +81,10 @@ class Routes:
         tried.clear()
         return next(self._candidates(host.node))
 
+    def several(self, host: Host, most: int) -> list[Node]:
+        """Return the nodes that are likeliest to answer, and at least one."""
+        return list(dict.fromkeys([*self._candidates(host.node), *self._seeds.values()]))[:most]
+
     def answered(self, node: Node) -> None:
         self._down.pop(node, None)
 

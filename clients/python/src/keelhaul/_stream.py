@@ -1,0 +1,60 @@
+"""One connection of a watch."""
+
+from collections.abc import Iterator
+from http.client import HTTPException, HTTPResponse
+from itertools import chain
+
+from ._exchange import BROKEN, Node, Request
+
+Event = dict[str, str]
+
+
+class Stream:
+    """A stream that a node has begun. Its reads fail if the node misses its heartbeat."""
+
+    def __init__(self, node: Node, request: Request, beat: float, start: int | None) -> None:
+        """Make one attempt, as far as the first event. Only that tells a node's stream from any other 200."""
+        self._connection, self._response = node.open(request, 2 * beat, beat)
+        try:
+            events = _events(self._response)
+            first = next(events, {})
+            begins = _next_before(first)
+            if begins is None or start not in (None, begins):
+                raise HTTPException("got 200, and not the stream that was asked for")
+        except BaseException:
+            self.close()
+            raise
+        self.next = begins  # the position of the turn to come
+        self._events = chain([first], events)
+
+    def __iter__(self) -> Iterator[Event]:
+        """Yield events until the stream ends, breaks, or is out of step."""
+        for event in self._events:
+            if _next_before(event) not in (None, self.next):
+                return
+            self.next += event.get("event") == "turn"
+            yield event
+
+    def close(self) -> None:
+        self._response.close()
+        self._connection.close()
+
+
+def _next_before(event: Event) -> int | None:
+    """Which turn was next when the node sent this. A turn's id is its position; any other id is the last turn's."""
+    id = event.get("id", "")
+    return int(id) + (event.get("event") != "turn") if id.isdecimal() else None
+
+
+def _events(response: HTTPResponse) -> Iterator[Event]:
+    """Read server-sent events until the stream ends or breaks. One counts only once its blank line has come."""
+    lines: list[bytes] = []
+    try:
+        for line in response:
+            if line != b"\n":
+                lines.append(line)
+                continue
+            yield {name: value for name, _, value in (x[:-1].decode().partition(": ") for x in lines)}
+            lines = []
+    except BROKEN:
+        return

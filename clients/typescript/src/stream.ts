@@ -1,0 +1,64 @@
+// One connection of a watch.
+
+import type { Node, Patience, Request } from "./exchange.js";
+
+type Event = Record<string, string | undefined>;
+
+/** A stream that a node has begun. */
+export class Stream {
+  private constructor(
+    /** The position of the turn to come. */
+    public next: number,
+    private readonly first: Event,
+    private readonly rest: AsyncGenerator<Event, void>,
+  ) {}
+
+  /** Makes one attempt, as far as the first event. Only that tells a node's stream from any other 200. */
+  static async open(node: Node, request: Request, patience: Patience, from?: number): Promise<Stream> {
+    const rest = events((await node.open(request, patience)).body);
+    const first = (await rest.next()).value || {};
+    const begins = nextBefore(first);
+    // A position may have come from a document, and so be a bigint.
+    if (begins !== undefined && begins === Number(from ?? begins)) return new Stream(begins, first, rest);
+    await rest.return();
+    throw new Error("got 200, and not the stream that was asked for");
+  }
+
+  /** Yields events until the stream ends, breaks, or is out of step. */
+  async *[Symbol.asyncIterator](): AsyncGenerator<Event, void> {
+    try {
+      for (let event: Event | void = this.first; event; event = (await this.rest.next()).value) {
+        if ((nextBefore(event) ?? this.next) !== this.next) return;
+        if (event["event"] === "turn") this.next++;
+        yield event;
+      }
+    } finally {
+      await this.close();
+    }
+  }
+
+  async close(): Promise<void> {
+    await this.rest.return();
+  }
+}
+
+/** Which turn was next when the node sent this. A turn's id is its position; any other id is the last turn's. */
+function nextBefore({ id = "", event }: Event): number | undefined {
+  return /^\d+$/.test(id) ? Number(id) + (event === "turn" ? 0 : 1) : undefined;
+}
+
+/** Reads server-sent events until the stream ends or breaks. One counts only once its blank line has come. */
+async function* events(stream: AsyncIterable<string>): AsyncGenerator<Event, void> {
+  let rest = "";
+  try {
+    for await (const chunk of stream) {
+      const blocks = (rest + chunk).split("\n\n");
+      rest = blocks.pop()!;
+      for (const block of blocks) {
+        yield Object.fromEntries(block.split("\n").map((line) => line.split(/: (.*)/s)));
+      }
+    }
+  } catch {
+    return;
+  }
+}
