@@ -20,6 +20,9 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
+// errUnprinted must not exit as a refusal does.
+var errUnprinted = errors.New("the message is applied, but its answer could not be printed")
+
 // withActor runs f on the actor that arg names, with a client and --timeout.
 func (c *cli) withActor(ctx context.Context, arg string, f func(context.Context, *client.Client, ident.Actor) error) error {
 	actor, err := parseActor(arg)
@@ -51,6 +54,9 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 		Example: `  keelhaul send shipment/box-1 customs_fee '{"account": "acme", "cents": 900}' --id customs/812`,
 		Args:    cobra.RangeArgs(2, 3),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if id == "" && cmd.Flags().Changed("id") { // as from --id "$ID", with that variable unset
+				return usagef("--id is empty; give the message's id, or leave the flag out for a random one")
+			}
 			body, err := c.readBody(args[2:])
 			if err != nil {
 				return err
@@ -69,10 +75,14 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 					ID string `json:"id"`
 					client.Ack
 				}{id, ack}
-				return c.print(document, func(w io.Writer) {
+				err = c.print(document, func(w io.Writer) {
 					row(w, "ID", "POSITION", "TOKEN", "DUPLICATE", "REPLY")
 					row(w, id, ack.Position, ack.Token, ack.Duplicate, escapeControls(string(ack.Reply)))
 				})
+				if err != nil {
+					return fmt.Errorf("%w (%w)\nTo get that, send it again with --id %q", errUnprinted, err, id)
+				}
+				return nil
 			})
 		},
 	}

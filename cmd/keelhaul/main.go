@@ -19,6 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/keelhaul/keelhaul/client"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/program"
 )
@@ -114,7 +115,7 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	case !parsed || errors.As(err, new(usageError)):
 		fmt.Fprintf(c.log, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		return exitUsage
-	case transient(err):
+	case transient(err) || ctx.Err() != nil && errors.Is(err, context.Cause(ctx)):
 		return exitUnavailable
 	default:
 		return exitFailed
@@ -128,8 +129,11 @@ func usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 
 // transient reports whether waiting might cure err.
 func transient(err error) bool {
+	if errors.Is(err, client.ErrUnknown) || errors.Is(err, errUnprinted) {
+		return true // whatever the last attempt was told
+	}
 	if problem, ok := errors.AsType[*api.Error](err); ok {
 		return problem.Code.Uncertain() || problem.Code == api.CodeOverloaded
 	}
-	return errors.Is(err, errUnreachable) || errors.Is(err, context.DeadlineExceeded)
+	return errors.Is(err, errUnreachable) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
 }

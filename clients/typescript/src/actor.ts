@@ -3,6 +3,7 @@ import { problemOf, retryable, Unknown } from "./errors.js";
 import { ackMembers } from "./exchange.js";
 import { sliceOf } from "./hash.js";
 import { parse, stringify } from "./json.js";
+import { checkSizes } from "./limits.js";
 import type { Lines, Send } from "./lines.js";
 import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
 import type { Stream } from "./stream.js";
@@ -17,7 +18,7 @@ export interface CallOptions {
 export interface SendOptions extends CallOptions {
   /**
    * Take it from whatever caused the message, so that it is safe to send again even after this program has crashed.
-   * Without one, a random id covers this call's own retries.
+   * Without one, a random id covers this call's own retries. One that is null, or empty, is an error.
    */
   id?: string;
 }
@@ -34,6 +35,8 @@ export class Actor<T extends ActorType = ActorType> {
     readonly type: string,
     readonly key: string,
   ) {
+    needString("an actor's type", type);
+    needString("a key", key);
     this.#path = `/v1/actors/${segment(type)}/${segment(key)}`;
     this.#slice = sliceOf(type, key);
   }
@@ -44,7 +47,10 @@ export class Actor<T extends ActorType = ActorType> {
     body: T["messages"][M]["body"],
     { id = crypto.randomUUID(), ...options }: SendOptions = {},
   ): Promise<Ack<T["messages"][M]["reply"]>> {
+    needString("an id", id);
+    needString("a message's name", message);
     const encoded = stringify(body ?? {});
+    checkSizes(this.type, this.key, message, id, encoded);
     const envelope = JSON.stringify({ type: this.type, key: this.key, message, id });
     const request: Send = {
       id,
@@ -121,6 +127,11 @@ export class Actor<T extends ActorType = ActorType> {
   #limit({ timeoutMs = this.timeoutMs, signal }: CallOptions): Limit {
     return { deadline: performance.now() + timeoutMs, signal };
   }
+}
+
+/** The compiler cannot see into an `any`. Turned into text, every null or object would be one and the same. */
+function needString(what: string, value: unknown): void {
+  if (typeof value !== "string") throw new TypeError(`${what} is a string, not ${value === null ? null : typeof value}`);
 }
 
 function segment(text: string): string {

@@ -35,7 +35,23 @@ function unfitness(value: unknown): string | undefined {
   // A Map, a Set, a Promise and their like keep their contents out of their properties.
   const kind = Object.prototype.toString.call(value).slice("[object ".length, -1);
   const hides = !["Object", "String", "Boolean"].includes(kind) && Object.keys(value!).length === 0;
-  return hides ? `a ${kind}` : undefined;
+  return hides ? `a ${kind}` : unwrittenField(value!);
+}
+
+/** JSON has only an object's own enumerable fields. The compiler also counts its getters, and what it inherits. */
+function unwrittenField(value: object): string | undefined {
+  for (let holder = value; holder && holder !== Object.prototype; holder = Object.getPrototypeOf(holder)) {
+    for (const name of Object.getOwnPropertyNames(holder)) {
+      // Another realm has an Object.prototype of its own, with a getter for __proto__.
+      if (Object.prototype.propertyIsEnumerable.call(value, name) || name === "__proto__") continue;
+      const field = Object.getOwnPropertyDescriptor(holder, name)!;
+      if (field.get) return `a getter for "${name}"`;
+      if (field.enumerable && field.value !== undefined && typeof field.value !== "function") {
+        return `the inherited field "${name}"`;
+      }
+    }
+  }
+  return undefined;
 }
 
 /** Reads an integer as a bigint if it is beyond `Number.MAX_SAFE_INTEGER`. */

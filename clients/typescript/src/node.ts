@@ -54,7 +54,11 @@ class Pool {
     const start = () => {
       try {
         const sent = request(url, { ...options, agent: this.#agent }).on("error", fail);
-        if (!sent.reusedSocket) this.#countHandshake(sent);
+        if (!sent.reusedSocket) {
+          this.#countHandshake(sent);
+          // A write may fail after Node has taken its own listener off, and an error that nobody hears ends the process.
+          sent.once("socket", (socket) => socket.on("error", () => {}));
+        }
         send(sent);
       } catch (error) {
         fail(error);

@@ -12,6 +12,7 @@ from ._documents import Ack, Snapshot, Turn, decode
 from ._errors import Unknown, problem_of
 from ._exchange import ACK, Request
 from ._hash import slice_of
+from ._limits import check_sizes
 from ._nodes import FIRST_PAUSE, RETRYABLE
 from ._process import PerProcess
 
@@ -44,9 +45,12 @@ class Actor:
         """
         if id is None:
             id = str(uuid.uuid4())
+        elif not isinstance(id, str):
+            raise TypeError(f"an id is a str, not {type(id).__name__}")
         elif _UNFIT_FOR_A_HEADER.search(id):
             raise ValueError(f"the id {id!r} has a control character, or a space at one end")
         encoded = json.dumps({} if body is None else body, ensure_ascii=False, allow_nan=False).encode()
+        check_sizes(self.type, self.key, message, id, encoded)
         envelope = json.dumps({"type": self.type, "key": self.key, "message": message, "id": id}).encode()
         request = Request(
             f"{self._path}/{_segment(message)}",
