@@ -17,7 +17,8 @@ function problem(status: number, code: string, retryAfter = ""): Step {
   return answer(status, JSON.stringify({ status, code, detail: "" }), retryAfter);
 }
 
-const ok = answer(200, `{"position": 1}`);
+const ack = { position: 1, token: 1, duplicate: false, reply: null };
+const ok = answer(200, JSON.stringify(ack));
 const lost = problem(503, "unavailable");
 const busy = problem(429, "overloaded", "60");
 const event = (position: number) => `id: ${position}\nevent: turn\ndata: {"position": ${position}}\n\n`;
@@ -138,7 +139,8 @@ function held() {
     url.includes("/v1/cluster") ? new Response("", { status: 404 }) : new Promise<Response>((end) => open.push(end));
   const reply = (queueMs: number, status = 200) => {
     const headers = { "Keelhaul-Queue-Ms": String(queueMs), "Retry-After": "60" };
-    open.shift()!(new Response(JSON.stringify({ status, code: "overloaded", detail: "" }), { status, headers }));
+    const document = status === 200 ? { position: 1, state: {} } : { status, code: "overloaded", detail: "" };
+    open.shift()!(Response.json(document, { status, headers }));
   };
   return { actor: new Client({ urls: ["http://node"], fetch, attemptTimeoutMs: 30_000 }).actor("t", "k"), open, reply };
 }
@@ -216,7 +218,7 @@ test("it keeps to the cluster that first answered", async (t) => {
     named.push(headers["Keelhaul-Cluster"]);
     if (script.length === 0) skippedMs += 6000;
     const [cluster, status] = script.shift() ?? ["theirs", 421];
-    const document = status === 200 ? { position: 1, reply: cluster } : { status, code: "wrong_cluster", detail: "" };
+    const document = status === 200 ? { ...ack, reply: cluster } : { status, code: "wrong_cluster", detail: "" };
     return Response.json(document, { status, headers: { "Keelhaul-Cluster": cluster } });
   };
   const actor = new Client({ urls: ["http://node"], fetch, timeoutMs: Infinity }).actor("t", "k");
@@ -246,7 +248,7 @@ function echo() {
   const bodies: unknown[] = [];
   const fetch: Fetch = async (_, { body }) => {
     bodies.push(body);
-    return new Response(`{"position":1,"reply":${body}}`);
+    return new Response(`{"position":1,"token":1,"duplicate":false,"reply":${body}}`);
   };
   return { actor: new Client({ urls: ["http://node"], fetch }).actor("t", "k"), bodies };
 }
@@ -269,16 +271,18 @@ test("integers beyond 2^53 are exact", async (t) => {
   assert.match(String(bodies[0]), /"exact":\[9007199254740993,-9223372036854775808,18446744073709551615]/);
 
   const turn = `{"position":1,"body":9007199254740993}`;
-  const script = [`{"state":9007199254740993}`, `{"turns":[${turn}]}`, `event: turn\ndata: ${turn}\n\n`];
+  const script = [`{"position":1,"state":9007199254740993}`, `{"turns":[${turn}]}`, `id: 1\nevent: turn\ndata: ${turn}\n\n`];
   const { actor: reader } = await serve(t, script.map((text) => answer(200, text)));
   assert.equal((await reader.read()).state, exact[0]);
-  for (const turns of [reader.history(), reader.watch()]) assert.equal((await turns.next()).value?.body, exact[0]);
+  for (const turns of [reader.history(), reader.watch({ from: 1 })]) {
+    assert.equal((await turns.next()).value?.body, exact[0]);
+  }
 });
 
 test("a watch outlives its token", async (t) => {
   const revoked = `event: problem\ndata: {"status": 401, "code": "unauthenticated"}\n\n`;
   const streams = [1, 2].map((position) => answer(200, event(position) + revoked));
-  const turns = (await serve(t, [...streams, problem(401, "unauthenticated")])).actor.watch();
+  const turns = (await serve(t, [...streams, problem(401, "unauthenticated")])).actor.watch({ from: 1 });
   for (const position of [1, 2]) assert.equal((await turns.next()).value?.position, position);
   await assert.rejects(turns.next(), { code: "unauthenticated" });
 });
@@ -290,7 +294,7 @@ test("a large send gets longer each time that it is cut off", async (t) => {
   const fetch: Fetch = async (_, { headers }) => {
     given.push(Number(headers["Keelhaul-Timeout-Ms"]));
     now += given.at(-1)!;
-    if (given.length === 5) return Response.json({ position: 1 });
+    if (given.length === 5) return Response.json(ack);
     return Response.json({ status: 503, code: "unavailable", detail: "" }, { status: 503 });
   };
   await new Client({ urls: ["http://node"], fetch }).actor("t", "k").send("m", "x".repeat(1e6));
@@ -303,7 +307,7 @@ test("silence does not make an attempt outlast it by much", async (t) => {
   t.mock.method(Math, "random", () => 0);
   const healed = 27_000;
   const fetch: Fetch = async (_, { headers }) => {
-    if (now >= healed) return Response.json({ position: 1 });
+    if (now >= healed) return Response.json(ack);
     now += Number(headers["Keelhaul-Timeout-Ms"]) / 0.75;
     throw new Error("silence");
   };

@@ -12,6 +12,7 @@ import { trusting } from "keelhaul/node";
 import { sliceOf } from "../dist/hash.js";
 
 type Result = { status: number };
+const ack = (reply: unknown) => ({ position: 1, token: 1, duplicate: false, reply });
 const problem = (status: number, code: string) => ({ status, code, detail: "" });
 const [low, high] = ["a", "b"]; // keys of the type "t", in the two halves of the slices
 
@@ -54,7 +55,7 @@ class Cluster {
     this.requests.push({ node, ids: sends.map(({ id }) => id).join(""), ms: Number(headers["Keelhaul-Timeout-Ms"]) });
     await this.gate;
     if (batch && this.batchReplies.length > 0) return reply(...this.batchReplies.shift()!);
-    const results = sends.map(({ id }) => this.results[id]?.shift() ?? { status: 200, position: 1, reply: id });
+    const results = sends.map(({ id }) => this.results[id]?.shift() ?? { status: 200, ...ack(id) });
     return batch ? reply(200, { results }) : reply(results[0]!.status, results[0]);
   }
 }
@@ -156,7 +157,7 @@ test("a signal takes its caller out of a batch, in doubt, and no other", async (
   controller.abort();
   await assert.rejects(leaver, Unknown);
   open();
-  assert.deepEqual(await stayer, { position: 1, reply: "b" });
+  assert.deepEqual(await stayer, ack("b"));
   await cluster.client.actor("t", "a").send("m", {}, { id: "c" });
   assert.deepEqual(cluster.requests.map(({ ids }) => ids), ["ab", "a", "c"]);
 });
