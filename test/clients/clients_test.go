@@ -27,13 +27,7 @@ const (
 
 func TestPython(t *testing.T) {
 	t.Parallel()
-	clustertest.Need(t, "Python 3.10 or later", exec.Command("python3", "-c", "import ssl, sys; sys.exit(sys.version_info < (3, 10))").Run())
-	dir := workspace(t, "python", "src", "tests")
-	python := func(args ...string) *exec.Cmd {
-		cmd := exec.CommandContext(t.Context(), "python3", append([]string{"-u", "-X", "utf8"}, args...)...)
-		cmd.Dir, cmd.Env = dir, append(os.Environ(), "PYTHONPATH=src")
-		return cmd
-	}
+	python := pythonWorkspace(t)
 	run(t, python("-m", "unittest", "discover", "-s", "tests"))
 	killNodesUnder(t, python("tests/under_faults.py"))
 	failHostsUnder(t, func() *exec.Cmd { return python("tests/many_actors.py") })
@@ -41,6 +35,25 @@ func TestPython(t *testing.T) {
 
 func TestTypeScript(t *testing.T) {
 	t.Parallel()
+	in := typeScriptWorkspace(t)
+	run(t, in("npm", "test")) // which checks the types first
+	killNodesUnder(t, in("node", "build/under_faults.js"))
+	failHostsUnder(t, func() *exec.Cmd { return in("node", "build/many_actors.js") })
+}
+
+// pythonWorkspace returns a way to run Python in a copy of its client.
+func pythonWorkspace(t *testing.T) func(args ...string) *exec.Cmd {
+	clustertest.Need(t, "Python 3.10 or later", exec.Command("python3", "-c", "import ssl, sys; sys.exit(sys.version_info < (3, 10))").Run())
+	dir := workspace(t, "python", "src", "tests")
+	return func(args ...string) *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), "python3", append([]string{"-u", "-X", "utf8"}, args...)...)
+		cmd.Dir, cmd.Env = dir, append(os.Environ(), "PYTHONPATH=src")
+		return cmd
+	}
+}
+
+// typeScriptWorkspace returns a way to run any command in a copy of the TypeScript client.
+func typeScriptWorkspace(t *testing.T) func(args ...string) *exec.Cmd {
 	clustertest.Need(t, "Node.js 20 or later", exec.Command("node", "-e", "process.exit(parseInt(process.versions.node) < 20 ? 1 : 0)").Run())
 	modules, err := filepath.Abs("../../clients/typescript/node_modules")
 	must.Do(t, err)
@@ -49,12 +62,11 @@ func TestTypeScript(t *testing.T) {
 
 	dir := workspace(t, "typescript", "src", "test", "package.json", "tsconfig.json")
 	must.Do(t, os.Symlink(modules, filepath.Join(dir, "node_modules")))
-	tests := exec.CommandContext(t.Context(), "npm", "test") // which checks the types first
-	program := exec.CommandContext(t.Context(), "node", "build/under_faults.js")
-	tests.Dir, program.Dir = dir, dir
-	run(t, tests)
-	killNodesUnder(t, program)
-	failHostsUnder(t, func() *exec.Cmd { return exec.Command("node", filepath.Join(dir, "build/many_actors.js")) })
+	return func(args ...string) *exec.Cmd {
+		cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
+		cmd.Dir = dir
+		return cmd
+	}
 }
 
 // workspace copies parts of a client to a folder where it may leave files. That

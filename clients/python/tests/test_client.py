@@ -385,3 +385,11 @@ class ClientTest(unittest.TestCase):
             keelhaul.Client("http://127.0.0.1:1", token="secret")
         with self.assertRaisesRegex(ValueError, "space"):
             self.serve().send("m", id="a ")
+
+    def test_a_message_over_a_limit_is_refused_before_it_can_be_in_doubt(self) -> None:
+        actor = self.serve(OK)
+        for id, body, code in [("", "", "invalid"), ("€" * 43, "", "invalid"), ("a", "€" * 2**19, "too_large")]:
+            with self.assertRaisesRegex(keelhaul.Problem, code):
+                actor.send("m", body, id=id)
+        self.assertEqual(self.ids, [])
+        actor.send("m", "x" * (2**20 - 2), id="x" * 128)

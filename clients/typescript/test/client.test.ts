@@ -321,3 +321,39 @@ test("mistakes", async () => {
   assert.throws(() => new Client({ urls }).actor("t", ".."), /another key/);
   await assert.rejects(new Client({ urls }).actor("t", "k").send("m", {}, { id: "a " }), /space/);
 });
+
+test("an id or a key that is no string is refused", async () => {
+  const { actor, bodies } = echo();
+  for (const id of [null, {}, 7] as unknown as string[]) {
+    await assert.rejects(actor.send("m", {}, { id }), /an id is a string/);
+    assert.throws(() => new Client({ urls: ["http://node"] }).actor("t", id), /a key is a string/);
+  }
+  assert.deepEqual(bodies, []);
+});
+
+test("a field that JSON would leave out is refused", async () => {
+  class Plain {
+    cents = 900;
+    method() {}
+  }
+  class Derived extends Plain {
+    get due() {
+      return 1;
+    }
+  }
+  const { actor, bodies } = echo();
+  for (const value of [new Derived(), new (class extends Derived {})(), Object.create({ cents: 900 })]) {
+    await assert.rejects(actor.send("m", { value }), /JSON cannot carry/);
+  }
+  const explicit = Object.assign(new Derived(), { toJSON: () => ({ due: 1 }) });
+  await actor.send("m", [new Plain(), explicit, { get own() { return 2; } }]);
+  assert.deepEqual(bodies, [`[{"cents":900},{"due":1},{"own":2}]`]);
+});
+
+test("a message over a limit is refused before it can be in doubt", async () => {
+  const { actor, bodies } = echo();
+  for (const id of ["", "€".repeat(43)]) await assert.rejects(actor.send("m", {}, { id }), { code: "invalid" });
+  await assert.rejects(actor.send("m", "€".repeat(2 ** 19)), { code: "too_large" });
+  assert.deepEqual(bodies, []);
+  await actor.send("m", "x".repeat(2 ** 20 - 2), { id: "x".repeat(128) });
+});

@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { Agent } from "node:https";
 import { type AddressInfo, createServer } from "node:net";
+import { Duplex } from "node:stream";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client, type Fetch, Unknown } from "keelhaul";
@@ -180,4 +181,18 @@ test("few connections are opened at a time, and those that hang keep no others o
   controller.abort();
   assert.equal(atFirst, 8);
   assert.ok((await requests).every(({ status }) => status === "rejected"));
+});
+
+test("an error of a socket that its request has let go ends no process", async (t) => {
+  const socket = new Duplex({ read() {}, write: (_chunk, _encoding, done) => done() });
+  const opened = Object.assign(socket, { setKeepAlive() {}, setTimeout() {}, setNoDelay() {}, ref() {}, unref() {} });
+  t.mock.method(Agent.prototype as unknown as { createConnection(): unknown }, "createConnection", () => opened);
+  const response = trusting("")("https://node/", { method: "GET", headers: {}, signal: new AbortController().signal });
+  await until(async () => socket.listenerCount("data") > 0);
+  const heard = socket.listeners("error");
+  socket.push("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}");
+  await (await response).text();
+  await until(async () => socket.listenerCount("data") === 0);
+  // Node takes its own listener off, and puts on another only a moment later.
+  assert.ok(socket.listeners("error").some((listener) => heard.includes(listener)));
 });

@@ -1,0 +1,54 @@
+package clients_test
+
+import (
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+)
+
+// testWatchStart begins a watch without a position at a node that is silent. The actor takes a turn
+// while the client waits for that one. The watch must have that turn, or else fail.
+func testWatchStart(t *testing.T, node string, tell teller) {
+	for name, c := range map[string]struct {
+		addresses int
+		want      string
+	}{
+		"another node answers": {2, "watch 1\n"},
+		"there is no other":    {1, "watch unavailable\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p, key := newProxy(t, node, false), keyOf(t)
+			var asked atomic.Bool
+			givenUp := make(chan struct{})
+			handle := func(w http.ResponseWriter, r *http.Request) {
+				if !asked.Swap(true) {
+					<-r.Context().Done()
+					close(givenUp)
+					return
+				}
+				if r.URL.Query().Has("from") || r.Header.Get(api.HeaderLastEvent) != "" {
+					tellInGo(t, node, key, "pay=1")
+				} else {
+					select {
+					case <-givenUp: // it asks one after another
+						tellInGo(t, node, key, "pay=1")
+						time.AfterFunc(time.Second, func() { tellInGo(t, node, key, "pay=1") })
+					case <-time.After(100 * time.Millisecond):
+					}
+				}
+				p.pass(w, r)
+			}
+			urls := serve(t, handle)
+			for range c.addresses - 1 {
+				urls += "," + serve(t, handle)
+			}
+			if got := tell(t, urls, key, "watch"); got != c.want {
+				t.Errorf("it was told %q, want %q", got, c.want)
+			}
+		})
+	}
+}
