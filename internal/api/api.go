@@ -104,6 +104,8 @@ type Send struct {
 	Caller Caller `json:"-"`
 	// AfterRefusal is too. It says that the caller has just had a 429, perhaps for the send named by After.
 	AfterRefusal bool `json:"-"`
+	// Rejection is too. If set, this release takes no such message, and it is the answer unless the id has had its turn.
+	Rejection *Error `json:"-"`
 	// Attempt is too.
 	Attempt Attempt `json:"-"`
 	// MoreAfter has the ids beyond the first, if the send comes after several.

@@ -40,7 +40,7 @@ func (g *Gateway) batch(x *exchange) error {
 			s.Body, err = normalize(s.Body)
 		}
 		if err != nil {
-			sends[i], results[i].Err = nil, err
+			sends[i], results[i].Err = nil, cmp.Or(s.Rejection, err)
 		} else {
 			held += len(s.Body)
 		}

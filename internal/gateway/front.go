@@ -83,7 +83,7 @@ func (f *Front) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (f *Front) judge(x *exchange) error {
 	route, err := f.door.receive(x)
 	if err == nil && route == f.door.routes.send {
-		if denied := f.door.checkAddress(x, x.actor, x.message); denied != nil {
+		if denied := x.needType(x.actor.Type); denied != nil {
 			return denied
 		}
 	}

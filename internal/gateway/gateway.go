@@ -55,6 +55,7 @@ type Config struct {
 	Env      env.Env
 	Types    app.Registry
 	Actors   Actors
+	Receipts Receipts // if nil, there has been no other release
 	Cluster  Cluster
 	Operator Operator
 	Parking  Parking

@@ -57,8 +57,10 @@ func (g *Gateway) parseSend(x *exchange) (*api.Send, *api.Error) {
 	if err := g.admit(x, len(body)); err != nil {
 		return nil, err
 	}
-	s.Body, err = normalize(body)
-	return s, err
+	if s.Body, err = normalize(body); err != nil {
+		return nil, cmp.Or(s.Rejection, err)
+	}
+	return s, nil
 }
 
 // dispatch hands on the sends, in order, and returns when each has a result or
@@ -92,6 +94,10 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 			continue
 		}
 		s.Caller, s.AfterRefusal = x.caller, s.After != "" && g.accounts.Of(x.caller.Token).refused.Recent()
+		if s.Rejection != nil {
+			g.answerRetired(s, x.memory.deadline(s, x.work), func(r api.Result) { f.record(i, r) })
+			continue
+		}
 		order.mark(i, s)
 		g.Actors.Send(s, x.memory.deadline(s, x.work), func(r api.Result) { f.record(i, r) })
 	}

@@ -46,17 +46,18 @@ func (g *Gateway) checkActor(a ident.Actor) (*app.Type, *api.Error) {
 	if err != nil {
 		return nil, err
 	}
-	if !ident.ValidKey(a.Key) {
-		return nil, invalid("a key is 1 to %d bytes of UTF-8, and %.40q, of %d bytes, is not", ident.MaxKeyBytes, a.Key, len(a.Key))
-	}
-	return typ, nil
+	return typ, checkKey(a.Key)
 }
 
-// checkAddress checks that an actor has such a message, and that the client may send it.
-func (g *Gateway) checkAddress(x *exchange, a ident.Actor, message string) *api.Error {
-	if err := x.needType(a.Type); err != nil {
-		return err
+func checkKey(key string) *api.Error {
+	if !ident.ValidKey(key) {
+		return invalid("a key is 1 to %d bytes of UTF-8, and %.40q, of %d bytes, is not", ident.MaxKeyBytes, key, len(key))
 	}
+	return nil
+}
+
+// checkAddress checks that an actor has such a message, and takes it from clients.
+func (g *Gateway) checkAddress(a ident.Actor, message string) *api.Error {
 	typ, err := g.checkActor(a)
 	if err != nil {
 		return err
@@ -72,9 +73,12 @@ func (g *Gateway) checkAddress(x *exchange, a ident.Actor, message string) *api.
 
 // checkEnvelope checks all of a send but its body.
 func (g *Gateway) checkEnvelope(x *exchange, s *api.Send) *api.Error {
-	switch err := g.checkAddress(x, s.Actor(), s.Message); {
-	case err != nil:
+	if err := x.needType(s.Type); err != nil {
 		return err
+	}
+	switch s.Rejection = g.checkAddress(s.Actor(), s.Message); {
+	case s.Rejection != nil && (g.Receipts == nil || !mayHaveBeenTaken(s)):
+		return s.Rejection
 	case !api.ValidID(s.ID):
 		return invalid("a send needs an id (%s), the same on every attempt: %s", api.HeaderID, api.IDRule)
 	}

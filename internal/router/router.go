@@ -98,13 +98,16 @@ func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle,
 	}
 	request := &pb.Request{Type: s.Type, Key: s.Key, Caller: s.Caller.Token, Batch: s.Caller.Batch, Work: &pb.Request_Send{Send: send}}
-	r.start(request, deadline, func(a *pb.Answer) {
-		result := api.Result{Err: errorOf(a), Waited: waitOf(a), Host: a.Host}
-		if result.Err == nil {
-			result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, Reply: a.Json}
-		}
-		done(result)
-	})
+	r.start(request, deadline, func(a *pb.Answer) { done(resultOf(a)) })
+}
+
+// resultOf is the inverse of [acknowledgement].
+func resultOf(a *pb.Answer) api.Result {
+	result := api.Result{Err: errorOf(a), Waited: waitOf(a), Host: a.Host}
+	if result.Err == nil {
+		result.Ack = api.Ack{Position: ident.Position(a.Position), Token: ident.Token(a.Token), Duplicate: a.Duplicate, Reply: a.Json}
+	}
+	return result
 }
 
 func waitOf(a *pb.Answer) time.Duration { return time.Duration(a.WaitedMs) * time.Millisecond }

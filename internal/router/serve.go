@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -40,7 +41,7 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 	} else if !ident.ValidKey(request.Key) {
 		return nil, errors.New("bad key")
 	}
-	if s := request.GetSend(); s != nil && s.Id == "" {
+	if s := cmp.Or(request.GetSend(), request.GetFirstAnswer()); s != nil && s.Id == "" {
 		return nil, errors.New("a send without an id")
 	}
 	if d := request.GetDelivery(); d != nil {
@@ -112,8 +113,14 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 		send.MoreAfter, send.AfterRequests = s.MoreAfter, s.AfterRequests
 		send.Attempt = api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle}
 		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
-			done(answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err))
+			if api.HasCode(err, api.CodeUnknownType) { // another release may have had it
+				r.serveFirstAnswer(request, s, err, deadline, done)
+			} else {
+				done(acknowledgement(ack, err))
+			}
 		})
+	case *pb.Request_FirstAnswer:
+		r.serveFirstAnswer(request, work.FirstAnswer, errNoTurn, deadline, done)
 	case *pb.Request_Delivery:
 		from, _ := ident.ParseActor(work.Delivery.From)
 		d := &host.Delivery{Route: journal.Route{From: from, To: actor}, Mail: work.Delivery.Mail, BackupEpoch: work.Delivery.BackupEpoch}
@@ -160,6 +167,11 @@ func (r *Router) read(request *pb.Request, deadline time.Time, done func(*pb.Ans
 		claim.Release()
 		done(answerOf(nil, host.ErrNotHost))
 	}
+}
+
+// acknowledgement answers a send.
+func acknowledgement(ack api.Ack, err error) *pb.Answer {
+	return answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err)
 }
 
 // answerOf completes a, or replaces it if there is an error.

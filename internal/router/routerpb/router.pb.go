@@ -142,6 +142,7 @@ type Request struct {
 	//	*Request_ListActors
 	//	*Request_Pending
 	//	*Request_Items
+	//	*Request_FirstAnswer
 	Work  isRequest_Work `protobuf_oneof:"work"`
 	Slice *uint32        `protobuf:"varint,20,opt,name=slice,proto3,oneof" json:"slice,omitempty"` // in place of type and key, for work on a whole shard
 	// An api.Caller.
@@ -308,6 +309,15 @@ func (x *Request) GetItems() *Items {
 	return nil
 }
 
+func (x *Request) GetFirstAnswer() *Send {
+	if x != nil {
+		if x, ok := x.Work.(*Request_FirstAnswer); ok {
+			return x.FirstAnswer
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetSlice() uint32 {
 	if x != nil && x.Slice != nil {
 		return *x.Slice
@@ -377,6 +387,10 @@ type Request_Items struct {
 	Items *Items `protobuf:"bytes,33,opt,name=items,proto3,oneof"`
 }
 
+type Request_FirstAnswer struct {
+	FirstAnswer *Send `protobuf:"bytes,34,opt,name=first_answer,json=firstAnswer,proto3,oneof"` // only looks for its id, and applies nothing
+}
+
 func (*Request_Send) isRequest_Work() {}
 
 func (*Request_Delivery) isRequest_Work() {}
@@ -398,6 +412,8 @@ func (*Request_ListActors) isRequest_Work() {}
 func (*Request_Pending) isRequest_Work() {}
 
 func (*Request_Items) isRequest_Work() {}
+
+func (*Request_FirstAnswer) isRequest_Work() {}
 
 type Send struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1294,7 +1310,7 @@ var File_internal_router_routerpb_router_proto protoreflect.FileDescriptor
 
 const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"%internal/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xe8\x05\n" +
+	"%internal/router/routerpb/router.proto\x12\x0fkeelhaul.router\x1a(internal/journal/journalpb/journal.proto\"\xa4\x06\n" +
 	"\aRequest\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1d\n" +
@@ -1312,7 +1328,8 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\vlist_actors\x18\x1f \x01(\v2\x1b.keelhaul.router.ListActorsH\x00R\n" +
 	"listActors\x124\n" +
 	"\apending\x18  \x01(\v2\x18.keelhaul.router.PendingH\x00R\apending\x12.\n" +
-	"\x05items\x18! \x01(\v2\x16.keelhaul.router.ItemsH\x00R\x05items\x12\x19\n" +
+	"\x05items\x18! \x01(\v2\x16.keelhaul.router.ItemsH\x00R\x05items\x12:\n" +
+	"\ffirst_answer\x18\" \x01(\v2\x15.keelhaul.router.SendH\x00R\vfirstAnswer\x12\x19\n" +
 	"\x05slice\x18\x14 \x01(\rH\x01R\x05slice\x88\x01\x01\x12\x16\n" +
 	"\x06caller\x18\t \x01(\tR\x06caller\x12\x14\n" +
 	"\x05batch\x18\n" +
@@ -1443,15 +1460,16 @@ var file_internal_router_routerpb_router_proto_depIdxs = []int32{
 	12, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
 	13, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
 	14, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
-	17, // 11: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	1,  // 12: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	0,  // 13: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	8,  // 14: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 11: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
+	17, // 12: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	1,  // 13: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	0,  // 14: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	8,  // 15: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_router_routerpb_router_proto_init() }
@@ -1471,6 +1489,7 @@ func file_internal_router_routerpb_router_proto_init() {
 		(*Request_ListActors)(nil),
 		(*Request_Pending)(nil),
 		(*Request_Items)(nil),
+		(*Request_FirstAnswer)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

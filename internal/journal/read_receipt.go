@@ -1,0 +1,34 @@
+package journal
+
+import (
+	"context"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// ReadReceipt returns the committed receipt of a client's id, if that was for the message with this
+// fingerprint, and otherwise nil. It is a read: it needs no activation, and so none of the program's code.
+func (s *Session) ReadReceipt(ctx context.Context, of ident.Actor, id string, d Digest) (*pb.Receipt, error) {
+	if err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	o := ownerOf(of)
+	head, err := s.head(o)
+	if err = s.checked(err); err != nil {
+		return nil, err
+	}
+	// Only the true activation may teach the session's filter of ids, so this goes round it.
+	a := &Actor{s: s, owner: o, position: ident.Position(head.Position), names: namesOf(head)}
+	r, err := a.searchReceipt(id)
+	if r == nil && err == nil {
+		r, err = a.findPadded(id)
+	}
+	if r == nil || err != nil || r.Position > head.Position { // a later turn may not be committed
+		return nil, err
+	}
+	if repeats, err := a.Repeats(d, r); !repeats || err != nil {
+		return nil, err
+	}
+	return r, nil
+}
