@@ -116,7 +116,7 @@ func TestClientsCannotSteerTheTerminal(t *testing.T) {
 		case "/v1/actors/relay/a/history?from=1":
 			fmt.Fprintf(w, `{"turns":[{"position":1,"body":%s}]}`, value)
 		default:
-			fmt.Fprintf(w, `{"state":%s,"results":[{"status":200,"reply":%[1]s}]}`, value)
+			fmt.Fprintf(w, `{"position":1,"state":%s,"turns":[],"results":[{"status":200,"position":1,"reply":%[1]s}]}`, value)
 		}
 	}))
 	defer node.Close()
