@@ -43,17 +43,18 @@ func guarded(t *testing.T) (*gateway.Gateway, *fake) {
 
 func TestWhoMayDoWhat(t *testing.T) {
 	g, _ := guarded(t)
-	testWhoMayDoWhat(t, g)
+	testWhoMayDoWhat(t, g, "113333333")
 }
 
 func TestWhoMayDoWhatWhileTheNodeOpens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, _ := guarded(t)
-		testWhoMayDoWhat(t, gateway.NewFront(g.Types, g.Keys))
+		// Without its disk it cannot tell whether an earlier release took that id from a client, and says 503.
+		testWhoMayDoWhat(t, gateway.NewFront(g.Types, g.Keys), "11333.3..")
 	})
 }
 
-func testWhoMayDoWhat(t *testing.T, g http.Handler) {
+func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 	tokens := []string{"", "wrong", "read", "read/shipment", "read/account", "send", "send/shipment", "send/account", "admin"}
 	for line, verdicts := range map[string]string{ // for each token: 401, 403, or let through
 		"GET /healthz":                        ".........",
@@ -68,7 +69,7 @@ func testWhoMayDoWhat(t *testing.T, g http.Handler) {
 		"GET /v1/actors/shipment/a/history":   "11..3333.",
 		"GET /v1/actors/shipment/a/placement": "11..3333.",
 		"POST /v1/actors/shipment/a/payment":  "11333..3.",
-		"POST /v1/actors/account/a/charge":    "113333333",
+		"POST /v1/actors/account/a/charge":    internalMessage,
 		"POST /v1/batch":                      "11333....",
 		"POST /v1/backup/rows":                "11333333.",
 		"POST /v1/restore/rows":               "11333333.",
