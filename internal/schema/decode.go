@@ -33,7 +33,13 @@ func Decode(data []byte, into any) error { return targetOf(into).decode(data, in
 
 // DecodeResponse is [Decode] for a client, which must outlive the addition of fields.
 // It fails where it would have to show a wrong value.
-func DecodeResponse(data []byte, into any) error { return targetOf(into).decode(data, into, response) }
+func DecodeResponse(data []byte, into any) error {
+	s := targetOf(into)
+	if s.lossy != nil { // a binary state may be. What its type cannot read would pass for an added field, and be zero.
+		return fmt.Errorf("readers get JSON, from which the type cannot be filled; read the JSON itself, or mend this: %w", s.lossy)
+	}
+	return s.decode(data, into, response)
+}
 
 // DecodeRequest reads a client's body. It fails unless all of it has a place: for a field that
 // the type lacks, with an [*UnknownField]. A field that is left out is zero.
