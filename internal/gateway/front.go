@@ -39,6 +39,9 @@ func NewFront(types app.Registry, keys Keys, hosts ...string) *Front {
 	return &Front{door: door, set: make(chan struct{})}
 }
 
+// TrustOrigins gives it its gateways' [Config.Origins]. Call it before it serves.
+func (f *Front) TrustOrigins(origins []string) { f.door.Origins = origins }
+
 // Set replaces the gateway; nil while there is none.
 func (f *Front) Set(g *Gateway) {
 	f.mu.Lock()

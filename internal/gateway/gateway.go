@@ -66,6 +66,8 @@ type Config struct {
 	Keys Keys
 	// Hosts are the names by which a browser may call a node without keys.
 	Hosts []string
+	// Origins are where a proxy may serve its console, each with scheme and port. Another port is another site.
+	Origins []string
 	// Memory is for requests in flight and their answers; 256 MiB if nil.
 	Memory *admission.Budget
 	// Watchers is how many there may be, each with its connection; 1,024 if zero.

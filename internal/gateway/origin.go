@@ -50,6 +50,6 @@ func (g *Gateway) given(host string) bool {
 // behindProxy reports whether a request is from our own page, by way of a proxy that has replaced
 // the Host. Where a browser sends Sec-Fetch-Site, as it does to loopback, that alone decides.
 func (g *Gateway) behindProxy(h http.Header) bool {
-	origin, err := url.Parse(h.Get("Origin"))
-	return err == nil && h["Sec-Fetch-Site"] == nil && origin.Hostname() != "" && g.given(origin.Hostname())
+	ours := func(origin string) bool { return strings.EqualFold(origin, h.Get("Origin")) }
+	return h["Sec-Fetch-Site"] == nil && slices.ContainsFunc(g.Origins, ours)
 }

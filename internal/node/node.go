@@ -44,6 +44,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// The API is up before the disk is opened, which may take a while after a
 	// crash, so that a health check does not restart the node then.
 	handler := gateway.NewFront(cfg.Types, cfg.gatewayKeys(), cfg.apiHosts()...)
+	handler.TrustOrigins(cfg.apiOrigins())
 	front, err := listenHTTP(cfg, cfg.HTTP, cfg.maxConnections(), handler, handler.AdmitHandshake)
 	if err != nil {
 		return fmt.Errorf("cannot serve the API on --http %s: %w", cfg.HTTP, err)

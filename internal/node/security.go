@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/env"
@@ -44,6 +45,22 @@ func (c *Config) apiHosts() []string {
 	}
 	slices.Sort(hosts)
 	return slices.Compact(hosts)
+}
+
+// apiOrigins are where the operator has said that the API is served, as a browser would write them. The node's
+// other names are not among them: any program on its machine, or on the operator's, may serve pages under those.
+func (c *Config) apiOrigins() (origins []string) {
+	for _, host := range c.APIHosts {
+		if strings.Contains(host, ":") {
+			host = "[" + host + "]"
+		}
+		origins = append(origins, "http://"+host, "https://"+host)
+	}
+	if u, err := url.Parse(c.URL); err == nil && u.Host != "" {
+		usualPort := map[string]string{"http": ":80", "https": ":443"}[u.Scheme]
+		origins = append(origins, u.Scheme+"://"+strings.TrimSuffix(u.Host, usualPort))
+	}
+	return origins
 }
 
 // peerEnv is the world of the parts that talk to other nodes.
