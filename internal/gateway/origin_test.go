@@ -8,7 +8,7 @@ import (
 
 func TestWithoutKeysOnlyBrowsersAreHeldToTheNodesNames(t *testing.T) {
 	c := config(t, new(fake))
-	c.Hosts = []string{"freight.example"}
+	c.Hosts, c.Origins = []string{"freight.example"}, []string{"http://freight.example"}
 	h := gateway.New(c)
 	const read, send = "/v1/actors/shipment/box", "/v1/batch"
 	for _, r := range []struct {
