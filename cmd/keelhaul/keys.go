@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -143,21 +144,66 @@ func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, e
 	if err != nil {
 		return nil, err
 	}
+	answers := c.askForKeys(ctx, cluster.Nodes)
 	survey := make(keysSurvey, len(cluster.Nodes))
-	var asking sync.WaitGroup
 	for i, n := range cluster.Nodes {
-		asking.Go(func() {
-			var has api.Keys
-			switch err := c.callNode(ctx, http.MethodGet, n.URL, "/v1/keys", nil, &has); {
-			case err != nil:
-				survey[i] = nodeKeys{n.Name, false, "unknown: " + err.Error()}
-			case has.Fingerprint != want:
-				survey[i] = nodeKeys{n.Name, false, "not these; copy cluster.key and tokens.json to it"}
-			default:
-				survey[i] = nodeKeys{n.Name, true, "current"}
+		var has []string
+		for _, a := range answers {
+			if a.err == nil && a.Node == n.Name && a.Cluster == cluster.ID {
+				has = append(has, a.Fingerprint)
 			}
+		}
+		switch own := answers[i]; {
+		case len(has) == 0 && own.err != nil:
+			survey[i] = nodeKeys{n.Name, false, "unknown: " + own.err.Error()}
+		case len(has) == 0:
+			survey[i] = nodeKeys{n.Name, false, fmt.Sprintf("unknown: another node, %s, answered at %s; give every node's own address in --url", own.Node, n.URL)}
+		case slices.ContainsFunc(has, func(fingerprint string) bool { return fingerprint != want }):
+			survey[i] = nodeKeys{n.Name, false, "not these; copy cluster.key and tokens.json to it"}
+		default:
+			survey[i] = nodeKeys{n.Name, true, "current"}
+		}
+	}
+	return survey, nil
+}
+
+// keysAnswer speaks for the node that it names, whichever was meant: an address may be a load balancer's, or reused.
+type keysAnswer struct {
+	api.Keys
+	err error
+}
+
+// askForKeys returns the answer at each node's URL, in order, and then those at the other addresses of --url.
+func (c *cli) askForKeys(ctx context.Context, nodes []api.Node) []keysAnswer {
+	var urls []string
+	uses := map[string]int{}
+	for _, n := range nodes {
+		urls = append(urls, n.URL)
+		uses[n.URL]++
+	}
+	for _, url := range c.urls {
+		if uses[url] == 0 {
+			urls = append(urls, url)
+		}
+	}
+	answers := make([]keysAnswer, len(urls))
+	var asking sync.WaitGroup
+	for i, url := range urls {
+		asking.Go(func() {
+			a := &answers[i]
+			if a.err = c.callNode(ctx, http.MethodGet, url, "/v1/keys", nil, &a.Keys); a.err != nil || a.Node != "" {
+				return
+			}
+			// An earlier release names itself only in another answer. That is the same node's if the address is one node's own.
+			if uses[url] != 1 {
+				a.err = fmt.Errorf("the node that answered at %s runs an earlier release, and does not say which it is", url)
+				return
+			}
+			var self api.Standing
+			a.err = c.callNode(ctx, http.MethodGet, url, "/v1/cluster?brief=true", nil, &self)
+			a.Node, a.Cluster = self.Node, self.ID
 		})
 	}
 	asking.Wait()
-	return survey, nil
+	return answers
 }

@@ -2,12 +2,15 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/keys"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
@@ -80,4 +83,27 @@ func TestAnEmptyTypeGrantsNothing(t *testing.T) {
 	expect(t, "keys new "+dir, exitOK, "")
 	expect(t, "token add "+dir+" all --role send --type=", exitUsage, "--type is empty")
 	expect(t, "token add "+dir+" all --role send --type=shipment,", exitFailed, "cannot be empty")
+}
+
+// All nodes give out one address, which leads to the only one that has the files.
+func TestKeysCheckTakesNoNodesWordForAnother(t *testing.T) {
+	folder := keys.Folder(t.TempDir())
+	expect(t, "keys new "+string(folder), exitOK, "")
+	current, err := folder.Fingerprint()
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := func(has api.Keys) string {
+		return scripted(t, func(w http.ResponseWriter, r *http.Request) {
+			view := api.Cluster{Standing: api.Standing{ID: "c1"}, Nodes: []api.Node{{Name: "n1", URL: "http://" + r.Host}, {Name: "n2", URL: "http://" + r.Host}}}
+			_ = json.NewEncoder(w).Encode(map[string]any{"/v1/keys": has, "/v1/cluster": view}[r.URL.Path])
+		})
+	}
+	check := "keys check " + string(folder) + " --url "
+	balancer := node(api.Keys{Fingerprint: current, Node: "n1", Cluster: "c1"})
+	expect(t, check+balancer, exitFailed, "n2: unknown: another node, n1")
+	expect(t, check+balancer+","+node(api.Keys{Fingerprint: "old", Node: "n2", Cluster: "c1"}), exitFailed, "n2: not these")
+	expect(t, check+balancer+","+node(api.Keys{Fingerprint: current, Node: "n2", Cluster: "c2"}), exitFailed, "n2: unknown")
+	expect(t, check+balancer+","+node(api.Keys{Fingerprint: current, Node: "n2", Cluster: "c1"}), exitOK, "n2 +current")
+	expect(t, check+node(api.Keys{Fingerprint: current}), exitFailed, "earlier release")
 }

@@ -42,6 +42,9 @@ func (g *Grant) Covers(actorType string) bool {
 type Keys struct {
 	// Fingerprint is the same on all nodes that have the same keys and tokens.
 	Fingerprint string `json:"fingerprint"`
+	// Node and Cluster say whose that is, since an address may lead to any node. Earlier releases leave them out.
+	Node    string `json:"node,omitempty"`
+	Cluster string `json:"cluster,omitempty"`
 }
 
 // Credentials are a client's half of security. The zero value suits a cluster

@@ -109,5 +109,6 @@ func (g *Gateway) keys(x *exchange) error {
 	if g.Keys == nil {
 		return api.Errorf(api.CodeConflict, "this node runs with --insecure, and has no keys")
 	}
-	return x.respond(api.Keys{Fingerprint: g.Keys.Fingerprint()})
+	self := g.Cluster.Standing()
+	return x.respond(api.Keys{Fingerprint: g.Keys.Fingerprint(), Node: self.Node, Cluster: self.ID})
 }
