@@ -30,9 +30,7 @@ type dialer struct {
 func (c *Client) newTransport(config Config) *http.Transport {
 	d := &dialer{life: c.ctx, dial: config.Dial, tls: config.TLS.Clone(), connectWithin: c.attemptTimeout, greetWithin: c.mostPatience()}
 	if d.dial == nil {
-		d.dial = func(ctx context.Context, address string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		}
+		d.dial = anyAddress{net.DefaultResolver.LookupHost, new(net.Dialer).DialContext, d.connectWithin}.connect
 	}
 	if d.tls == nil {
 		d.tls = new(tls.Config)
