@@ -38,7 +38,7 @@ func (n *network) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &listener{Listener: inner, network: n, lobby: NewLobby(n.env.Files.Lobby(), tlsGrace), onTrust: make(chan struct{}, trustedHandshakes), arrivals: make(chan arrival)}
+	l := &listener{Listener: inner, network: n, lobby: newPeerLobby(n.env.Files.Lobby()), onTrust: make(chan struct{}, trustedHandshakes), arrivals: make(chan arrival)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.running.Go(l.run)
 	return l, nil
