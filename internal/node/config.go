@@ -17,6 +17,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/keys"
 	"github.com/keelhaul/keelhaul/internal/membership"
+	"github.com/keelhaul/keelhaul/internal/replication"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
@@ -71,6 +72,8 @@ type Config struct {
 	// compare its replicas: see replication.Config.
 	LogBytes   int
 	CheckEvery time.Duration
+	// And Observer, by which it checks Raft's invariants.
+	Observer replication.Observer
 	// And SegmentBytes, with which it recycles the write-ahead log: see [disk.WithSegments].
 	SegmentBytes int64
 	// And ParkAfter, with which messages get parked between one fault and the next.

@@ -118,7 +118,7 @@ func begin(cfg Config) (*life, error) {
 	})
 	l.backups = newBackups(l)
 	l.store = replication.New(replication.Config{
-		Env: e, Disk: d, Transport: l.transport,
+		Env: e, Disk: d, Transport: l.transport, Observer: cfg.Observer,
 		Gone:         l.gone,
 		Listed:       l.listed,
 		Roster:       l.roster,

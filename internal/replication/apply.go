@@ -104,6 +104,9 @@ type effect struct {
 // apply writes an entry's rows together with the applied mark. The write is
 // not synced: a majority has synced the entry, and a crash only repeats it.
 func (g *group) apply(e *raftpb.Entry) error {
+	if o := g.store.Observer; o != nil {
+		o.Applied(GroupID{g.shard, g.epoch}, e)
+	}
 	db := g.store.Disk.DB
 	tx := Tx{Read: db, Write: db.NewBatch(), Descriptor: &g.desc, Meta: g.applied.Meta, Cache: g.cache, CacheBytes: g.store.share(g.store.CacheBytes)}
 	tx.room.memory = g.store.memory

@@ -86,6 +86,8 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	}
 	if role != raft.StateLeader {
 		g.endLead()
+	} else {
+		g.observe(Observer.Elected)
 	}
 	for _, p := range g.peers {
 		p.feed, p.failedTrials = feed{window: firstWindow, check: true}, 0

@@ -152,6 +152,7 @@ func (s *Store) openGroup(shard ident.Shard) (*group, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open shard %d: %w", shard, err)
 	}
+	g.observe(Observer.Opened)
 	go g.applyLoop()
 	return g, nil
 }
@@ -243,7 +244,7 @@ func (g *group) fail(err error) {
 func (g *group) advance() {
 	for !g.stopped && g.raft.HasReady() {
 		rd := g.raft.Ready()
-		voted := false
+		voted, committed := false, rd.HardState.GetCommit() > g.hard.commit
 		if h := rd.HardState; h != nil {
 			voted = h.GetTerm() != g.hard.term || h.GetVote() != g.hard.vote
 			g.hard.term, g.hard.vote, g.hard.commit = h.GetTerm(), h.GetVote(), h.GetCommit()
@@ -280,6 +281,9 @@ func (g *group) advance() {
 				g.feed(m.GetTo(), true) // now that the log has the entries
 			}
 		}
+		if committed {
+			g.observe(Observer.Committed)
+		}
 	}
 }
 
@@ -290,6 +294,7 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	if len(m.Entries) > 0 {
 		w.oldLast = g.entries.last
 		g.entries.append(m.Entries)
+		g.observe(func(o Observer, s State) { o.Appended(s, m.Entries) })
 	}
 	// The commit index is saved with a change of membership, so that a restarted
 	// replica never has two in its log that both look undecided. And with the entries

@@ -44,6 +44,8 @@ type Config struct {
 	Listed func() []ident.Shard
 	// Roster gives the members of the cluster, this one included. It must not block.
 	Roster func() []ident.Node
+	// Observer is nil except in simulations.
+	Observer Observer
 	// Queue paces catching up, snapshots and checksums.
 	Queue *admission.Queue
 

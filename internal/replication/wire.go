@@ -98,6 +98,9 @@ func (s *Store) postBy(by poster, to ident.Node, w *pb.Message) bool {
 	}
 	own, theirs := s.Disk.Stamps(to)
 	w.StampSyncs, w.StampTime, w.SeenStampSyncs, w.SeenStampTime = own.Syncs, own.Time, theirs.Syncs, theirs.Time
+	if s.Observer != nil {
+		s.Observer.Sent(w)
+	}
 	return by.Post(to, transport.KindRaft, codec.Encode(w))
 }
 

@@ -183,9 +183,11 @@ func (vs Verdicts) Add(more Verdicts) Verdicts {
 		return more
 	}
 	sum := slices.Clone(vs)
-	for i, v := range more {
-		if i == len(sum) { // only the second had these checks
-			return append(sum, more[i:]...)
+	for _, v := range more {
+		i := slices.IndexFunc(sum, func(s Verdict) bool { return s.Name == v.Name })
+		if i < 0 { // only the second had this check
+			sum = append(sum, v)
+			continue
 		}
 		s := &sum[i]
 		s.Checked += v.Checked

@@ -6,12 +6,12 @@ import (
 )
 
 // A vote that was not saved does harm only if its voter restarts before it has the winner's first entry, and then
-// votes for another in the same term. Chance does not line that up, so the seeds from ballotSeeds on have only these rounds.
+// votes for another in the same term. Chance does not line that up, so the seeds from ballotSeeds to slowSyncSeeds have only these rounds.
 const ballotSeeds = 3_000_000
 
 func (s *Scenario) aimAtBallots(r *rand.Rand) {
 	s.Nodes, s.Founders, s.Replicas, s.Shards, s.Lies, s.NoLease = 3, 3, 3, 6, false, true
-	s.Hostility, s.Rounds = Hostility{}, nil
+	s.Hostility, s.Rounds, s.CheckRaft = Hostility{}, nil, true
 	for range 4 {
 		s.Rounds = append(s.Rounds, restartBetweenBallots(r, r.Perm(s.Nodes)))
 	}

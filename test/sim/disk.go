@@ -26,6 +26,7 @@ type disk struct {
 	failSyncs   bool
 	full        bool
 	stalledTill time.Time
+	slowBy      time.Duration // each sync takes that much longer
 }
 
 // mount is one process's view of a disk.
@@ -68,6 +69,8 @@ func (d *disk) losePower(kept int) {
 	})
 }
 
+func (d *disk) slowDown(by time.Duration) { d.edit(func() { d.slowBy = by }) }
+
 func (d *disk) wipe() { d.edit(func() { d.files = vfs.NewCrashableMem() }) }
 
 func (d *disk) backUp() {
@@ -99,7 +102,9 @@ func (m *mount) before(op errorfs.Op) error {
 	}
 	if isSync && seeded {
 		var wait time.Duration
-		d.edit(func() { wait = max(time.Until(d.stalledTill), 0) + between(d.rand, d.syncTime/10, d.syncTime) })
+		d.edit(func() {
+			wait = max(time.Until(d.stalledTill), 0) + d.slowBy + between(d.rand, d.syncTime/10, d.syncTime)
+		})
 		time.Sleep(wait)
 	}
 

@@ -41,6 +41,7 @@ type machine struct {
 	process  *process      // the latest
 	newer    atomic.Bool   // that runs the newer program
 	busy     chan struct{} // held by the fault that has its process and disk
+	trap     atomic.Pointer[trap]
 
 	// id is the identity that it was last seen under. A node gives that up
 	// only for a reason: it lost its disk, or was away for long.
@@ -102,6 +103,7 @@ func (m *machine) start() {
 		Memory: node.MinMemory, RepairAfter: repairAfter,
 		SegmentBytes: int64(min(4*s.LogBytes, 64<<10)), // zero in the runs whose Raft logs are of the usual size
 		NoLease:      s.NoLease, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
+		Observer: m.newObserver(p),
 	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")

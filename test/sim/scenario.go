@@ -29,6 +29,8 @@ type Scenario struct {
 	Retention, Idle time.Duration
 	Rounds          []Round
 	Hostility
+	// CheckRaft has package raftcheck watch the run. No disk may then go back.
+	CheckRaft bool
 	// RareCallers ends the run with the round in rare.go, which changes nothing before it.
 	RareCallers bool
 }
@@ -95,6 +97,8 @@ func Draw(seed uint64) Scenario {
 	}
 	s.Hostility = drawHostility(seed, s.Nodes)
 	switch {
+	case seed >= slowSyncSeeds:
+		s.aimAtSlowSyncs(env.Seeded(seed, rollbackStream))
 	case seed >= ballotSeeds:
 		s.aimAtBallots(env.Seeded(seed, rollbackStream))
 	case seed >= hugeSeeds:

@@ -1,6 +1,7 @@
 // Package sim runs whole clusters of the production node inside one process,
 // under virtual time, on a network and disks that misbehave, and judges what
-// their clients saw with package checker.
+// their clients saw with package checker. Some seeds also have package raftcheck
+// watch the replicas; see slowsyncs.go.
 //
 // A seed draws a [Scenario]: a cluster, a load, and a few rounds of faults.
 // After each round the cluster must become whole again by itself, and after the
@@ -36,6 +37,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/hostile"
 	"github.com/keelhaul/keelhaul/test/memnet"
+	"github.com/keelhaul/keelhaul/test/raftcheck"
 	"github.com/keelhaul/keelhaul/test/workload"
 )
 
@@ -52,6 +54,7 @@ type simulation struct {
 	net      *memnet.Net
 	machines []*machine
 	recorder *checker.Recorder
+	raft     *raftcheck.Checker
 	log      *slog.Logger
 	operator *http.Client
 	provider workload.Provider
@@ -92,6 +95,9 @@ func Run(t *testing.T, scenario Scenario, log io.Writer, report func(*testing.T,
 			// Not every scenario has a minority, a lost disk or a fatal message. A sweep checks that some did.
 			s.fail(o.Verdicts.Err(checker.Minority, checker.Disks, checker.Deaths))
 		}
+		if s.CheckRaft {
+			o.Verdicts = append(o.Verdicts, s.raft.Verdicts()...) // their violations have failed the run already
+		}
 		o.Err = errors.Join(s.failures...)
 		report(t, o)
 	})
@@ -100,7 +106,7 @@ func Run(t *testing.T, scenario Scenario, log io.Writer, report func(*testing.T,
 func newSimulation(scenario Scenario, log io.Writer) *simulation {
 	s := &simulation{Scenario: scenario, net: memnet.New(scenario.Seed), recorder: checker.NewRecorder(), log: newTrace(log)}
 	s.net.SetConditions(scenario.Network)
-	s.operator = s.newOperator()
+	s.operator, s.raft = s.newOperator(), raftcheck.New(s.fail)
 	for i := range scenario.Nodes {
 		s.machines = append(s.machines, newMachine(s, i))
 	}
