@@ -200,6 +200,7 @@ type testNode struct {
 	fs       *vfs.MemFS
 
 	slowSetAside atomic.Bool // files that were set aside take time to open
+	slowSyncs    atomic.Bool // so does each sync of the write-ahead log
 }
 
 // A life is one run of a node, wired much as package node does it.
@@ -272,6 +273,9 @@ func (n *testNode) start() {
 func (n *testNode) delay(op errorfs.Op) error {
 	if op.Kind == errorfs.OpOpen && n.slowSetAside.Load() && strings.Contains(op.Path, "set-aside") {
 		time.Sleep(time.Millisecond)
+	}
+	if op.Kind == errorfs.OpFileSyncData && n.slowSyncs.Load() {
+		time.Sleep(200 * time.Millisecond)
 	}
 	return nil
 }

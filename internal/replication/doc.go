@@ -15,6 +15,8 @@
 // of them will do. Under a light load two queues are woken a little late, so that they
 // batch too: see pace.go for a leader's proposals, and lazy.go for a follower's applier.
 //
+// What may leave a node before a sync, and why, is listed in unsynced.go.
+//
 // A follower is sent only what it says it has room for, and fetches the rest; see feed.go.
 //
 // A replica has a simple life: it is opened from rows on disk, runs, and stops.

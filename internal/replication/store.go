@@ -313,7 +313,7 @@ func (s *Store) Replicas() []Status {
 }
 
 // Holdings lists all the replicas and remnants on the disk. Unlike [Store.Replicas] it
-// never misses one that is not open yet, or is being replaced.
+// never misses one that is not open yet, or is being replaced. And no crash can take back what it lists.
 func (s *Store) Holdings() (replicas, remnants []Status, err error) {
 	err = s.rebuild(func() (err error) {
 		if !s.started.Load() {
@@ -326,6 +326,9 @@ func (s *Store) Holdings() (replicas, remnants []Status, err error) {
 		remnants, err = s.Remnants()
 		return err
 	})
+	if err == nil {
+		err = s.awaitSynced()
+	}
 	return replicas, remnants, err
 }
 
