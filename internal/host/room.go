@@ -45,21 +45,12 @@ func (a *activation) checkRoom(j *job, out *app.Output, refused bool) error {
 	}
 	deletes := out.Ends && stored > 0
 	if !refused {
-		kept := *out
-		kept.Rows = nil
-		for _, row := range out.Rows {
-			if row.Value != nil {
-				kept.Rows = append(kept.Rows, row)
-			} else if !deletes {
-				value, err := a.journal.Get(row.Name)
-				if err != nil {
-					return err
-				}
-				deletes = value != nil
-			}
+		net, err := a.netChange(out)
+		if err != nil {
+			return err
 		}
-		growth += kept.Size() - stored
-		deletes = deletes && len(kept.Rows) == 0
+		growth += net.bytes - stored
+		deletes = (deletes || net.deletes) && !net.addsToRows
 	}
 	switch small, more := growth <= smallGrowth, offspring(out); {
 	case growth <= 0,
@@ -71,6 +62,41 @@ func (a *activation) checkRoom(j *job, out *app.Output, refused bool) error {
 		return errNoRoomForMail
 	}
 	return errNoRoom
+}
+
+// change is what an output does to the space that its actor takes.
+type change struct {
+	bytes      int  // that it writes, less the items that it deletes or replaces
+	deletes    bool // an item or a timer that was there
+	addsToRows bool // some row is new, or longer than it was
+}
+
+func (a *activation) netChange(out *app.Output) (c change, err error) {
+	kept := *out
+	kept.Rows, kept.Timers = nil, nil
+	for _, row := range out.Rows {
+		old, err := a.journal.Get(row.Name)
+		if err != nil {
+			return c, err
+		}
+		c.bytes -= len(old)
+		c.deletes = c.deletes || old != nil && row.Value == nil
+		c.addsToRows = c.addsToRows || len(row.Value) > len(old)
+		if row.Value != nil {
+			kept.Rows = append(kept.Rows, row)
+		}
+	}
+	for _, timer := range out.Timers {
+		if timer.Message != "" {
+			kept.Timers = append(kept.Timers, timer)
+		} else if set, err := a.journal.Timer(timer.Name); err != nil {
+			return c, err
+		} else if set != nil && offspring(out) == 0 { // or a chain of turns that each cancel a time-out would never be held
+			c.deletes = true
+		}
+	}
+	c.bytes += kept.Size()
+	return c, nil
 }
 
 // offspring is how many more turns an output asks for.
