@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -40,6 +39,7 @@ type effects struct {
 	rand        *rand.Rand
 	sends       []app.Send
 	timers      []app.Timer
+	timerAt     map[string]int // by name, without the sequels
 	collections map[string]*collection
 	rows        app.Overlay
 	ends        bool
@@ -126,10 +126,13 @@ func (t *Turn[S]) CancelTimer(name string) {
 }
 
 func (e *effects) putTimer(timer app.Timer) {
-	if i := slices.IndexFunc(e.timers, func(t app.Timer) bool { return t.Name == timer.Name }); i >= 0 {
+	if i, set := e.timerAt[timer.Name]; set {
 		e.timers[i] = timer
 		return
+	} else if e.timerAt == nil {
+		e.timerAt = map[string]int{}
 	}
+	e.timerAt[timer.Name] = len(e.timers)
 	e.timers = append(e.timers, timer)
 }
 
