@@ -29,6 +29,7 @@ type App struct {
 	// Types are the actor types.
 	Types []actor.Definition
 	// Flags, if set, are added to "serve", and to "dev", which passes them on.
+	// One that has the name of a flag of theirs stops the program.
 	Flags *flag.FlagSet
 	// Setup, if set, runs in each node's process once the flags are parsed. It
 	// may change the node, which starts next. It also runs in a node's sandbox, if that

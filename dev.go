@@ -1,7 +1,7 @@
 package keelhaul
 
 import (
-	"flag"
+	"cmp"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -12,6 +12,7 @@ import (
 
 func (a App) devCommand() *cobra.Command {
 	cfg := dev.Config{Out: os.Stdout}
+	var clash error
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a whole cluster on this machine",
@@ -20,11 +21,10 @@ It runs until Ctrl-C. Kill a node to watch the others take over; dev starts it
 again a few seconds later.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if _, err := actor.Registry(a.Types...); err != nil {
-				return err // once, rather than from every node
+			if _, err := actor.Registry(a.Types...); err != nil || clash != nil {
+				return cmp.Or(err, clash) // once, rather than from every node
 			}
 			cfg.NodesGiven = cmd.Flags().Changed("nodes")
-			cfg.Args = a.givenFlags(cmd)
 			var err error
 			if cfg.Program, err = os.Executable(); err != nil {
 				return err
@@ -37,18 +37,8 @@ again a few seconds later.`,
 	flags.IntVar(&cfg.Nodes, "nodes", 3, "how many nodes to start")
 	flags.StringVar(&cfg.Data, "data", "", "the `folder` to keep the cluster in, or to resume it from (default: a temporary one)")
 	flags.StringVar(&cfg.HTTP, "http", "127.0.0.1:7700", "`IP:PORT` for the first node's API; the others take the next ports if they are free, and port 0 means any")
-	flags.AddGoFlagSet(a.Flags)
+	clash = a.addOwnFlags(flags, func(name, text string) { cfg.Args = append(cfg.Args, "--"+name+"="+text) })
+	_, inServe := a.newServe()
+	clash = cmp.Or(clash, inServe)
 	return cmd
-}
-
-// givenFlags renders the application's own flags that the command line set.
-func (a App) givenFlags(cmd *cobra.Command) (args []string) {
-	if a.Flags != nil {
-		a.Flags.VisitAll(func(f *flag.Flag) {
-			if cmd.Flags().Changed(f.Name) {
-				args = append(args, "--"+f.Name+"="+f.Value.String())
-			}
-		})
-	}
-	return args
 }

@@ -14,6 +14,12 @@ import (
 )
 
 func (a App) serveCommand() *cobra.Command {
+	cmd, _ := a.newServe()
+	return cmd
+}
+
+// newServe also returns the error with which the command will end at once, if the program has one of its flags.
+func (a App) newServe() (_ *cobra.Command, clash error) {
 	n := Node{Types: a.Types, Memory: defaultMemory(), Isolate: true}
 	var logs logFlags
 	cmd := &cobra.Command{
@@ -25,6 +31,9 @@ It never founds a cluster: start the nodes, then run "keelhaul init" once. After
 a crash, or with an empty or outdated data folder, use the same command line.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if clash != nil {
+				return clash
+			}
 			ctx, cancel := context.WithCancel(cmd.Context())
 			defer cancel()
 			if !Sandboxed() {
@@ -69,11 +78,11 @@ a crash, or with an empty or outdated data folder, use the same command line.`,
 	flags.Float64Var(&n.TraceSample, "trace-sample", 0, "the `share`, from 0 to 1, of sends without a traceparent that begin a trace")
 	logs.addTo(cmd)
 	program.AddConfigFlag(flags)
-	flags.AddGoFlagSet(a.Flags)
+	clash = a.addOwnFlags(flags, nil)
 	for _, name := range []string{"name", "data", "listen", "http"} {
 		_ = cmd.MarkFlagRequired(name)
 	}
 	_ = cmd.MarkFlagDirname("data")
 	_ = cmd.MarkFlagDirname("keys")
-	return cmd
+	return cmd, clash
 }

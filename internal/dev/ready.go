@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,17 +21,18 @@ const (
 )
 
 // bringUp founds the cluster unless some node already belongs to one, and waits
-// until every node is ready.
+// until every node is ready, but for those that know that they were removed.
 func bringUp(ctx context.Context, plan []place) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	founded := false
+	founded, removed := false, map[string]bool{}
 	for _, p := range plan {
 		var view api.Cluster
 		if err := insist(ctx, http.MethodGet, p.url()+"/v1/cluster", "", &view); err != nil {
 			return err
 		}
 		founded = founded || view.Initialized
+		removed[p.Name] = view.Initialized && !slices.ContainsFunc(view.Nodes, func(n api.Node) bool { return n.Name == p.Name && n.State != api.NodeJoining })
 	}
 	if !founded {
 		request := fmt.Sprintf(`{"nodes": %d}`, len(plan))
@@ -39,7 +41,9 @@ func bringUp(ctx context.Context, plan []place) error {
 		}
 	}
 	for _, p := range plan {
-		if err := insist(ctx, http.MethodGet, p.url()+"/readyz", "", nil); err != nil {
+		if removed[p.Name] {
+			continue
+		} else if err := insist(ctx, http.MethodGet, p.url()+"/readyz", "", nil); err != nil {
 			return err
 		}
 	}
