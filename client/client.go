@@ -86,14 +86,15 @@ type Client struct {
 	ordered    map[ident.Actor]*line
 	lines      map[*line]struct{} // every line that is not empty
 	unsettled  map[messageID]int  // how many calls in those each message has
-	pending    int                // bytes in all lines
-	stalled    int                // of which, in stalled lines
-	blocked    int                // lines that are; see doubt.go
-	delivering int                // goroutines that are calling done functions
-	room       chan struct{}      // if not nil, closed when one of those four changes
-	broken     []*shard           // those with an open breaker that something waits for
-	stirred    []*sender          // those that may have something to send
-	nodes      map[string]*node   // by URL
+	doubted    doubted
+	pending    int              // bytes in all lines
+	stalled    int              // of which, in stalled lines
+	blocked    int              // lines that are; see doubt.go
+	delivering int              // goroutines that are calling done functions
+	room       chan struct{}    // if not nil, closed when one of those four changes
+	broken     []*shard         // those with an open breaker that something waits for
+	stirred    []*sender        // those that may have something to send
+	nodes      map[string]*node // by URL
 	seeds      []*node
 	routing    routing
 }

@@ -10,7 +10,8 @@ import (
 var (
 	// ErrUnknown is joined to the error of a message that may be applied all the
 	// same. Sending it again with the same id is safe. An acknowledgement or a refusal
-	// then settles the question; another error may speak of that repeat alone.
+	// then settles the question; another error may speak of that repeat alone. Through
+	// another Client, send it as [InOrder]: that one cannot know that the id is not new.
 	ErrUnknown = errors.New("the message may or may not be applied")
 
 	// ErrBacklog is what [Client.Go] returns, rather than block its caller, for an

@@ -23,6 +23,7 @@ type call struct {
 	Message
 	done    func(Ack, error) // nil once the caller has been answered
 	unwatch func() bool      // stops watching the caller's context
+	doubted *doubted         // the Client's; nil if that drew the id, which the caller then cannot repeat
 
 	line       *line // nil once settled
 	prev, next *call
@@ -52,6 +53,9 @@ func (k *call) failure(cause error) error {
 		cause = fmt.Errorf("%w (before that: %v)", cause, k.lastErr)
 	}
 	if k.inDoubt() || k.repeat {
+		if k.doubted != nil {
+			k.doubted.add(k.messageID())
+		}
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
 	return cause

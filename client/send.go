@@ -43,7 +43,8 @@ const (
 	// InOrderNew adds the caller's word that the id is new, or that repeats come
 	// only as a replay does: in their first order, ahead of all that is new. An
 	// actor takes a thousand such messages a round trip. A message without an ID
-	// is always new.
+	// is always new. One for which this Client has said [ErrUnknown] may be sent
+	// again as it is, and then counts as InOrder.
 	InOrderNew
 
 	// AnyOrder neither waits for other messages nor holds them up.
@@ -86,13 +87,14 @@ func (c *Client) Go(ctx context.Context, m Message, done func(Ack, error)) error
 // submit puts m at the end of its line. A patient caller would rather wait than
 // get ErrBacklog.
 func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(Ack, error)) error {
+	doubted := &c.doubted
 	if m.ID == "" {
-		m.ID, m.Ordering = rand.Text(), max(m.Ordering, InOrderNew)
+		m.ID, m.Ordering, doubted = rand.Text(), max(m.Ordering, InOrderNew), nil
 	}
 	if err := m.check(); err != nil {
 		return err
 	}
-	k := &call{Message: m, done: done}
+	k := &call{Message: m, done: done, doubted: doubted}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
 	slice := to.Slice()
 
@@ -103,6 +105,9 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	k.repeat = k.repeat || c.unsettled[m.messageID()] > 0 // another may have been taken while this waited
 	if err != nil {
 		return k.failure(err)
+	}
+	if k.Ordering == InOrderNew && doubted != nil && (k.repeat || doubted.mayHave(m.messageID())) {
+		k.Ordering = InOrder
 	}
 	c.enqueue(k, to, slice)
 	if ctx.Done() != nil {
