@@ -11,9 +11,9 @@ const mark = () => (randomMark ??= crypto.randomUUID());
 export function stringify(document: unknown): string {
   let marked = false;
   const text = JSON.stringify(document, function (this: Record<string, unknown>, key, value: unknown) {
-    if (typeof value === "bigint") {
+    if (typeof value === "bigint" || padded(value)) {
       marked = true;
-      return mark() + value;
+      return mark() + BigInt(value as bigint | number);
     }
     if (value === undefined && key !== "" && !Array.isArray(this)) return undefined; // an optional field
     const unfit = value === null ? invalidDate(this[key]) : unfitness(value);
@@ -21,6 +21,12 @@ export function stringify(document: unknown): string {
     return value;
   });
   return marked ? text.replace(new RegExp(`"${mark()}(-?\\d+)"`, "g"), "$1") : text;
+}
+
+/** Says whether JSON would write a number's shortest digits and then zeros, which a node reads as another integer. */
+function padded(value: unknown): boolean {
+  const size = typeof value === "number" || value instanceof Number ? Math.abs(+value) : 0;
+  return size > Number.MAX_SAFE_INTEGER && size < 1e21;
 }
 
 function invalidDate(original: unknown): string | undefined {

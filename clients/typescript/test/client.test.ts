@@ -357,3 +357,9 @@ test("a message over a limit is refused before it can be in doubt", async () => 
   assert.deepEqual(bodies, []);
   await actor.send("m", "x".repeat(2 ** 20 - 2), { id: "x".repeat(128) });
 });
+
+test("a number beyond 2^53 is written as the integer that it is", async () => {
+  const { actor, bodies } = echo();
+  await actor.send("m", [2 ** 60, -(2 ** 60), new Number(2 ** 60), 1e21]);
+  assert.deepEqual(bodies, ["[1152921504606846976,-1152921504606846976,1152921504606846976,1e+21]"]);
+});
