@@ -274,8 +274,17 @@ var refusals = map[*api.Error][]byte{
 	admission.ErrMemory: encodeProblem(admission.ErrMemory),
 }
 
+// sendElsewhere ends the connection with this answer, if an error says to ask another node. Behind a load
+// balancer only a new connection can lead to one, and a client would go on using this. The error may be nil.
+func (x *exchange) sendElsewhere(e *api.Error) {
+	if e != nil && (e.Code == api.CodeMinority || e.Code == api.CodeWrongCluster) {
+		x.w.Header().Set("Connection", "close")
+	}
+}
+
 func (x *exchange) fail(err error) {
 	e := problemOf(err)
+	x.sendElsewhere(e)
 	body := refusals[e]
 	if body == nil {
 		body = encodeProblem(e)

@@ -118,6 +118,7 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 	var atHosts time.Duration
 	for _, r := range results {
 		atHosts = max(atHosts, r.Waited)
+		x.sendElsewhere(r.Err)
 	}
 	x.waited, x.shed = x.waited+atHosts, len(f.shed) > 0
 }

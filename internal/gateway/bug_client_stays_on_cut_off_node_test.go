@@ -1,0 +1,38 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/gateway"
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// refusing fails every send and read with one code.
+type refusing struct {
+	gateway.Actors
+	code api.Code
+}
+
+func (r refusing) Send(_ *api.Send, _ time.Time, done func(api.Result)) {
+	done(api.Result{Err: api.Errorf(r.code, "scripted")})
+}
+
+func (r refusing) Read(_ ident.Actor, _ api.Caller, _ time.Time, done func(api.ReadResult)) {
+	done(api.ReadResult{Err: api.Errorf(r.code, "scripted")})
+}
+
+// Behind a load balancer, only a new connection can lead to another node.
+func TestBugClientStaysOnCutOffNode(t *testing.T) {
+	for code, want := range map[api.Code]string{api.CodeMinority: "close", api.CodeUnavailable: "", api.CodeOverloaded: ""} {
+		c := config(t, new(fake))
+		c.Actors = refusing{c.Actors, code}
+		g := gateway.New(c)
+		for line, body := range map[string]string{pay: `{}`, "POST /v1/batch": batchOf(entry("box", "a")), "GET /v1/actors/shipment/box": ""} {
+			if got := call(g, line, body, withID...).Header().Get("Connection"); got != want {
+				t.Errorf("after %s, %s has Connection: %q", code, line, got)
+			}
+		}
+	}
+}
