@@ -77,8 +77,12 @@ func TestKillsLetNoSandboxReachAService(t *testing.T) {
 
 		// This is how it looks when the service's answer is deadly.
 		q.learn(diedAt(pay(2)))
-		if inNode(t, q, pay(4)) || !inNode(t, q, pay(2)) || requests.Load() != 1 {
-			t.Errorf("once a call has died twice, it must be rehearsed in full while others wait; there were %d requests", requests.Load())
+		began := time.Now()
+		if !inNode(t, q, pay(2)) || requests.Load() != 1 || time.Since(began) > 0 {
+			t.Errorf("once a call has died twice, it must be rehearsed in full; there were %d requests", requests.Load())
+		}
+		if !inNode(t, q, pay(4)) || requests.Load() != 1 || time.Since(began) != headStart {
+			t.Errorf("another call went on after %v, and there were %d requests", time.Since(began), requests.Load())
 		}
 	})
 }

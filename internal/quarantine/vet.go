@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Vet returns nil if a call may run in the node, having rehearsed it if it is a suspect. timeout
@@ -58,11 +59,27 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 		return failure
 	}
 	if c.Role == sandbox.Provider && !f.reachesService && f.grave {
-		// Its crash may need the service's answer. The call that has died of that is about to show it.
-		return sandbox.Failuref(sandbox.Held, "its provider may have crashed a node, and is held for some seconds")
+		// Its crash may need the service's answer. A call that has died of that gets a head start to show it.
+		if !wake.After(ctx, q.headStartLeft(id.code)) {
+			return ctx.Err()
+		} else if q.look(c, id).reachesService {
+			return q.Vet(ctx, c, timeout)
+		}
 	}
 	// Whether it succeeded, refused or panicked there says nothing of what it will do here.
 	return q.held(c, id)
+}
+
+// headStart is the first part of a provider's probation, during which only calls that get a full rehearsal go on.
+const headStart = 3 * time.Second
+
+func (q *Quarantine) headStartLeft(code uint64) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !q.suspects.onProbation(code) {
+		return 0
+	}
+	return headStart - time.Since(q.suspects.onTrial[code])
 }
 
 // findings is what is known against a call before it is rehearsed.
