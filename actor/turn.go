@@ -175,10 +175,10 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	switch {
 	case t.misled != nil:
 		return app.Output{}, t.misled
+	case t.failure != nil: // the handler may have refused only for lack of the effect that failed
+		return app.Output{}, t.failure
 	case err != nil:
 		return app.Output{}, &app.Refusal{Reason: err.Error()}
-	case t.failure != nil:
-		return app.Output{}, t.failure
 	case t.refusal != nil:
 		return app.Output{}, &app.Refusal{Reason: t.refusal.Error()}
 	case in.MayEncode != nil && !in.MayEncode():
