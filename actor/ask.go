@@ -33,10 +33,12 @@ func OnAnswer[M Sequel[S, R], S, R any](name string, earlier ...Conversion) Part
 	o := options{flags: Internal, conversions: earlier}
 	return handle(name, o, signature{takes: reflect.TypeFor[R]()}, func(m M, t *Turn[S]) (any, error) {
 		var reply R
-		switch t.result.Ending {
-		case app.TimedOut:
+		switch {
+		// An earlier runtime let a handler with no reply take a question. No reply will come, and a refusal
+		// would say that nothing was applied. A time-out is the outcome that leaves that open.
+		case t.result.Ending == app.TimedOut, t.result.Ending == app.Replied && len(t.result.Data) == 0:
 			return nil, m.Resume(t, reply, ErrTimeout)
-		case app.Refused:
+		case t.result.Ending == app.Refused:
 			return nil, m.Resume(t, reply, &Refusal{string(t.result.Data)})
 		}
 		if err := o.conversions.decode(t.result.Data, &reply, "the sequel's reply", "actor.OnAnswer"); err != nil {

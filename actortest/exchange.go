@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -70,6 +71,15 @@ func (w *World) claim(answer *delivery) bool {
 		}
 	}
 	return false
+}
+
+// callOffTimeout keeps the time-out of an answer that is parked from taking its place, as a host does.
+func (w *World) callOffTimeout(exchange string) {
+	if i := slices.IndexFunc(w.timers, func(a alarm) bool { return a.timer == app.SequelTimer(exchange) }); i >= 0 {
+		timeout := w.timers[i]
+		w.timers, timeout.due = slices.Delete(w.timers, i, i+1), time.UnixMilli(app.AnsweredMs)
+		w.set(timeout)
+	}
 }
 
 // conclude does what follows a turn even if it was refused: it deletes a sequel's

@@ -155,6 +155,9 @@ func (w *World) deliver(a alarm) {
 	case !failed(err):
 		w.commit(a, out, err)
 	case w.mayPark:
+		if a.answers() {
+			w.callOffTimeout(a.exchange)
+		}
 		w.parked = append(w.parked, &Parked{To: a.to.String(), Message: a.message, Failure: err, alarm: a})
 	default:
 		w.t.Fatalf("actortest: %q to %v failed: %v", a.message, a.to, err)
@@ -172,6 +175,10 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	if typ == nil || typ.Handlers[d.message] == nil {
 		return out, errors.New("the deployed code does not take it: keep it registered while any may be on its way")
 	}
+	asked := d.exchange != "" && d.result.Ending == 0
+	if asked && typ.Handlers[d.message].Reply == nil {
+		return out, errors.New("the deployed code gives it no reply: keep it an actor.OnQuestion while any may be asked")
+	}
 	defer w.guard(&err)
 	a := w.actors[d.to]
 	out, err = typ.Handlers[d.message].Run(app.Input{
@@ -184,7 +191,7 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	}
 	if written.Size() > limits.Output {
 		return app.Output{}, written.TooLarge()
-	} else if asked := d.exchange != "" && d.result.Ending == 0; asked && len(out.Reply) > limits.Body {
+	} else if asked && len(out.Reply) > limits.Body {
 		return app.Output{}, app.ErrLongReply
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {

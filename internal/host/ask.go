@@ -9,7 +9,7 @@ import (
 
 // screenAnswer decides the race between an answer and its time-out. Both need the
 // sequel's timer, both come through one mailbox, and the first to have its turn
-// deletes the timer.
+// deletes the timer. An answer wins even if its turn fails: see [activation.callOffTimeout].
 func (a *activation) screenAnswer(j *job) (owed bool, err error) {
 	sequel, err := a.journal.Timer(app.SequelTimer(j.exchange))
 	switch {
@@ -21,6 +21,21 @@ func (a *activation) screenAnswer(j *job) (owed bool, err error) {
 	}
 	j.message, j.body, j.cause = sequel.Message, sequel.Body, sequel.Cause
 	return true, nil
+}
+
+// callOffTimeout is for an answer whose sequel could not take its turn. The answer has come, and will be tried again
+// or parked, so its time-out must not take its place meanwhile. It reports whether it has seen to the job's answer.
+func (a *activation) callOffTimeout(j *job, why error) bool {
+	if j.from == "" || j.result == nil || j.message == "" { // screenAnswer names the message
+		return false
+	}
+	name := app.SequelTimer(j.exchange)
+	sequel, err := a.journal.Timer(name)
+	if err != nil || sequel == nil || sequel.DueMs == app.AnsweredMs { // an error ends the session
+		return false
+	}
+	sequel.DueMs, sequel.Parked = app.AnsweredMs, false
+	return a.aside(j, journal.Reschedule(name, sequel), func() { a.shard.answer(j, api.Ack{}, why) }) == nil
 }
 
 // resume completes the job of a timer that holds a sequel: with the call's result or,

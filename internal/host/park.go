@@ -111,7 +111,9 @@ func (p *parking) forgive() (left bool) {
 func (a *activation) turnAway(j *job, why error) {
 	sh := a.shard
 	failure, ok := errors.AsType[*api.Error](why)
-	if ok && failure.Code == api.CodeInvalid && j.id != "" {
+	if a.callOffTimeout(j, why) {
+		return
+	} else if ok && failure.Code == api.CodeInvalid && j.id != "" {
 		a.answerWhenConfirmed(j, why) // a successor that runs another release may have applied this very id
 		return
 	} else if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage {
@@ -235,7 +237,12 @@ func (p *parking) survey(retry bool) error {
 		ids := map[ident.Actor][]string{}
 		var actors sync.WaitGroup
 		for _, item := range page {
-			if !item.Stuck.Doubtful {
+			if item.Stuck.Doubtful {
+				continue
+			} else if r := item.Stuck.Record; r.From != "" && r.Result != nil {
+				// An answer goes first, since an earlier release may have parked its time-out beside it.
+				ids[item.Actor] = append([]string{idOf(item.Stuck)}, ids[item.Actor]...)
+			} else {
 				ids[item.Actor] = append(ids[item.Actor], idOf(item.Stuck))
 			}
 		}

@@ -56,6 +56,9 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	if handler == nil {
 		a.traceTurn(j)
 		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s has no message %q", a.typ.Name, j.message)
+	} else if j.asked() && handler.Reply == nil {
+		a.traceTurn(j)
+		return api.Errorf(api.CodeUnknownMessage, "the actor's host runs a program in which %s's %q has no reply: register it with actor.OnQuestion", a.typ.Name, j.message)
 	}
 	out, err := w.runWithRoom(a, j, a.shard.forecasts[handler], j.swelling(handler), now)
 	if _, short := err.(shortage); short || err == errOverran {
