@@ -22,12 +22,14 @@ var Bookings = actor.Define("booking",
 
 // Booking is the commercial life of the shipment with the same key:
 //
-//	book ▶ requested ▶ confirmed ▶ discharge ▶ in port ▶ release ▶ released
-//	           ▼
-//	        rejected
+//	book ▶ requested ▶ confirmed ▶ discharge ▶ in port ▶ release ▶ leaving ▶ released
+//	           ▼                                               ▼
+//	        rejected                                        in port
 //
 // In port the box may be held by customs, whose fees go to the [Shipment], and
 // after the free time it runs up demurrage. It leaves when it is clear and paid for.
+// That covers each fee which the shipment took while the box was in port. Once the box is
+// leaving, a fee may come too late to stop it, and is only charged to its account.
 //
 // It is an actor of its own because it changes a few times in its life, while the
 // shipment takes a stream of scans, each of which writes all of its state.
@@ -37,6 +39,7 @@ type Booking struct {
 	FreightCents   int64              `json:"freight_cents"`
 	DemurrageCents int64              `json:"demurrage_cents"`
 	Hold           string             `json:"hold,omitempty"`    // why customs is holding the box
+	Checks         int                `json:"checks,omitempty"`  // of the balance, that are under way
 	Problem        string             `json:"problem,omitempty"` // why it was not confirmed, or not released
 }
 
@@ -49,6 +52,7 @@ const (
 	Rejected  Stage = "rejected"
 	Confirmed Stage = "confirmed"
 	InPort    Stage = "in_port"
+	Leaving   Stage = "leaving"
 	Released  Stage = "released"
 )
 

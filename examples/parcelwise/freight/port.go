@@ -56,7 +56,7 @@ func (m CustomsHold) Apply(t *actor.Turn[Booking]) error {
 	switch {
 	case m.Reason == "" || len(m.Reason) > 256:
 		return errors.New("a hold needs a reason, of 1 to 256 bytes")
-	case t.State.Stage != Confirmed && t.State.Stage != InPort:
+	case t.State.Stage != Confirmed && t.State.Stage != InPort && t.State.Stage != Leaving:
 		return fmt.Errorf("there is no box to hold: the booking is %q", t.State.Stage)
 	}
 	t.State.Hold = m.Reason
@@ -79,11 +79,15 @@ type Release struct {
 	Note string `json:"note,omitempty"`
 }
 
-// Apply asks the shipment what has been paid.
+// Apply asks the shipment what has been paid. No turn spans two actors, so a fee can reach the shipment
+// between its answer and the sequel. The box therefore stops being in port now, before the question leaves:
+// whoever has a fee acknowledged, and then finds the box in port, knows that it will not leave unpaid.
 func (Release) Apply(t *actor.Turn[Booking]) error {
 	if err := t.State.mayLeave(); err != nil {
 		return err
 	}
+	t.State.Stage = Leaving
+	t.State.Checks++
 	actor.Ask(t, actor.Key[Shipment](t.Key()), Statement{}, patience, BalanceChecked{})
 	return nil
 }
@@ -91,6 +95,8 @@ func (Release) Apply(t *actor.Turn[Booking]) error {
 func (b *Booking) mayLeave() error {
 	if b.Hold != "" {
 		return fmt.Errorf("customs is holding the box: %s", b.Hold)
+	} else if b.Stage == Leaving {
+		return nil
 	}
 	return b.at(InPort)
 }
@@ -116,6 +122,9 @@ type BalanceChecked struct{}
 // hold, another day, a second release.
 func (BalanceChecked) Resume(t *actor.Turn[Booking], balance Balance, err error) error {
 	b := &t.State
+	if b.Checks = max(b.Checks-1, 0); b.Stage == Leaving && b.Checks == 0 {
+		b.Stage = InPort // unless it is released below
+	}
 	switch err = errors.Join(err, b.mayLeave()); {
 	case b.Stage == Released:
 	case err != nil:
