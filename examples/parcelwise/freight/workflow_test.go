@@ -78,8 +78,8 @@ func TestABoxFromBookingToRelease(t *testing.T) {
 	report(t, w, freight.Payment{Cents: 300_00})
 
 	deliver := actortest.Delay(w, box)
-	handle(t, w, freight.Release{}, false, freight.InPort)
-	handle(t, w, freight.CustomsHold{Reason: "second thoughts"}, false, freight.InPort)
+	handle(t, w, freight.Release{}, false, freight.Leaving)
+	handle(t, w, freight.CustomsHold{Reason: "second thoughts"}, false, freight.Leaving)
 	deliver()
 	handle(t, w, freight.CustomsClear{}, false, freight.InPort)
 	handle(t, w, freight.Release{}, false, freight.Released)
