@@ -7,8 +7,8 @@
 package main
 
 import (
+	"errors"
 	"flag"
-	"fmt"
 	"net/http"
 	"net/url"
 
@@ -26,7 +26,7 @@ func main() {
 		Flags: flags,
 		Setup: func(n *keelhaul.Node) error {
 			if u, err := url.Parse(*provider); *provider != "" && (err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "") {
-				return fmt.Errorf("--payments-url %q must be like https://pay.example.com", *provider)
+				return errors.New("--payments-url must be like https://pay.example.com") // it is not quoted, since it may hold a key
 			}
 			n.Services = []actor.Provider{payments.Provider(*provider, http.DefaultTransport)}
 			return nil

@@ -13,8 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"runtime"
-	"runtime/debug"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -180,11 +180,28 @@ var ErrGoexit = Failuref(Failed, "it called runtime.Goexit")
 func brief(text string) string { return limits.Cut(text, limits.Reason) }
 
 func panicked(value any) *Failure {
-	f := &Failure{Text: "panic: " + brief(describe(value)), ForLog: fmt.Sprintf("panic with a %T", value), Stack: string(debug.Stack())}
+	f := &Failure{Text: "panic: " + brief(describe(value)), ForLog: fmt.Sprintf("panic with a %T", value), Stack: stack()}
 	if _, fromGo := value.(runtime.Error); fromGo {
-		f.ForLog = f.Text
+		f.ForLog = "panic: " + brief(withoutValues(describe(value)))
 	}
 	return f
+}
+
+var number = regexp.MustCompile(`-?\b(0x[0-9a-f]+|[0-9]+)\b`)
+
+// withoutValues takes the indices and lengths out of one of Go's own panics, since a message may have supplied them.
+func withoutValues(text string) string { return number.ReplaceAllString(text, "N") }
+
+// stack lists this goroutine's functions and lines. Go's own form has their arguments too, and so a message's fields.
+func stack() string {
+	var text strings.Builder
+	callers := make([]uintptr, 64)
+	for frames, more := runtime.CallersFrames(callers[:runtime.Callers(3, callers)]), true; more; {
+		var f runtime.Frame
+		f, more = frames.Next()
+		fmt.Fprintf(&text, "%s\n\t%s:%d\n", f.Function, f.File, f.Line)
+	}
+	return text.String()
 }
 
 // describe prints a panic's value. Package fmt survives a method that panics, but not
@@ -207,7 +224,9 @@ func failureOf(err error, role Role) *Failure {
 	f := &Failure{Text: brief(text), ForLog: brief(text)}
 	// A provider words its errors for the log. All others that wrap a cause have it from
 	// a decoder or from the application, so only its type is named.
-	if cause := errors.Unwrap(err); cause != nil && role != Provider {
+	if role == Provider && errors.Is(err, app.ErrMisfit) { // of its request or its reply, which the text may quote
+		f.ForLog = "its stored request cannot be read, or its reply cannot be stored: " + app.ErrMisfit.Error()
+	} else if cause := errors.Unwrap(err); cause != nil && role != Provider {
 		ours, _, _ := strings.Cut(text, cause.Error())
 		f.ForLog = fmt.Sprintf("%sa %T", brief(ours), cause)
 	}

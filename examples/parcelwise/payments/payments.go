@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -41,7 +42,7 @@ func debit(ctx context.Context, client *http.Client, url, key string, d freight.
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
-		return err
+		return withoutURL(err)
 	}
 	// HTTP/1 pairs answers with requests by their order alone. On a connection that
 	// is used again, one answer too many would settle the next customer's debit.
@@ -50,7 +51,7 @@ func debit(ctx context.Context, client *http.Client, url, key string, d freight.
 	request.Header.Set("Idempotency-Key", key)
 	response, err := client.Do(request)
 	if err != nil {
-		return err
+		return withoutURL(err)
 	}
 	defer response.Body.Close()
 	switch {
@@ -60,4 +61,12 @@ func debit(ctx context.Context, client *http.Client, url, key string, d freight.
 		return &actor.Refusal{Reason: "the payment was declined"}
 	}
 	return fmt.Errorf("the payment provider answered %s", response.Status)
+}
+
+// withoutURL makes an error of package http fit for the log. It quotes the URL, which may hold the provider's key.
+func withoutURL(err error) error {
+	if quoting, ok := errors.AsType[*url.Error](err); ok {
+		return fmt.Errorf("cannot post to the payment provider: %w", quoting.Err)
+	}
+	return err
 }
