@@ -44,7 +44,7 @@ type Limits struct {
 	// Concurrency is how many attempts each node makes at once; 64 if zero.
 	// Other calls wait on the disk, and delay nothing else.
 	Concurrency int
-	// Timeout ends the context of an attempt; 10 s if zero.
+	// Timeout ends the context of an attempt; 10 s if zero, and at most a year.
 	Timeout time.Duration
 }
 
@@ -65,7 +65,7 @@ type Provider struct {
 // The conversions are for requests that an earlier release has stored.
 func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request Q) (R, error), limits Limits, earlier ...Conversion) Provider {
 	p := Provider{name: string(s), service: &app.Service{
-		Concurrency: cmp.Or(limits.Concurrency, 64), Timeout: cmp.Or(limits.Timeout, 10*time.Second),
+		Concurrency: cmp.Or(limits.Concurrency, 64), Timeout: min(cmp.Or(limits.Timeout, 10*time.Second), app.LongestTimeout),
 	}}
 	p.err = errors.Join(checkName(p.name), checkTypes(reflect.TypeFor[Q](), reflect.TypeFor[R]()), conversions(earlier).check(reflect.TypeFor[Q]()))
 	if limits.Concurrency < 0 || limits.Timeout < 0 {

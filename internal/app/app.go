@@ -38,6 +38,9 @@ type State struct {
 	Data    []byte
 }
 
+// LongestTimeout is what a longer one for a handler or a provider counts as, so that sums and multiples of it cannot overflow.
+const LongestTimeout = 365 * 24 * time.Hour
+
 // Handler runs one kind of message.
 type Handler struct {
 	Open     bool // clients may send it

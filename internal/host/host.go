@@ -132,7 +132,7 @@ type Host struct {
 func New(c Config) *Host {
 	c.MemoryBudget = cmp.Or(c.MemoryBudget, 128<<20)
 	c.Workspace = cmp.Or(c.Workspace, 64<<20)
-	c.TurnTimeout = cmp.Or(c.TurnTimeout, 2*time.Second)
+	c.TurnTimeout = min(cmp.Or(c.TurnTimeout, 2*time.Second), app.LongestTimeout)
 	c.ParkAfter = cmp.Or(c.ParkAfter, 15*time.Second)
 	c.Memory = cmp.Or(c.Memory, admission.NewBudget(96<<20))
 	if c.Time == nil {

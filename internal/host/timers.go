@@ -76,7 +76,9 @@ func (t *timers) watch(fire func(journal.Firing)) {
 			t.expect(d.slice, next)
 		}
 		if sleep, ok := t.plan(); ok {
-			alarm.Reset(sleep)
+			if alarm.Reset(sleep); t.agenda != journal.Timers {
+				t.session.SaveAge()
+			}
 		}
 	}
 }

@@ -125,6 +125,14 @@ func (s *Session) proposedEras() eras {
 	return s.eras
 }
 
+// SaveAge commits an empty entry if the shard has had none for a second. The next host goes on from the saved age,
+// so whatever waits for an age must call this, or each failover of an idle shard would begin the wait again.
+func (s *Session) SaveAge() {
+	if s.age()-max(s.bornAge, time.Duration(s.proposedAge.Load())) >= time.Second {
+		s.commit(s.ctx, func(*pb.Entry) {})
+	}
+}
+
 // Maintain does a shard's background work until the session ends. It finishes erasures, and
 // commits an entry now and then, since it takes one to save the shard's age and let rows expire.
 func (s *Session) Maintain() {

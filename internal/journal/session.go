@@ -53,14 +53,15 @@ type Config struct {
 // Any append that is not plainly accepted ends it, with all that it cached.
 type Session struct {
 	Config
-	desc      replication.Descriptor
-	token     ident.Token
-	born      time.Time
-	bornAge   time.Duration
-	restored  *pb.Restored // nil unless the cluster began as a backup
-	inherited []kind       // the partitions of inheritedRing in which the shard has rows
-	ctx       context.Context
-	end       context.CancelCauseFunc
+	desc        replication.Descriptor
+	token       ident.Token
+	born        time.Time
+	bornAge     time.Duration
+	proposedAge atomic.Int64 // with the last entry
+	restored    *pb.Restored // nil unless the cluster began as a backup
+	inherited   []kind       // the partitions of inheritedRing in which the shard has rows
+	ctx         context.Context
+	end         context.CancelCauseFunc
 
 	activations atomic.Uint64
 	backlog     atomic.Int64
@@ -245,6 +246,7 @@ func (s *Session) propose() {
 		s.waiting[0], s.waiting = nil, s.waiting[1:]
 		s.inFlight += b.weight()
 		age := s.age()
+		s.proposedAge.Store(int64(age))
 		e := &b.entry
 		s.eras = s.eras.advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
 		e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
