@@ -64,7 +64,7 @@ func (c *cli) parkedList() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&refused, "refused", false, "list instead the messages that were refused with no sender to tell")
+	cmd.Flags().BoolVar(&refused, "refused", false, "list instead the messages from actors and timers that were refused")
 	cmd.Flags().IntVar(&limit, "limit", 1000, "the most messages to list")
 	return cmd
 }

@@ -61,7 +61,7 @@ func (s *Session) Scan(l List, from Cursor, limit int) (page []Listed, next Curs
 	return page, next, s.checked(err)
 }
 
-// noteRefusal lists a refusal that no sender will hear of, for as long as history has it.
+// noteRefusal lists a refusal that its sender may never hear of, for as long as history has it.
 func (d *Draft) noteRefusal(t *Turn) {
 	r := t.Record
 	brief := &pb.Stuck{Number: uint64(t.Position), Record: &pb.Record{

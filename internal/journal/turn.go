@@ -75,7 +75,9 @@ func (d *Draft) consume(t *Turn) error {
 			return err
 		}
 		if r.Exchange != "" && r.Result == nil {
-			t.answer()
+			if t.answer(); r.Outcome == pb.Outcome_REFUSED {
+				d.noteRefusal(t) // the asker may have stopped waiting
+			}
 			return nil
 		}
 	}
