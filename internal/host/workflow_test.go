@@ -190,8 +190,8 @@ func TestAnswerOrTimeOutResumesOnce(t *testing.T) {
 		if h := w.history("late"); len(h) != 3 || h[1].Timer != "ask/"+w.history("z")[0].Exchange {
 			t.Errorf("history: %+v", h)
 		}
-		if refused := w.list(journal.RefusedList); len(refused) != 0 {
-			t.Errorf("the asker heard of the refusal, yet it is listed: %+v", refused)
+		if refused := w.list(journal.RefusedList); len(refused) != 1 || refused[0].Actor != "diary/y" {
+			t.Errorf("the refused question must be listed, and nothing else: %+v", refused)
 		}
 	})
 }

@@ -243,7 +243,7 @@ func TestLongRefusalIsCutAndStaysARefusal(t *testing.T) {
 					t.Errorf("%s's history has %d cut refusals", to, cut)
 				}
 			}
-			if listed := get[api.StuckList](t, n, "/v1/refused").Messages; len(listed) != 4 {
+			if listed := get[api.StuckList](t, n, "/v1/refused").Messages; len(listed) != 6 {
 				t.Errorf("%d refusals are listed", len(listed))
 			}
 		}
