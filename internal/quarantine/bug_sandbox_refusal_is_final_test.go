@@ -148,7 +148,7 @@ func TestACallThatDiesAfterItsRehearsalsIsHeldForLongerEachTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withSandbox(t, harmless)
 		q.learn(diedAt(call(1)), diedAt(call(1)))
-		for _, term := range []time.Duration{10 * time.Second, 80 * time.Second, 640 * time.Second} {
+		for _, term := range []time.Duration{10 * time.Second, 80 * time.Second, 640 * time.Second, 640 * time.Second} {
 			q.learn(diedAt(call(1)))
 			time.Sleep(term - time.Second)
 			if err := q.Vet(t.Context(), call(1), time.Second); !sandbox.Is(err, sandbox.Held) {

@@ -12,6 +12,10 @@ import (
 // is a stray crash, which is no one call's: it takes two at once, or comes from a goroutine that was left behind.
 // Such code cannot take its turns in the sandbox, where they might be wrong. So its calls are held.
 
+// longestDoubt bounds the hold of a call whose deaths may have been kills. One that waits for a slow
+// service is running at every kill of its host, and must not pay for those with days.
+const longestDoubt = probation * growth * growth
+
 // holds says why a call may not run in the node although it has not crashed a sandbox, or is nil.
 func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 	deaths := s.unexplained(s.calls[id.call])
@@ -21,7 +25,7 @@ func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node twice, though it crashes no sandbox, and is not run again until this node has been restarted")
 		f.Stack = "Go's report of the crash is in the log of each node that died."
 		return f
-	case serving(deaths, refuseDeaths, now) && s.bears(deaths[0]):
+	case serving(deaths, refuseDeaths, now) && age(deaths[0], now) < longestDoubt && s.bears(deaths[0]):
 		return sandbox.Failuref(sandbox.Held, "it was running at %d deaths of a node, and is held for now", len(deaths))
 	case serving(crashes, refuseDeaths, now) && s.bears(crashes[0]):
 		return sandbox.Failuref(sandbox.Held, "its code has crashed %d nodes, though it crashes no sandbox, and is held for now", len(crashes))
