@@ -95,7 +95,7 @@ func TestMendedProgramTakesWhatWasParked(t *testing.T) {
 			w.tell(fmt.Sprint(i), "mail", note{Line: "mail", Panic: true})
 		}
 		time.Sleep(90 * time.Second)
-		w.wantParked(105) // "both" has its answer parked, and its time-out
+		w.wantParked(104) // "both" has its answer parked, which has called off its time-out
 
 		w.mended = true
 		w.moveTo(w.Nodes[2])
@@ -103,6 +103,7 @@ func TestMendedProgramTakesWhatWasParked(t *testing.T) {
 		w.wantParked(0)
 		w.wantLines("call", "call", "did it")
 		w.wantLines("ask", "ask", "re q")
+		w.wantLines("both", "ask", "re q")
 		w.wantLines("timer", "set", "tick", "tick")
 		w.wantLines("mail", slices.Repeat([]string{"mail"}, 100)...)
 		if attempts, _, _ := bank.seen(); attempts != 1 || len(w.history("both")) != 2 {

@@ -33,6 +33,7 @@ func (w *world) relayLines(first uint64, lines ...string) (left int) {
 		}
 		if strings.HasSuffix(line, "?") {
 			m.Exchange = app.Cause(nil).Then(m.Number).Key()
+			m.Message, m.Body = "query", fmt.Appendf(nil, `{"Note":%s}`, body)
 		}
 		d.Mail = append(d.Mail, m)
 	}
