@@ -87,11 +87,11 @@ func resultOf[R any](reply R, err error) (app.Result, error) {
 		result = app.Result{Ending: app.Refused, Data: []byte(limits.Cut(refusal.Reason, limits.Reason))}
 	} else if err != nil {
 		return app.Result{}, err
-	} else if result.Data, err = schema.Encode(&reply); err != nil {
+	} else if result.Data, err = schema.EncodeStamped(&reply); err != nil {
 		return app.Result{}, fmt.Errorf("%w: cannot encode the reply %T: %w", app.ErrMisfit, reply, err)
 	}
-	if len(result.Data) > api.MaxBodyBytes {
-		return app.Result{}, fmt.Errorf("the result is %d bytes, over the limit of %d: return less of it", len(result.Data), api.MaxBodyBytes)
+	if size := app.Counted(result.Data); size > api.MaxBodyBytes {
+		return app.Result{}, fmt.Errorf("the result is %d bytes, over the limit of %d: return less of it", size, api.MaxBodyBytes)
 	}
 	return result, nil
 }

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"iter"
@@ -39,11 +40,6 @@ type collection struct {
 
 func (c *collection) decode(name string, data []byte, into any) error {
 	return c.conversions.decode(data, into, "a value of the collection "+name, "actor.Holds")
-}
-
-// judge fails for a stored value that this release must not replace or delete, since it could not read it.
-func (c *collection) judge(name string, data []byte) error {
-	return c.conversions.judge(data, c.value, "a value of the collection "+name, "actor.Holds")
 }
 
 // viewItem renders a stored value for a reader, as a handler would get it.
@@ -88,14 +84,14 @@ func (c Collection[S, K, V]) Put(t *Turn[S], key K, value V) {
 	if held := t.collections[string(c)]; held != nil {
 		earlier = held.conversions
 	}
-	data, err := earlier.encode(&value)
+	data, err := earlier.encode(&value, t.stamp)
 	switch {
 	case err != nil:
 		t.failure = fmt.Errorf("cannot encode a value of the collection %q: %w", string(c), err)
 	case !ident.ValidKey(string(key)):
 		t.refusal = fmt.Errorf("cannot put the key %.40q in %q: a key is 1 to %d bytes of UTF-8", string(key), string(c), ident.MaxKeyBytes)
-	case len(data) > MaxValueBytes:
-		t.refusal = fmt.Errorf("a value in %q would be %d bytes, over the limit of %d: spread it over several keys", string(c), len(data), MaxValueBytes)
+	case app.Counted(data) > MaxValueBytes:
+		t.refusal = fmt.Errorf("a value in %q would be %d bytes, over the limit of %d: spread it over several keys", string(c), app.Counted(data), MaxValueBytes)
 	default:
 		c.write(t, key, data)
 	}
@@ -177,20 +173,25 @@ func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 	row := app.ItemRow(string(c), string(key))
 	old := c.read(t, row)
 	had, has := old != nil, data != nil
-	if had { // it may hold what a later release has added, and this handler knows nothing of
+	if had {
 		t.misread(t.collections[string(c)].judge(string(c), old))
 	}
 	if had || has {
 		t.rows.Set(&app.Row{Name: row, Value: data})
 	}
-	if had == has {
+	if had == has && bytes.Equal(schema.ShapeIn(old), schema.ShapeIn(data)) {
 		return
 	}
 	length := &app.Row{Name: app.LengthRow(string(c))}
-	if n := c.Len(t); has {
-		length.Value = strconv.AppendInt(nil, int64(n+1), 10)
-	} else if n > 1 {
-		length.Value = strconv.AppendInt(nil, int64(n-1), 10)
+	stored := c.read(t, length.Name)
+	n, err := app.Length(stored)
+	if t.misread(err); has && !had {
+		n++
+	} else if had && !has {
+		n--
+	}
+	if _, shapes := app.CutStamp(stored); n > 0 {
+		length.Value = app.Stamped(strconv.AppendInt(nil, int64(n), 10), withShapeOf(data, shapes)...)
 	}
 	t.rows.Set(length)
 }

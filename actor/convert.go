@@ -79,7 +79,9 @@ func (cs conversions) decode(data []byte, into any, what, where string) error {
 
 // judge is [conversions.decode] for a value that is only to be replaced. One that fits an earlier form need not convert.
 func (cs conversions) judge(data []byte, t reflect.Type, what, where string) error {
-	if fits, err := cs.read(data, reflect.New(t).Interface(), false); !fits && err != nil {
+	if len(cs) == 0 {
+		return cs.decode(data, reflect.New(t).Interface(), what, where)
+	} else if readings, err := cs.readings(data, t, false); len(readings) == 0 {
 		return errMisfit(t, what, where, err)
 	}
 	return nil
@@ -108,32 +110,13 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 		return false, schema.Decode(data, into)
 	}
 
-	var readings []reading
-	present := reflect.New(t).Interface()
-	gaps, err := schema.Weigh(data, present, fromClient)
-	if err == nil {
-		readings = append(readings, reading{present, nil, gaps})
-	}
-	for i, c := range cs {
-		if c.to != t {
-			continue
-		}
-		old := reflect.New(c.from).Interface()
-		if gaps, oldErr := schema.Weigh(data, old, fromClient); oldErr == nil {
-			if fromClient || !c.swallows(data, err) {
-				readings = append(readings, reading{old, &cs[i], gaps})
-			}
-		} else if fromClient && unknownFields(oldErr) < unknownFields(err) {
-			err = oldErr // the client means this form, and can do more with its error
-		}
-	}
-
+	readings, err := cs.readings(data, t, fromClient)
 	var first reading
 	for _, r := range readings {
 		if slices.ContainsFunc(readings, func(other reading) bool { return other.gaps.Fewer(r.gaps) }) {
 			continue
 		}
-		value := r.value
+		value, err := r.value, error(nil)
 		if r.conversion != nil {
 			value = reflect.New(t).Interface()
 			err = r.conversion.apply(r.value, value)
@@ -152,6 +135,32 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 		return false, err
 	}
 	return true, nil
+}
+
+// readings returns those of the types that may have written some JSON, and that it fits. The error is the likeliest one's.
+func (cs conversions) readings(data []byte, t reflect.Type, fromClient bool) (readings []reading, err error) {
+	forms, types := []*Conversion{nil}, []reflect.Type{t}
+	for i, c := range cs {
+		if c.to == t {
+			forms, types = append(forms, &cs[i]), append(types, c.from)
+		}
+	}
+	for i, may := range schema.Writers(data, types) {
+		if !may {
+			continue
+		}
+		value := reflect.New(types[i]).Interface()
+		switch gaps, misfit := schema.Weigh(data, value, fromClient); {
+		case misfit == nil && (i == 0 || fromClient || !forms[i].swallows(data, err)):
+			readings = append(readings, reading{value, forms[i], gaps})
+		case misfit == nil:
+		case err == nil:
+			err = misfit
+		case fromClient && unknownFields(misfit) < unknownFields(err):
+			err = misfit // the client means this form, and can do more with its error
+		}
+	}
+	return readings, err
 }
 
 // swallows reports whether the conversion would drop a field that the present type lacks, and that the earlier one takes
@@ -198,12 +207,17 @@ func errAmbiguous(one, other reflect.Type, fromClient bool) error {
 }
 
 // encode is [schema.Encode] for a value that will be read by these conversions. It fails if they would not give it back.
-func (cs conversions) encode(value any) ([]byte, error) {
-	data, err := schema.Encode(value)
+// That must not depend on its stamp, which a later release may match no better than it does an earlier form.
+func (cs conversions) encode(value any, stamp bool) ([]byte, error) {
+	encode := schema.Encode
+	if stamp {
+		encode = schema.EncodeStamped
+	}
+	data, err := encode(value)
 	if err != nil || len(cs) == 0 {
 		return data, err
 	}
-	_, err = cs.read(data, reflect.New(app.TypeOf(value)).Interface(), false)
+	_, err = cs.read(app.Unstamped(data), reflect.New(app.TypeOf(value)).Interface(), false)
 	return data, err
 }
 

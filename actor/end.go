@@ -10,6 +10,8 @@ import (
 // including any that the turn itself has written. A later message finds the zero
 // state, as the first one did.
 //
+// Like [Collection.Delete], it counts as reading the items: the turn fails if this release could not.
+//
 // What the actor has begun still happens: its reply and its messages go out, and
 // an open [Ask] or [Call] has its sequel, which may End again.
 //

@@ -10,8 +10,9 @@ import (
 
 // depot is an actor whose collections outlast its releases.
 type depot struct {
-	t    *testing.T
-	rows app.Overlay
+	t     *testing.T
+	rows  app.Overlay
+	stamp bool // the cluster is at version 7
 }
 
 // errand runs whatever the test has put in onErrand.
@@ -26,7 +27,7 @@ func (d *depot) turn(do func(*actor.Turn[Vault]), holds ...actor.Part[Vault]) er
 	d.t.Helper()
 	onErrand = do
 	in := input("{}", app.State{})
-	in.Rows = &d.rows
+	in.Rows, in.Stamp = &d.rows, d.stamp
 	out, err := compile(d.t, actor.Define("gauge", append(holds, actor.On[errand]("errand"))...)).Handlers["errand"].Run(in)
 	for _, r := range out.Rows {
 		d.rows.Set(r)

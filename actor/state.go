@@ -64,8 +64,12 @@ func (c *stateCodec[S]) load(stored app.State, state *S) (err error) {
 	return nil
 }
 
-func (c *stateCodec[S]) store(state *S) (app.State, error) {
-	data, err := schema.EncodeState(state)
+func (c *stateCodec[S]) store(state *S, stamp bool) (app.State, error) {
+	encode := schema.EncodeState
+	if stamp {
+		encode = schema.EncodeStateStamped
+	}
+	data, err := encode(state)
 	if err != nil {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}

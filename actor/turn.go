@@ -11,7 +11,6 @@ import (
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/limits"
 	"github.com/keelhaul/keelhaul/internal/schema"
 )
 
@@ -43,6 +42,7 @@ type effects struct {
 	collections map[string]*collection
 	rows        app.Overlay
 	ends        bool
+	stamp       bool // see [app.Input]
 
 	refusal error // an effect that data made impossible
 	failure error // an effect that code made impossible
@@ -148,12 +148,12 @@ func (e *effects) encode(to reflect.Type, m any) (name string, body []byte, ok b
 }
 
 func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
-	body, err := earlier.encode(m)
+	body, err := earlier.encode(m, e.stamp)
 	switch {
 	case err != nil:
 		e.failure = fmt.Errorf("cannot encode the message %T: %w", m, err)
-	case len(body) > api.MaxBodyBytes:
-		e.refusal = fmt.Errorf("the message %T would be %d bytes, over the limit of %d: send it in parts, or send a reference", m, len(body), api.MaxBodyBytes)
+	case app.Counted(body) > api.MaxBodyBytes:
+		e.refusal = fmt.Errorf("the message %T would be %d bytes, over the limit of %d: send it in parts, or send a reference", m, app.Counted(body), api.MaxBodyBytes)
 	default:
 		return body, true
 	}
@@ -165,7 +165,7 @@ func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
 func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
 		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result,
-		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}},
+		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}, stamp: in.Stamp},
 	}
 	if err := k.state.load(in.State, &t.State); err != nil {
 		return app.Output{}, err
@@ -187,16 +187,20 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 
 	out := app.Output{Sends: t.sends, Timers: t.timers, Rows: t.rows.Changes()}
 	if t.ends {
-		out = t.ending()
-	} else if out.State, err = k.state.store(&t.State); err != nil {
+		out, err = t.ending(), t.judgeEnd()
+	} else {
+		out.State, err = k.state.store(&t.State, in.Stamp)
+	}
+	if err != nil {
 		return app.Output{}, err
 	}
 	if reply != nil {
-		encode := schema.Show
 		if in.Stored { // an actor asked, whose sequel will read the reply back
-			encode = k.program.sent[[2]reflect.Type{nil, app.TypeOf(reply)}].encode
+			out.Reply, err = k.program.sent[[2]reflect.Type{nil, app.TypeOf(reply)}].encode(reply, in.Stamp)
+		} else {
+			out.Reply, err = schema.Show(reply)
 		}
-		if out.Reply, err = encode(reply); err != nil {
+		if err != nil {
 			return app.Output{}, fmt.Errorf("cannot encode the reply to %T: %w", m, err)
 		}
 	}
@@ -204,12 +208,8 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 		out.Unmark(app.WithoutMemberMarks)
 		out.State.Data = schema.AsOfVersion3(out.State.Data)
 	}
-	if out.Size() > limits.Output { // what is within the limit as JSON must stay so, or an actor that was saved without marks would stop
-		out.Unmark(app.Unmarked)
-		if _, binary := any(&t.State).(schema.Binary); !binary {
-			out.State.Data = app.Unmarked(out.State.Data)
-		}
-	}
+	_, binary := any(&t.State).(schema.Binary)
+	makeRoom(&out, &in, binary)
 	return out, nil
 }
 

@@ -183,7 +183,7 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	a := w.actors[d.to]
 	out, err = typ.Handlers[d.message].Run(app.Input{
 		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
-		Rows: &a.rows, Result: d.result, Rand: w.rand,
+		Rows: &a.rows, Result: d.result, Rand: w.rand, Stamp: true,
 	})
 	written := out
 	if out.Ends {
@@ -191,7 +191,7 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	}
 	if written.Size() > limits.Output {
 		return app.Output{}, written.TooLarge()
-	} else if asked && len(out.Reply) > limits.Body {
+	} else if asked && app.Counted(out.Reply) > limits.Body {
 		return app.Output{}, app.ErrLongReply
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
@@ -217,7 +217,7 @@ func (w *World) commit(d alarm, out app.Output, refusal error) {
 		w.keep(d.to, &a, out)
 	}
 	var body bytes.Buffer
-	_ = json.Compact(&body, d.body) // as a node's history shows it
+	_ = json.Compact(&body, app.Unstamped(d.body)) // as a node's history shows it
 	turn := Turn{Time: w.now, Message: d.message, Body: body.String(), From: d.from, Refusal: refusal}
 	if d.exchange == "" {
 		turn.Timer = d.timer

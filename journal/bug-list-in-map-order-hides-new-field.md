@@ -11,3 +11,5 @@
 **Test.** `TestBugListInMapOrderHidesNewField`.
 
 **Cost.** As there.
+
+**Attacked.** The first pairing went by single values, so an age from the clock that moved from one element to the next mismatched them, and a sound actor stopped. It now goes by whole members (`TestListInMapOrderWithClockMembersStopsNoActor`).

@@ -11,3 +11,5 @@
 **Test.** `TestBugNullRenameReadsAsZero`.
 
 **Cost.** A release that removes a field which is null, and adds another, must declare the first `actor.Dropped`.
+
+**What is left.** If the old field is `omitempty`, only a [stamp](stamps-on-stored-values.md) shows the rename (`TestRenameIsSeenThoughBothFieldsAreOmitted`).

@@ -69,6 +69,8 @@ type Input struct {
 	Rand   *rand.Rand // for the ids of exchanges
 	// HoldMarks says that the cluster's version is too low for the marks of members and interfaces.
 	HoldMarks bool
+	// Stamp says that it is high enough for what the turn stores to be [Stamped].
+	Stamp bool
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool

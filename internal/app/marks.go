@@ -2,10 +2,11 @@ package app
 
 import "bytes"
 
-// Unmarked returns stored JSON without the spaces and tabs that say what Go type a string came from.
+// Unmarked returns stored JSON without its stamp, and without the spaces and tabs that say what Go type a string came from.
 // They are no part of the value, and another release may place them differently. So nothing that
 // must be the same for equal JSON, such as a call's key, may see them. The result may be data itself.
 func Unmarked(data []byte) []byte {
+	data = Unstamped(data)
 	if !bytes.Contains(data, []byte(` "`)) && bytes.IndexByte(data, '\t') < 0 {
 		return data
 	}

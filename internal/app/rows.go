@@ -24,11 +24,12 @@ func FirstOfCollection(row string) string { return row[:strings.IndexByte(row, '
 const AfterKeys = "\xff"
 
 // Length reads the value of a [LengthRow], which is nil for an empty collection.
+// Its stamp has the shapes that the items have had.
 func Length(value []byte) (int, error) {
 	if value == nil {
 		return 0, nil
 	}
-	return strconv.Atoi(string(value))
+	return strconv.Atoi(string(Unstamped(value)))
 }
 
 // Row is a name and its value. As a change, one with no value is a deletion.

@@ -17,37 +17,42 @@ const MaxTurnRows = limits.Output/rowOverhead + 1
 // ErrLongReply fails a turn whose reply to another actor is over [limits.Body].
 var ErrLongReply = errors.New("its reply is over the 1 MiB that one actor may send another")
 
-// sizes counts a name as often as the journal may write it.
-func (o *Output) sizes() (sends, timers, rows int) {
+// sizes counts a name as often as the journal may write it, and a value as measure says.
+func (o *Output) sizes(measure func([]byte) int) (sends, timers, rows int) {
 	for _, s := range o.Sends { // the receiver is named by the mail, and by its count of mail
-		sends += rowOverhead + 2*(len(s.To.Type)+len(s.To.Key)) + len(s.Body)
+		sends += rowOverhead + 2*(len(s.To.Type)+len(s.To.Key)) + measure(s.Body)
 	}
 	for _, t := range o.Timers { // a timer has two rows, and so has the one that it cancels or replaces
 		timers += rowOverhead + 2*len(t.Name)
 		if t.Message != "" {
-			timers += 2*len(t.Name) + len(t.Body)
+			timers += 2*len(t.Name) + measure(t.Body)
 		}
 		if t.Call != nil {
-			timers += 2*len(t.Call.Service) + len(t.Call.Request)
+			timers += 2*len(t.Call.Service) + measure(t.Call.Request)
 		}
 	}
 	for _, r := range o.Rows {
-		rows += rowOverhead + len(r.Name) + len(r.Value)
+		rows += rowOverhead + len(r.Name) + measure(r.Value)
 	}
 	return sends, timers, rows
 }
 
 // Size is what counts against [limits.Output]: at least the bytes that the journal
-// writes for the output. It needs no journal, so a program's own tests meet the same limit.
-func (o *Output) Size() int {
-	sends, timers, rows := o.sizes()
-	return len(o.State.Data) + len(o.Reply) + sends + timers + rows
+// writes for the output, apart from stamps. It needs no journal, so a program's own tests meet the same limit.
+func (o *Output) Size() int { return o.total(Counted) }
+
+// SizeWithStamps is at least all the bytes that the journal writes for the output.
+func (o *Output) SizeWithStamps() int { return o.total(func(value []byte) int { return len(value) }) }
+
+func (o *Output) total(measure func([]byte) int) int {
+	sends, timers, rows := o.sizes(measure)
+	return measure(o.State.Data) + measure(o.Reply) + sends + timers + rows
 }
 
 // TooLarge explains a Size over [limits.Output] by its largest part.
 func (o *Output) TooLarge() error {
 	const spread = "do part of the work, and send the actor a message to do the rest"
-	sends, timers, rows := o.sizes()
+	sends, timers, rows := o.sizes(Counted)
 	var part, advice string
 	switch max(len(o.State.Data), len(o.Reply), sends, timers, rows) {
 	case len(o.State.Data):

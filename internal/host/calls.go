@@ -146,7 +146,9 @@ func (sh *shard) try(s service, actor ident.Actor, timer string, call *pb.Timer,
 			Source: key, Crashed: crashed,
 		}, s.Timeout+sh.TurnTimeout)
 		if found.result = r.Result; r.Result.Ending == app.Replied && sh.holdsMarks() {
-			found.result.Data = app.WithoutMemberMarks(r.Result.Data)
+			found.result.Data = app.WithoutMemberMarks(app.Unstamped(r.Result.Data))
+		} else if !sh.stampsValues() {
+			found.result.Data = app.Unstamped(r.Result.Data)
 		}
 	}
 	endSpan(found)

@@ -174,7 +174,7 @@ func (h *Host) History(ctx context.Context, a ident.Actor, from ident.Position, 
 func showTurn(position ident.Position, r *pb.Record) api.Turn {
 	t := api.Turn{
 		Position: position, Token: ident.Token(r.Token), Node: r.Node, TimeMs: r.TimeMs,
-		Message: r.Message, Body: r.Body, Outcome: outcomes[r.Outcome], Reason: r.Reason,
+		Message: r.Message, Body: app.Unstamped(r.Body), Outcome: outcomes[r.Outcome], Reason: r.Reason,
 		ID: r.Id, From: r.From, Timer: r.Timer, Exchange: r.Exchange,
 	}
 	switch {
@@ -185,7 +185,7 @@ func showTurn(position ident.Position, r *pb.Record) api.Turn {
 	}
 	switch app.Ending(r.Result.GetEnding()) {
 	case app.Replied:
-		t.Result = &api.Resumed{Outcome: "replied", Reply: r.Result.Data}
+		t.Result = &api.Resumed{Outcome: "replied", Reply: app.Unstamped(r.Result.Data)}
 	case app.Refused:
 		t.Result = &api.Resumed{Outcome: "refused", Reason: string(r.Result.Data)}
 	case app.TimedOut:

@@ -103,7 +103,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	in := app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand,
-		HoldMarks: sh.holdsMarks(),
+		HoldMarks: sh.holdsMarks(), Stamp: sh.stampsValues(),
 	}
 	var last *encoder
 	if !j.run.placed {
@@ -123,8 +123,9 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		sh.plodders.note(a.actor, j.message, time.Since(forecast.born)-j.run.began)
 	}
 	// Counted before the run gives up its place, or the next would find the workspace empty.
-	short := a.countOutput(j, out.Size(), given)
-	if j.run.end(out.Size() - given); short != nil {
+	size := out.SizeWithStamps()
+	short := a.countOutput(j, size, given)
+	if j.run.end(size - given); short != nil {
 		j.dropSpan()
 		return app.Output{}, short
 	}
@@ -150,7 +151,7 @@ func (a *activation) objection(j *job, out *app.Output, err error) error {
 	case out.Size() > limits.Output:
 		return a.failed(j, out.TooLarge())
 	}
-	if err = a.shard.checkVersion(out); err == nil && j.asked() && len(out.Reply) > api.MaxBodyBytes {
+	if err = a.shard.checkVersion(out); err == nil && j.asked() && app.Counted(out.Reply) > api.MaxBodyBytes {
 		return a.failed(j, app.ErrLongReply)
 	}
 	return err

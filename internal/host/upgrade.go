@@ -21,6 +21,8 @@ func (h *Host) errOutdated(a ident.Actor, why error) error {
 
 func (h *Host) holdsMarks() bool { return h.ClusterVersion() < journal.MarksVersion }
 
+func (h *Host) stampsValues() bool { return h.ClusterVersion() >= journal.ShapesVersion }
+
 // checkVersion holds back a turn whose entry some replica might not understand.
 func (h *Host) checkVersion(out *app.Output) error {
 	need := journal.VersionFor(out)

@@ -43,6 +43,9 @@ const (
 	// StampsVersion has a disk stamp its syncs, and Raft's messages repeat the stamps.
 	StampsVersion = 6
 
+	// ShapesVersion has each stored value carry a stamp, which says what type wrote it.
+	ShapesVersion = 7
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 7
 )

@@ -37,6 +37,8 @@ const (
 
 // What the runtime makes of those, as it is encoded.
 const (
+	// Stamp is how much of a stored value's stamp counts against no limit.
+	Stamp = 128 * kib
 	// Change is a turn or an aside in the log. Every row of an actor is written
 	// by one, and the journal measures each before it takes it.
 	Change = 12 * mib
@@ -91,15 +93,15 @@ const (
 const (
 	// Beside its output, a turn writes the message and a sequel's result to the history,
 	// and may owe an answer or a timer's repeat. One that ends its actor deletes up to 256 items.
-	_ uint = Change - (Output + 3*Body + 2*Reason + 256*envelope)
+	_ uint = Change - (Output + 3*(Body+Stamp) + 2*Reason + 256*envelope)
 	// An aside may park a message, with its result, and write its timer again.
-	_ uint = Change - (4*Body + Reason + Crash + 4*envelope)
+	_ uint = Change - (4*(Body+Stamp) + Reason + Crash + 4*envelope)
 
 	_ uint = Entry - (EntryFull + Change + envelope)
 	_ uint = Entry - (Page + envelope)
 	_ uint = Frame - (2*MessageFull + Entry + envelope) // the 2 is for the framing of tiny items
 	_ uint = Frame - (2*ChunkFull + Row + envelope)
-	_ uint = Frame - (MailFull + Body + RunOfMail*envelope)
+	_ uint = Frame - (MailFull + Body + Stamp + RunOfMail*envelope)
 
 	_ uint = Answer - Output // a reply
 	_ uint = Answer - (TurnsFull + Shown)

@@ -164,7 +164,7 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 	defer overrun.Stop()
 
 	in := &call.Input
-	next := &request{Number: number, Begin: &begin{call.Code, call.Key, call.Cancelled, call.Items, in.Actor, in.Position, in.Now, in.Body, in.Stored, in.HoldMarks, in.State, in.Result}}
+	next := &request{Number: number, Begin: &begin{call.Code, call.Key, call.Cancelled, call.Items, in.Actor, in.Position, in.Now, in.Body, in.Stored, in.HoldMarks, in.Stamp, in.State, in.Result}}
 	for requests := c.requests; ; {
 		select {
 		case requests <- next:

@@ -34,6 +34,7 @@ type begin struct {
 	Body      []byte
 	Stored    bool
 	HoldMarks bool
+	Stamp     bool
 	State     app.State
 	Result    app.Result
 }

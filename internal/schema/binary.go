@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"encoding/binary"
 	"encoding/json"
@@ -43,12 +44,32 @@ func EncodeState(state any) ([]byte, error) {
 	if !binary {
 		return Encode(state)
 	}
+	return encodeBinary(b, reflect.New(reflect.TypeOf(b).Elem()))
+}
+
+// EncodeStateStamped is to [EncodeState] what [EncodeStamped] is to [Encode].
+func EncodeStateStamped(state any) ([]byte, error) {
+	b, binary := state.(Binary)
+	if !binary {
+		return EncodeStamped(state)
+	}
+	back := reflect.New(reflect.TypeOf(b).Elem())
+	data, err := encodeBinary(b, back)
+	if err != nil {
+		return nil, err
+	}
+	st := stamp{occupied: occupiedIn(back.Elem())}
+	st.originals, err = originalsOf(reflect.ValueOf(b).Elem(), back.Elem(), true) // the form may be JSON
+	return st.on(data), err
+}
+
+// encodeBinary also reads the form back, into what a pointer points to.
+func encodeBinary(b Binary, back reflect.Value) ([]byte, error) {
 	data, err := marshalBinary(b)
 	if err != nil {
 		return nil, err
 	}
-	v := reflect.ValueOf(state).Elem()
-	back := reflect.New(v.Type())
+	v := reflect.ValueOf(b).Elem()
 	if err := decodeForm(data, back.Interface().(Binary)); err != nil {
 		return nil, fmt.Errorf("it cannot be read back from its own binary form: %v", err)
 	}
@@ -72,11 +93,24 @@ func unmarshalBinary(data []byte, state any) error { return state.(Binary).Unmar
 
 // DecodeState is the inverse of [EncodeState].
 func DecodeState(data []byte, state any) error {
-	form, digests := cutDigests(data)
+	value, st := cutStamp(data)
+	form, digests := cutDigests(value)
 	b, binary := state.(Binary)
-	if !binary {
-		return Decode(form, state)
-	} else if err := decodeForm(form, b); err != nil {
+	if !binary && len(form) == len(value) {
+		return Decode(data, state)
+	} else if !binary {
+		return Decode(stamp{originals: st.originals}.on(slices.Clip(form)), state)
+	}
+	v := reflect.ValueOf(state).Elem()
+	if err := checkForm(form, digests, b); err != nil {
+		return err
+	}
+	return cmp.Or(checkOccupied(v.Type(), st.occupied), restoreOriginals(st.originals, v, true))
+}
+
+// checkForm decodes a form, and holds the state to its digests.
+func checkForm(form, digests []byte, state Binary) error {
+	if err := decodeForm(form, state); err != nil {
 		return err
 	}
 	return checkDigests(state, form, digests)

@@ -95,6 +95,30 @@ func TestBugListInMapOrderHidesNewField(t *testing.T) {
 	}
 }
 
+// As time passes, the members from the clock take each other's values.
+func TestListInMapOrderWithClockMembersStopsNoActor(t *testing.T) {
+	for _, n := range []int{2, 7, 100} {
+		lines := linesByName(n, func(name string, i int) shownLine { return shownLine{name, i % 3, i, i%2 == 0} })
+		readADayLater(t, &lines)
+		rota := linesByName(n, func(name string, i int) rotaLine { return rotaLine{name, i, n} })
+		readADayLater(t, &rota)
+	}
+}
+
+type rotaLine struct {
+	Name      string
+	First, Of int
+}
+
+func (r rotaLine) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"Name": r.Name, "First": r.First, "Of": r.Of, "Place": (r.First + booksDays) % r.Of})
+}
+
+func (r *rotaLine) UnmarshalJSON(data []byte) error {
+	type plain rotaLine
+	return json.Unmarshal(data, (*plain)(r))
+}
+
 func TestBugDroppedFieldInListFormStopsActor(t *testing.T) {
 	for _, n := range []int{1, 20} {
 		reread(t, linesByName(n, func(name string, i int) paidLine { return paidLine{name, i, 5} }), new(byName[unpaidLine]), "")

@@ -4,12 +4,14 @@ import (
 	"encoding/json"
 	"reflect"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/app"
 )
 
 // TakesOnlyAsKey reports whether a type has no field of some name, but has a part that takes any: a map, an interface or raw JSON.
 func TakesOnlyAsKey(t reflect.Type, name string) bool {
 	s := schemaOf(t)
-	return (s.maps || s.dynamic || s.custom) && !anyStructIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+	return (s.maps || s.dynamic || s.custom) && !anyStructIn(t, func(t reflect.Type) bool {
 		return slices.ContainsFunc(placesOf(t), func(f place) bool { return f.name == name })
 	}) && takesAnyName(s.root, map[*node]bool{})
 }
@@ -37,7 +39,7 @@ func WithoutMember(data []byte, name string) []byte {
 			strip(element)
 		}
 	}
-	value := tree(data)
+	value := tree(app.Unstamped(data))
 	strip(value)
 	data, _ = json.Marshal(value) // it came from JSON
 	return data

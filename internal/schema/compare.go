@@ -19,6 +19,8 @@ import (
 type comparison struct {
 	// binary says that the form is not JSON, so json tags do not excuse a field.
 	binary bool
+	// exact says that the originals have been restored, so what [isAltered] must be just as it was.
+	exact bool
 	// seen ends cycles, which are sound inside a type that encodes itself.
 	seen  map[visit]bool
 	depth int
@@ -66,7 +68,11 @@ func (c *comparison) unequal(t reflect.Type, different bool) *difference {
 
 // compare takes addressable values of one type.
 func (c *comparison) compare(was, is reflect.Value) *difference {
-	if equal := equalityOf(was.Type()); equal != nil {
+	if c.exact && isAltered(was.Type()) {
+		before, _ := textAndJSON(was)
+		after, _ := textAndJSON(is)
+		return c.differs(!bytes.Equal(before, after))
+	} else if equal := equalityOf(was.Type()); equal != nil {
 		return c.unequal(was.Type(), !equal(was, is))
 	}
 	if c.depth++; c.depth > maxCompareDepth {

@@ -29,7 +29,7 @@ const (
 // Decode reads JSON that some release of the program stored, into what a pointer points
 // to. It fails unless all of it has a place there. If the only trouble is fields that a
 // later release may have added, the error is an [*UnknownField].
-func Decode(data []byte, into any) error { return targetOf(into).decode(data, into, stored) }
+func Decode(data []byte, into any) error { return targetOf(into).decodeStored(data, into, nil) }
 
 // DecodeResponse is [Decode] for a client, which must outlive the addition of fields.
 // It fails where it would have to show a wrong value.
@@ -70,10 +70,11 @@ func (s *schema) decode(data []byte, into any, from source) error {
 	if s.plain() && s.decodePlain(data, into, from) {
 		return nil
 	}
-	return s.decodeFully(data, into, from, nil)
+	return s.decodeFully(data, into, from, nil, nil)
 }
 
-func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) error {
+// decodeFully takes the shape of the writer, if that is known.
+func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writer *shape) error {
 	lent := data
 	if s.custom || s.dynamic {
 		// If an unmarshaler kept the host's bytes, the handler would change the state that its turn began from.
@@ -87,7 +88,7 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps) erro
 		return refused
 	}
 	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
-	unknown, err := s.fit(data, from, gaps, refused == nil && from != request && s.root.lends && rewrites(into, data))
+	unknown, err := s.fit(data, from, gaps, writer, refused == nil && from != request && s.root.lends && rewrites(into, data))
 	if err = cmp.Or(refused, err); err == nil && s.custom && len(lent) < len(data) {
 		err = checkMarks(data, reflect.ValueOf(into).Elem())
 	}
@@ -123,6 +124,10 @@ type fitting struct {
 	// rewritten says that the value is known to be written as this very JSON.
 	rewritten bool
 	quoted    bool // the field that is being read has the option "string"
+
+	writer   *shape // from the value's stamp, or nil
+	reshaped bool   // and that is not the reader's
+	verdicts verdicts
 }
 
 type unknownFields struct {
@@ -140,11 +145,12 @@ var (
 	namesOnce  = []jsontext.Options{jsontext.AllowInvalidUTF8(true)}
 )
 
-func (s *schema) fit(data []byte, from source, gaps Gaps, rewritten bool) (unknownFields, error) {
+func (s *schema) fit(data []byte, from source, gaps Gaps, writer *shape, rewritten bool) (unknownFields, error) {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
-	f.rewritten = rewritten
+	f.rewritten, f.writer, f.verdicts = rewritten, writer, verdicts{}
+	f.reshaped = writer != nil && writer.typ == nil
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {
@@ -306,11 +312,28 @@ func (f *fitting) object(n *node) error {
 			}
 		}
 	}
-	if err == nil && unknown != nil && required < n.required && f.from != request {
+	if err == nil && unknown != nil && required < n.required && f.from != request && !f.writerWasPlainStruct() {
 		// A release that had only added fields would still write all of ours.
 		return fmt.Errorf("%v has no field for the stored %.64q, and has one that is not stored, as if it were renamed", n.typ, *unknown)
 	}
 	return err
+}
+
+// writerHere returns the writer's shape of the part that has just been read, or nil if the value has no stamp.
+func (f *fitting) writerHere() *shape {
+	s := f.writer
+	if s != nil {
+		for name := range f.dec.StackPointer().Tokens() {
+			s, _ = s.step(name)
+		}
+	}
+	return s
+}
+
+// writerWasPlainStruct reports whether [rules] has told a rename from an addition in the object that has just been read.
+func (f *fitting) writerWasPlainStruct() bool {
+	s := f.writerHere()
+	return s != nil && s.pointee().kind == kindStruct && !s.pointee().code
 }
 
 // folded finds a field as encoding/json does when no name matches exactly.

@@ -37,9 +37,10 @@ const (
 
 // part is one of a state's fields, or all of a state that is no struct.
 type part struct {
-	name    string
-	value   reflect.Value
-	ignored bool // it is tagged "-", or [Dropped]
+	name       string
+	value      reflect.Value
+	ignored    bool // it is tagged "-", or [Dropped]
+	unexported bool
 }
 
 func checksum(data []byte) uint32 { return crc32.ChecksumIEEE(data) }
@@ -60,7 +61,7 @@ func partsOf(v reflect.Value, pkg string) (parts []part) {
 		case f.Anonymous && tag == "" && f.Type.Kind() == reflect.Struct && !comparesItself(f.Type):
 			parts = append(parts, partsOf(exposed(v.Field(i)), pkg)...)
 		default:
-			parts = append(parts, part{cmp.Or(tag, f.Name), exposed(v.Field(i)), f.Type == droppedType})
+			parts = append(parts, part{cmp.Or(tag, f.Name), exposed(v.Field(i)), f.Type == droppedType, !f.IsExported()})
 		}
 	}
 	return parts
@@ -91,6 +92,10 @@ type column struct {
 	// loose says that its digest, and those within it, might change though the stored form does not. They are not stored.
 	loose  bool
 	within map[uint32]*column // by the checksums of their names
+
+	unexported bool
+	opaque     bool // it holds something that its digest leaves out: see [hasOpaqueValue]
+	hasNil     bool // it is a pointer, and is nil somewhere
 
 	integer bool
 	// If it is an integer, these are where it was found, and what it was there. They are kept only if [digester.numbers] is set.
@@ -358,7 +363,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 			}
 		}
 	case kind == reflect.Pointer && !v.IsNil() && guarded(v.Type()):
-		c.loose = true
+		c.loose, c.opaque = true, c.opaque || !c.unexported
 	case (kind == reflect.Pointer || kind == reflect.Interface) && !v.IsNil():
 		inner, disturbed := withAddress(v.Elem()), d.disturbed
 		if held := reflect.Indirect(inner); kind == reflect.Interface && (!held.IsValid() || !guarded(inner.Type()) && held.IsZero()) {
@@ -372,6 +377,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 			d.add(c, place, math.MaxUint32+1)
 		}
 	case kind == reflect.Struct:
+		c.opaque = c.opaque || hasOpaqueValue(v, d.pkg)
 		outer := d.open[v.Type()]
 		d.open[v.Type()] = cmp.Or(outer, c)
 		parts := partsOf(v, d.pkg)
@@ -389,12 +395,13 @@ func isTime(v reflect.Value) bool {
 }
 
 func (d *digester) field(p part, c *column, place uint64, depth int) {
-	switch {
+	switch c.unexported = p.unexported; {
 	case p.ignored:
 		c.ignored = true
 	case d.target == nil || d.target.id != c.id:
 		bare := d.bare
 		d.walk(p.value, c, place, depth)
+		c.hasNil = c.hasNil || p.value.Kind() == reflect.Pointer && p.value.IsNil()
 		c.dynamic = c.dynamic || takesInterface(p.value.Type()) && !vacant(p.value)
 		c.bare, c.integer = c.bare || d.bare > bare, p.value.CanInt() || p.value.CanUint()
 		if c.integer && d.numbers {

@@ -21,11 +21,11 @@ func (f *fitting) gap(below int, name string, how how) {
 
 // Weigh is [Decode], or for a client's body [DecodeRequest], and also returns the gaps.
 func Weigh(data []byte, into any, fromClient bool) (Gaps, error) {
-	gaps, from := Gaps{}, stored
+	gaps := Gaps{}
 	if fromClient {
-		from = request
+		return gaps, targetOf(into).decodeFully(data, into, request, gaps, nil)
 	}
-	return gaps, targetOf(into).decodeFully(data, into, from, gaps)
+	return gaps, targetOf(into).decodeStored(data, into, gaps)
 }
 
 // Fewer reports whether these gaps make a type the likelier writer. A type cannot have written a member that

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 	"unsafe"
 
@@ -91,6 +92,7 @@ func unquote(quoted []byte) (text string) {
 // checkMarks reports a string that was stored in one way, and that a value holds in the other instead.
 func checkMarks(data []byte, v reflect.Value) error {
 	held := holdingsOf(v)
+	all := maps.Clone(held)
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
 		if start == 0 || data[start-1] != textMark && data[start-1] != bytesMark {
 			continue
@@ -101,6 +103,8 @@ func checkMarks(data []byte, v reflect.Value) error {
 			held[stored]--
 		} else if held[other] > 0 && !bytes.Contains(data, append([]byte{other.mark}, data[start:end]...)) {
 			return fmt.Errorf("an unmarshaler in %v would misread what is stored, as if a part were retyped between string and []byte", v.Type())
+		} else if stored.mark == bytesMark && all[stored] == 0 && all[holding{base64.StdEncoding.EncodeToString(data[start:end]), bytesMark}] > 0 {
+			return fmt.Errorf("%v would take the base64 of stored bytes for raw JSON, as if a []byte were retyped to json.RawMessage", v.Type())
 		}
 	}
 	return nil

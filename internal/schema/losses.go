@@ -13,13 +13,15 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 		varies      = variation{write: func() ([]byte, error) { return p.marshal(value) }, first: again}
 		found, lost divergences
 	)
-	for first := true; first || len(lost) > 0 && varies.learn(); first = false {
+	p.writer, p.reshaped, p.verdicts = f.writerHere(), f.reshaped, &f.verdicts
+	varies.learn(1) // which is cheaper than to probe a list that has only moved
+	for first := true; first || len(lost) > 0 && varies.learn(maxWrites); first = false {
 		found = nil
 		found.find(p.given, varies.inOrderOf(p.given, tree(again)), nil)
 		lost = p.withoutDerived(slices.DeleteFunc(p.losses(found), varies.excuses))
 	}
 	f.noteGaps(found)
-	gainers := found.gainers()
+	gainers := p.gainers(found)
 	for _, d := range lost {
 		if d.how == changed || gainers[d.at.parent().spot()] {
 			return fmt.Errorf("the unmarshaler of %v reads the stored value as another, as if a part were renamed or retyped", p.typ)
@@ -35,7 +37,7 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 func (p *probe) losses(found divergences) divergences {
 	p.echo(found)
 	p.unchecked = map[spot]bool{}
-	gainers := found.gainers()
+	gainers := p.gainers(found)
 	return slices.DeleteFunc(slices.Clone(found), func(d divergence) bool {
 		switch {
 		case d.how == gained:
@@ -44,7 +46,7 @@ func (p *probe) losses(found divergences) divergences {
 			return p.markedDerived(d.at) && d.at.in(p.typ) == nil
 		case p.markedDerived(d.at) || d.isDropped(p.typ):
 			return true
-		case d.value == nil && !gainers[d.at.parent().spot()]: // a null has no value to lose, but it may have been renamed
+		case d.value == nil && !gainers[d.at.parent().spot()] && !p.nullMayCount(d.at): // unless it was renamed, it has no value to lose
 			return true
 		}
 		// Either omitempty has left it out, or the type does not know it, and it may be a pointer's false.
@@ -68,14 +70,33 @@ func (e evidence) markedDerived(at path) bool {
 }
 
 // gainers are the objects that have gained a member, as one does by a rename.
-func (ds divergences) gainers() map[spot]bool {
+func (p *probe) gainers(ds divergences) map[spot]bool {
 	objects := map[spot]bool{}
 	for _, d := range ds {
-		if d.how == gained {
+		if d.how == gained && !p.writerDropped(d.at) {
 			objects[d.at.parent().spot()] = true
 		}
 	}
 	return objects
+}
+
+func (p *probe) writerDropped(member path) bool {
+	if p.writer == nil {
+		return false
+	}
+	s, _ := p.writer.follow(member)
+	return s.kind == kindDropped
+}
+
+// nullMayCount is the first two [rules], for a reader that has methods.
+func (p *probe) nullMayCount(member path) bool {
+	if !p.reshaped {
+		return false
+	}
+	_, field := p.writer.follow(member)
+	was, _ := p.writer.follow(member.parent())
+	is, _ := shapeOf(p.typ).follow(member.parent())
+	return !field.isPlainNil() || is.bare().gainedOver(was.bare()) != nil
 }
 
 func (p path) parent() path { return p[:len(p)-1] }
@@ -87,7 +108,7 @@ func (d divergence) isDropped(t reflect.Type) bool {
 		return true
 	}
 	object, _ := d.written.(map[string]any)
-	return anyStructIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+	return anyStructIn(t, func(t reflect.Type) bool {
 		fields := placesOf(t)
 		return slices.ContainsFunc(fields, func(f place) bool { return f.name == d.at.name() && t.FieldByIndex(f.index).Type == droppedType }) &&
 			!slices.ContainsFunc(fields, func(f place) bool {
@@ -104,22 +125,26 @@ func (p path) leadsToAnotherStruct(t reflect.Type, name string) bool {
 		!slices.ContainsFunc(placesOf(pointee(t)), func(f place) bool { return !f.exported })
 }
 
-// anyStructIn reports whether something is true of a struct that a type is, or has within it.
-func anyStructIn(t reflect.Type, seen map[reflect.Type]bool, is func(reflect.Type) bool) bool {
+// anyStructIn is [anyTypeIn] for structs.
+func anyStructIn(t reflect.Type, is func(reflect.Type) bool) bool {
+	return anyTypeIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool { return t.Kind() == reflect.Struct && is(t) })
+}
+
+// anyTypeIn reports whether something is true of a type, or of one within it.
+func anyTypeIn(t reflect.Type, seen map[reflect.Type]bool, is func(reflect.Type) bool) bool {
 	if seen[t] {
 		return false
 	}
 	seen[t] = true
 	switch t.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return anyStructIn(t.Elem(), seen, is)
+		return is(t) || anyTypeIn(t.Elem(), seen, is)
 	case reflect.Struct:
 		for f := range t.Fields() {
-			if mayHoldData(f) && anyStructIn(f.Type, seen, is) {
+			if mayHoldData(f) && anyTypeIn(f.Type, seen, is) {
 				return true
 			}
 		}
-		return is(t)
 	}
-	return false
+	return is(t)
 }

@@ -20,7 +20,7 @@ func (p *probe) carries(members []path) bool {
 	patterns, more, work := map[string]bool{}, false, 0
 	return slices.ContainsFunc(members, func(member path) bool {
 		pattern := patternOf(p.given, member)
-		if patterns[pattern] || len(patterns) == fewMembers || work > singlyBytes {
+		if patterns[pattern] || len(patterns) == fewMembers || work > singlyBytes/4 {
 			more = true
 			return false
 		}

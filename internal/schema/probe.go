@@ -3,10 +3,11 @@ package schema
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 )
 
 // probe finds out whether a type that decodes itself reads a member of some JSON. It takes
@@ -20,6 +21,9 @@ type probe struct {
 	size   int  // of its text
 	stored bool // it is not a client's
 	evidence
+	writer   *shape // of this JSON, if it was stored with a stamp
+	reshaped bool   // and the stamp is not the reader's
+	verdicts *verdicts
 
 	baseline  any             // what the type makes of it unchanged
 	blind     bool            // it makes something else each time, so only its errors tell
@@ -120,13 +124,13 @@ func (p *probe) withoutDerived(lost divergences) divergences {
 			}
 			deeper = true
 			member := d.at[:depth]
-			if _, named := member[depth-1].(string); named && !keys[member.key()] && member.in(p.typ) == nil && !p.kept[member.spot()] {
+			if _, named := member[depth-1].(string); named && !keys[member.key()] && member.in(p.typ) == nil && !p.kept[member.spot()] && !p.writerKept(member) {
 				members, keys[member.key()] = append(members, member), true
 			}
 		}
 		if !deeper {
 			return lost
-		} else if len(members) > 0 && !p.notices(members) && !p.blind && !p.carries(members) {
+		} else if len(members) > 0 && p.areDerived(members) {
 			lost = slices.DeleteFunc(lost, func(d divergence) bool { return d.at.under(keys) })
 		}
 	}
@@ -183,7 +187,19 @@ type path []any
 // name is that of the member at which the path ends.
 func (p path) name() string { return p[len(p)-1].(string) }
 
-func (p path) key() string { return fmt.Sprintf("%#v", []any(p)) }
+func (p path) key() string {
+	key := make([]byte, 0, 64)
+	for _, step := range p {
+		switch step := step.(type) {
+		case string:
+			key = append(append(strconv.AppendInt(key, int64(len(step)), 10), ':'), step...)
+		case int:
+			key = strconv.AppendInt(key, int64(step), 10)
+		}
+		key = append(key, '/')
+	}
+	return string(key)
+}
 
 func isIndex(step any) bool { _, index := step.(int); return index }
 
@@ -224,7 +240,7 @@ func (p path) follow(t reflect.Type) (_ reflect.Type, options string) {
 		switch t = pointee(t); {
 		case t == droppedType:
 		case t.Kind() == reflect.Struct && named:
-			fields := reflect.VisibleFields(t)
+			fields := visibleFields(t)
 			i := slices.IndexFunc(fields, func(f reflect.StructField) bool { return jsonName(f) == name })
 			if i < 0 {
 				i = slices.IndexFunc(fields, func(f reflect.StructField) bool { return strings.EqualFold(jsonName(f), name) })
@@ -241,6 +257,16 @@ func (p path) follow(t reflect.Type) (_ reflect.Type, options string) {
 		}
 	}
 	return t, options
+}
+
+var visible sync.Map // of []reflect.StructField, by reflect.Type
+
+func visibleFields(t reflect.Type) []reflect.StructField {
+	fields, known := visible.Load(t)
+	if !known {
+		fields, _ = visible.LoadOrStore(t, reflect.VisibleFields(t))
+	}
+	return fields.([]reflect.StructField)
 }
 
 func jsonName(f reflect.StructField) string {

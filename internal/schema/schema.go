@@ -15,6 +15,9 @@
 // and a comparison, but most types cannot fail in a way that needs one. So each
 // type is analysed once, and its values get only the checks that it calls for.
 //
+// A stored value has a [stamp], which gives its writer's [shape]. Begin with [rules], which
+// says what a reader of another shape may do with it.
+//
 // Errors name types and fields, and never quote values.
 package schema
 

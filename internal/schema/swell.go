@@ -1,6 +1,10 @@
 package schema
 
-import "reflect"
+import (
+	"reflect"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+)
 
 // treeValue is about what one value takes in an interface, or in the trees that check an unmarshaler.
 const treeValue = 64
@@ -8,7 +12,7 @@ const treeValue = 64
 // DecodedSize estimates the bytes that the lists and maps in some JSON take once it is decoded as a t.
 // That may be far more than its length: "{}," or even "0," makes room for a whole struct.
 func DecodedSize(t reflect.Type, data []byte) int {
-	s := schemaOf(t)
+	s, data := schemaOf(t), app.Unstamped(data)
 	each, members := s.element, s.maps
 	if s.custom || s.dynamic {
 		each, members = max(each, treeValue), true

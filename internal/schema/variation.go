@@ -2,9 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"encoding/json"
-	"fmt"
-	"slices"
 )
 
 // variation is what a marshaler has been seen to write in different ways for one value, as one does that ranges over a
@@ -22,12 +19,12 @@ type variation struct {
 // maxWrites is how often a marshaler is tried. A map of two keys keeps its order seven times in eight.
 const maxWrites = 128
 
-// learn has the value written until something else is seen to vary, and reports whether it was.
-func (v *variation) learn() bool {
+// learn has the value written, up to some number of tries, until something else is seen to vary. It reports whether it was.
+func (v *variation) learn(tries int) bool {
 	if v.members == nil {
 		v.members, v.unordered = map[spot]bool{}, map[spot]bool{}
 	}
-	for known := len(v.members) + len(v.unordered); v.tries < maxWrites; v.tries++ {
+	for known := len(v.members) + len(v.unordered); v.tries < tries; v.tries++ {
 		data, err := v.write()
 		if err != nil || bytes.Equal(v.first, data) {
 			continue
@@ -63,92 +60,4 @@ func (v *variation) inOrderOf(model, value any) any {
 		return value
 	}
 	return align(model, value, 0, func(list spot) bool { return v.unordered[list] })
-}
-
-// align moves the elements of the lists in a value to the places that their likes have in a model. It asks before it moves any.
-func align(model, value any, at spot, mayMove func(list spot) bool) any {
-	switch value := value.(type) {
-	case map[string]any:
-		members, _ := model.(map[string]any)
-		for name, member := range members {
-			if own, ok := value[name]; ok {
-				value[name] = align(member, own, at.member(name), mayMove)
-			}
-		}
-	case []any:
-		elements, _ := model.([]any)
-		if len(elements) == len(value) && len(value) > 1 {
-			if order := pairing(elements, value); !slices.IsSorted(order) && mayMove(at) {
-				was := slices.Clone(value)
-				for i, from := range order {
-					value[i] = was[from]
-				}
-			}
-		}
-		for i := range min(len(elements), len(value)) {
-			value[i] = align(elements[i], value[i], at.element(0), mayMove)
-		}
-	}
-	return value
-}
-
-// pairing returns, for each element of a list, the index of its like in another that is as long. Two are alike if they
-// agree in the leaves that both lists have equally often, which leaves out whatever has been lost, gained or changed.
-func pairing(list, other []any) []int {
-	surplus := map[spot]int{}
-	for i := range list {
-		eachLeaf(list[i], 0, func(leaf spot) { surplus[leaf]++ })
-		eachLeaf(other[i], 0, func(leaf spot) { surplus[leaf]-- })
-	}
-	key := func(element any) (sum spot) {
-		eachLeaf(element, 0, func(leaf spot) {
-			if surplus[leaf] == 0 {
-				sum += leaf
-			}
-		})
-		return sum
-	}
-	free := map[spot][]int{}
-	for i, element := range other {
-		k := key(element)
-		free[k] = append(free[k], i)
-	}
-	order, taken := make([]int, len(list)), make([]bool, len(list))
-	for i, element := range list {
-		if k := key(element); len(free[k]) > 0 {
-			order[i], free[k] = free[k][0], free[k][1:]
-			taken[order[i]] = true
-		} else {
-			order[i] = -1
-		}
-	}
-	next := 0 // those without a like keep their order
-	for i := range order {
-		for ; order[i] < 0; next++ {
-			if !taken[next] {
-				order[i] = next
-			}
-		}
-	}
-	return order
-}
-
-// eachLeaf visits a hash of each number, text, flag and null in a tree, together with its pattern.
-func eachLeaf(value any, at spot, visit func(spot)) {
-	switch value := value.(type) {
-	case map[string]any:
-		for name, member := range value {
-			eachLeaf(member, at.member(name), visit)
-		}
-	case []any:
-		for _, element := range value {
-			eachLeaf(element, at.element(0), visit)
-		}
-	case string:
-		visit(at.element(1).member(value))
-	case json.Number:
-		visit(at.element(2).member(string(value)))
-	default:
-		visit(at.element(3).member(fmt.Sprint(value)))
-	}
 }

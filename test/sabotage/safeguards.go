@@ -113,6 +113,13 @@ var safeguards = []safeguard{
 		unseen: soundValues,
 	},
 	{
+		name: "schema: a stamp's rules",
+		file: "internal/schema/stamp.go",
+		find: "writer != nil && writer != reader.shape", put: "!BROKEN && writer != nil && writer != reader.shape",
+		test:   "TestBugOmittedNilIsReadAsZero",
+		unseen: soundValues,
+	},
+	{
 		name: "schema: text is not bytes",
 		file: "internal/schema/marks.go",
 		find: "f.data[start-1] == other", put: "!BROKEN && f.data[start-1] == other",
@@ -358,7 +365,7 @@ var safeguards = []safeguard{
 	{
 		name: "size of an output's names",
 		file: "internal/app/size.go",
-		find: "timers += 2*len(t.Name) + len(t.Body)", put: "timers += len(t.Body); if !BROKEN { timers += 2*len(t.Name) }",
+		find: "timers += 2*len(t.Name) + measure(t.Body)", put: "timers += measure(t.Body); if !BROKEN { timers += 2*len(t.Name) }",
 		pkg: "internal/journal", test: "TestOutputSizeIsAtLeastWhatIsWritten",
 		unseen: "the size of a change is judged next",
 	},

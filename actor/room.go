@@ -1,0 +1,43 @@
+package actor
+
+import (
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/schema"
+)
+
+// makeRoom takes from a turn's values what only serves to check them, if the turn cannot be saved with it.
+// What is within the limit as JSON must stay so, or an actor that an earlier release has saved would stop.
+func makeRoom(out *app.Output, in *app.Input, binaryState bool) {
+	if out.Size() > limits.Output {
+		out.Unmark(withoutMarks)
+		if !binaryState {
+			out.State.Data = withoutMarks(out.State.Data)
+		}
+	}
+	// A change has room for three bodies beside its output. Stamps may have what this turn's leave of that.
+	bodies := 2*len(in.Body) + len(in.Result.Data) + len(out.Reply)
+	if !in.Stamp || out.SizeWithStamps()+min(bodies, 3*limits.Body) <= limits.Output+3*limits.Body {
+		return
+	}
+	for i := range out.Sends {
+		out.Sends[i].Body = schema.WithoutShape(out.Sends[i].Body)
+	}
+	for i, t := range out.Timers {
+		if out.Timers[i].Body = schema.WithoutShape(t.Body); t.Call != nil {
+			t.Call.Request = schema.WithoutShape(t.Call.Request)
+		}
+	}
+	for _, r := range out.Rows {
+		if strings.Contains(r.Name, app.ItemRow("", "")) { // not a length
+			r.Value = schema.WithoutShape(r.Value)
+		}
+	}
+}
+
+func withoutMarks(data []byte) []byte {
+	value, stamp := app.CutStamp(data)
+	return app.Stamped(app.Unmarked(value), stamp...)
+}

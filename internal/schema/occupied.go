@@ -1,0 +1,98 @@
+package schema
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+)
+
+// Some fields of a binary state have no digest: those of a type with a method Equal, and those whose value lies in another
+// package's unexported fields, as a big.Int's does. A reader that lacks such a field would drop it unseen. Nor does a
+// digest tell a nil pointer from a zero. So the stamp lists those fields, each after the ones that it lies in:
+//
+//	depth (1) | checksum of its name (4) | occupiedBit + nilBit + how many fields its struct has, if it is unexported (4)
+//
+// An unexported field may be renamed, so the reader need only have as many.
+const (
+	occupiedBit = 1 << 31 // it holds something that no digest covers, or a field within it does
+	nilBit      = 1 << 30 // it is a pointer, and is nil somewhere
+)
+
+// occupiedIn returns that list for a state.
+func occupiedIn(state reflect.Value) (list []byte) {
+	d := digester{pkg: state.Type().PkgPath(), lax: comparesItself(state.Type())}
+	parts := partsOf(state, d.pkg)
+	for i, key := range keysOf(parts) {
+		entries, _ := d.of(parts[i], key).occupied(key, 0, len(parts), false)
+		list = append(list, entries...)
+	}
+	return list
+}
+
+// occupied returns the entries for a column and those within it, and whether it has [occupiedBit].
+func (c *column) occupied(key uint32, depth, siblings int, loose bool) (entries []byte, occupied bool) {
+	if c.ignored || depth > math.MaxUint8 {
+		return nil, false
+	}
+	loose = loose || c.loose
+	occupied = c.opaque || loose && c.sum != 0
+	for _, key := range slices.Sorted(maps.Keys(c.within)) {
+		inner, within := c.within[key].occupied(key, depth+1, len(c.within), loose)
+		entries, occupied = append(entries, inner...), occupied || within
+	}
+	word := bitIf(occupied, occupiedBit) | bitIf(c.hasNil && !c.unexported, nilBit)
+	if word == 0 && len(entries) == 0 {
+		return nil, false
+	}
+	word |= bitIf(c.unexported, uint64(siblings))
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{byte(depth)}, key), uint32(word)), entries...), occupied
+}
+
+// hasOpaqueValue reports whether a struct holds something that [partsOf] leaves out.
+func hasOpaqueValue(v reflect.Value, pkg string) bool {
+	for i := range v.NumField() {
+		if !v.Field(i).CanInterface() && !vacant(v.Field(i)) {
+			if f := v.Type().Field(i); f.PkgPath != pkg && mayHoldData(f) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// checkOccupied reports a listed field that a state's type lacks, or in which it has no nil.
+func checkOccupied(t reflect.Type, list []byte) error {
+	if len(list)%digestEntry != 0 {
+		return errBadStamp
+	}
+	chain := []reflect.Type{t} // of the fields that the next may lie in, as far as they can be known
+	for entry := range slices.Chunk(list, digestEntry) {
+		depth, key, word := int(entry[0]), binary.BigEndian.Uint32(entry[1:]), binary.BigEndian.Uint32(entry[5:])
+		if depth >= len(chain) {
+			continue
+		}
+		chain = chain[:depth+1]
+		outer := chain[depth]
+		for i := 0; i < maxLayers && depth > 0 && (nullable(outer) && outer.Kind() != reflect.Interface || outer.Kind() == reflect.Array); i++ {
+			outer = outer.Elem()
+		}
+		if outer.Kind() == reflect.Interface {
+			continue
+		}
+		parts := partsOf(reflect.New(outer).Elem(), t.PkgPath())
+		siblings := int(word &^ (occupiedBit | nilBit))
+		switch i := slices.Index(keysOf(parts), key); {
+		case i < 0 && word&occupiedBit != 0 && (siblings == 0 || len(parts) < siblings):
+			return errNoPlace(t)
+		case i < 0 || parts[i].ignored:
+		case word&nilBit != 0 && !nullable(parts[i].value.Type()):
+			return &UnknownField{Name: parts[i].name, In: t, because: fmt.Sprintf(readsNilAsZero, parts[i].name)}
+		default:
+			chain = append(chain, parts[i].value.Type())
+		}
+	}
+	return nil
+}

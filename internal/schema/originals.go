@@ -1,0 +1,256 @@
+package schema
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math/big"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
+
+// encoding/json compacts a json.RawMessage, escapes its <, > and &, and writes an empty one as null. It writes an empty
+// json.Number as 0, and gives a big.Float a precision if it had none. To refuse those would stop ordinary programs, and
+// the JSON cannot change, since the keys of calls are made from it. So the stamp has what it takes to get the originals back:
+//
+//	for each: hash of its place and its JSON (8) | length of its edits | edits
+//	edit:     bytes of the JSON to copy | bytes of it to skip | length of a text to put in | text
+//
+// The numbers are uvarints. What is left of the JSON after the last edit is dropped.
+
+var floatType = reflect.TypeFor[big.Float]()
+
+// isAltered reports whether JSON may alter the values of a type.
+func isAltered(t reflect.Type) bool { return t == rawType || t == numberType || t == floatType }
+
+// originalsOf returns that part of the stamp, and gives the originals to the value that was read back.
+func originalsOf(was, back reflect.Value, binaryForm bool) (stored []byte, err error) {
+	type original struct{ key, text, json string }
+	altered, some := map[uint64]original{}, false
+	eachAltered(was, binaryForm, func(v reflect.Value, place uint64) bool {
+		if text, written := textAndJSON(v); !bytes.Equal(text, written) {
+			altered[place] = original{keyOf(place, written), string(text), string(written)}
+		}
+		some = true
+		return false
+	})
+	if len(altered) > 0 {
+		entries := map[string][]byte{}
+		eachAltered(back, binaryForm, func(v reflect.Value, place uint64) bool {
+			o, found := altered[place]
+			if text, written := textAndJSON(v); found && string(text) != o.text && string(written) == o.json {
+				entries[o.key] = editsFor(written, []byte(o.text))
+			}
+			return false
+		})
+		for _, key := range slices.Sorted(maps.Keys(entries)) { // an unchanged state must be written in the same bytes
+			stored = append(binary.AppendUvarint(append(stored, key...), uint64(len(entries[key]))), entries[key]...)
+		}
+	}
+	if err := restoreOriginals(stored, back, binaryForm); err != nil || !some {
+		return nil, err
+	}
+	return stored, (&comparison{binary: binaryForm, exact: true}).check(was, back)
+}
+
+func restoreOriginals(stored []byte, v reflect.Value, binaryForm bool) (err error) {
+	if len(stored) == 0 {
+		return nil
+	}
+	entries := map[string][]byte{}
+	for rest := bytes.NewBuffer(stored); rest.Len() > 0; {
+		key := string(rest.Next(8))
+		size, err := binary.ReadUvarint(rest)
+		if err != nil || size > uint64(rest.Len()) {
+			return errBadStamp
+		}
+		entries[key] = rest.Next(int(size))
+	}
+	eachAltered(v, binaryForm, func(v reflect.Value, place uint64) bool {
+		_, written := textAndJSON(v)
+		edits, found := entries[keyOf(place, written)]
+		if !found {
+			return false
+		}
+		switch text, ok := edited(written, edits); {
+		case !ok:
+			err = errBadStamp
+		case len(text) == 0:
+			v.SetZero()
+		case v.Type() == rawType:
+			v.SetBytes(text)
+		}
+		return true
+	})
+	return err
+}
+
+// textAndJSON returns what a value that [isAltered] holds, and what that is written as.
+func textAndJSON(v reflect.Value) (text, written []byte) {
+	switch value := v.Addr().Interface().(type) {
+	case *json.RawMessage:
+		if len(*value) == 0 {
+			return nil, []byte("null")
+		}
+		written, _ = json.Marshal(value)
+		return *value, written
+	case *json.Number:
+		if *value == "" {
+			return nil, []byte("0")
+		}
+		return []byte(*value), []byte(*value)
+	case *big.Float:
+		if value.Sign() == 0 && value.Prec() > 0 {
+			return []byte("0"), []byte("0")
+		} else if value.Sign() == 0 {
+			return nil, []byte("0")
+		}
+	}
+	return nil, nil
+}
+
+func keyOf(place uint64, written []byte) string {
+	return string(binary.BigEndian.AppendUint64(nil, mix(place, digestOfBytes(written))))
+}
+
+// editsFor returns those that turn the JSON of a text into that text.
+func editsFor(written, text []byte) (edits []byte) {
+	for len(text) > 0 {
+		same := 0
+		for same < min(len(text), len(written)) && text[same] == written[same] {
+			same++
+		}
+		text, written = text[same:], written[same:]
+		skip, put := 0, len(text)-len(bytes.TrimLeft(text, " \t\r\n"))
+		if put == 0 { // a character has been escaped
+			_, put = utf8.DecodeRune(text)
+			skip = min(len(`\u0026`), len(written))
+		}
+		for _, n := range []int{same, skip, put} {
+			edits = binary.AppendUvarint(edits, uint64(n))
+		}
+		edits, text, written = append(edits, text[:put]...), text[put:], written[skip:]
+	}
+	return edits
+}
+
+func edited(written, edits []byte) (text []byte, ok bool) {
+	from, rest := bytes.NewBuffer(written), bytes.NewBuffer(edits)
+	take := func(of *bytes.Buffer) []byte {
+		n, err := binary.ReadUvarint(rest)
+		ok = ok && err == nil && n <= uint64(of.Len())
+		return of.Next(int(min(n, uint64(of.Len()))))
+	}
+	for ok = true; ok && rest.Len() > 0; {
+		text = append(text, take(from)...)
+		take(from)
+		text = append(text, take(rest)...)
+	}
+	return text, ok
+}
+
+// eachAltered visits the parts of an addressable value whose type [isAltered]. visit reports whether it has changed one.
+// A place is a hash of the names, indexes and keys that lead there, and is part of the disk format.
+func eachAltered(v reflect.Value, binaryForm bool, visit func(v reflect.Value, place uint64) bool) {
+	if reaches(v.Type(), true) {
+		(&search{visit: visit, binaryForm: binaryForm, open: map[unsafe.Pointer]bool{}, budget: limits.Output}).within(v, 0, maxSteps)
+	}
+}
+
+type search struct {
+	visit      func(reflect.Value, uint64) bool
+	binaryForm bool                    // so json tags excuse no field
+	open       map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
+	budget     int
+}
+
+func (s *search) within(v reflect.Value, place uint64, steps int) (changed bool) {
+	if s.budget--; isAltered(v.Type()) {
+		return s.visit(v, place)
+	} else if s.budget < 0 || steps == 0 || !reaches(v.Type(), true) {
+		return false
+	}
+	switch v.Kind() {
+	case reflect.Pointer:
+		if at := v.UnsafePointer(); !v.IsNil() && !guarded(v.Type()) && !s.open[at] {
+			s.open[at] = true
+			defer delete(s.open, at)
+			return s.within(v.Elem(), place, steps-1)
+		}
+	case reflect.Interface:
+		if !v.IsNil() && reaches(v.Elem().Type(), false) { // any other may lead to what other goroutines use
+			inner := withAddress(v.Elem())
+			if changed = s.within(inner, place, steps-1); changed {
+				v.Set(inner)
+			}
+		}
+	case reflect.Slice, reflect.Array:
+		for i := range v.Len() {
+			changed = s.within(v.Index(i), mix(place, uint64(i)), steps-1) || changed
+		}
+	case reflect.Map:
+		for key, value := range v.Seq2() {
+			if value = withAddress(value); s.within(value, placeOf(place, nameOfKey(key)), steps-1) {
+				v.SetMapIndex(key, value)
+			}
+		}
+	case reflect.Struct:
+		for i := range v.NumField() {
+			f, inner := v.Type().Field(i), place
+			if tag := f.Tag.Get("json"); !mayHoldData(f) || tag == "-" && !s.binaryForm {
+				continue
+			} else if tag == "-" {
+				inner = placeOf(place, f.Name)
+			} else if !f.Anonymous || isAltered(pointee(f.Type)) || tag != "" && !strings.HasPrefix(tag, ",") {
+				inner = placeOf(place, jsonName(f))
+			}
+			changed = s.within(exposed(v.Field(i)), inner, steps-1) || changed
+		}
+	}
+	return changed
+}
+
+func placeOf(outer uint64, name string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return mix(outer, h.Sum64())
+}
+
+func nameOfKey(key reflect.Value) string {
+	if key.Kind() == reflect.String {
+		return key.String()
+	} else if marshaler, ok := key.Interface().(encoding.TextMarshaler); ok {
+		text, _ := marshaler.MarshalText()
+		return string(text)
+	}
+	return fmt.Sprintf("%d", key.Interface()) // whatever its method String says
+}
+
+// reach is a question to [reaches].
+type reach struct {
+	reflect.Type
+	orInterface bool
+}
+
+var reached sync.Map // of bool, by reach
+
+// reaches reports whether a type has within it one that [isAltered], or perhaps an interface, which might hold one.
+func reaches(t reflect.Type, orInterface bool) bool {
+	found, known := reached.Load(reach{t, orInterface})
+	if !known {
+		found, _ = reached.LoadOrStore(reach{t, orInterface}, anyTypeIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+			return isAltered(t) || orInterface && t.Kind() == reflect.Interface
+		}))
+	}
+	return found.(bool)
+}

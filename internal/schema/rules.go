@@ -1,0 +1,224 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// JSON alone cannot say whether an absent member is a nil pointer or a field that is yet to be added. The writer's
+// shape can. Where it differs from the reader's, these rules are held against the value:
+//
+//	The writer has                                  and the reader                     which then
+//	1. a field, even an omitted one,                lacks it, and has a new one        fails, as for a rename
+//	2. a null, other than a plain nil,              has no field for it                waits
+//	3. a nil pointer, omitted or not,               has no pointer there               waits
+//	4. a zero that differs from an absent value,    would omit it                      waits
+//	5. an omitted zero,                             would write something else there   waits
+//	6. text, bytes or raw JSON,                     takes it for another of the three  fails
+//
+// To wait is to return an [*UnknownField], since the writer may be a later release. A field that is [Dropped], on
+// either side, breaks no rule. What the JSON shows by itself, such as an unknown member with a value, is left to [fitting].
+type rules struct {
+	root  reflect.Type
+	waits error // the first reason to
+}
+
+func checkRules(data []byte, writer, reader *shape) error {
+	r := rules{root: reader.typ}
+	return cmp.Or(r.value(decoderOf(data), writer, reader, ""), r.waits)
+}
+
+func decoderOf(data []byte) *jsontext.Decoder {
+	return jsontext.NewDecoder(bytes.NewBuffer(data), syntaxOnly...)
+}
+
+func (r *rules) wait(name, format string) {
+	if r.waits == nil {
+		r.waits = &UnknownField{Name: name, In: r.root, because: fmt.Sprintf(format, name)}
+	}
+}
+
+// value reads the JSON that is next. The name is that of the field which it lies in.
+func (r *rules) value(dec *jsontext.Decoder, writer, reader *shape, name string) error {
+	w, own := writer.pointee(), reader.pointee()
+	next := dec.PeekKind()
+	if w.kind == kindRaw && next != '"' { // nothing is known of what it holds
+		w = unknownShape
+	}
+	switch {
+	case own.kind == kindDropped || reader == unknownShape:
+	case next == '"':
+		text, err := dec.ReadValue()
+		if err == nil && len(text) > len(`""`) && confusesStrings(w, own) {
+			return fmt.Errorf("%v would misread the stored %.64q, as if it were retyped between string and []byte, or to or from json.RawMessage", r.root, name)
+		}
+		return err
+	case next == '{' && own.bare().kind == kindStruct:
+		return r.object(dec, w, own)
+	case (next == '{' || next == '[') && own.bare().elem != nil:
+		return eachIn(dec, func(key string) error {
+			inWriter, _ := w.step(key)
+			inReader, _ := own.step(key)
+			return r.value(dec, inWriter, inReader, name)
+		})
+	}
+	return dec.SkipValue()
+}
+
+// eachIn visits the members of the object that is next, or the elements of the array, which have no names.
+func eachIn(dec *jsontext.Decoder, visit func(name string) error) error {
+	open, err := dec.ReadToken()
+	for named := open.Kind() == '{'; err == nil && dec.PeekKind() != '}' && dec.PeekKind() != ']'; {
+		if !named {
+			err = visit("")
+		} else if quoted, failed := dec.ReadValue(); failed != nil {
+			err = failed
+		} else {
+			err = visit(string(unquoteName(quoted)))
+		}
+	}
+	if err == nil {
+		_, err = dec.ReadToken()
+	}
+	return err
+}
+
+// confusesStrings is rule 6. Where both sides have methods, those may well make up for the change, and the marks of strings decide.
+func confusesStrings(writer, reader *shape) bool {
+	switch {
+	case writer.code && reader.code:
+		return false
+	case reader.kind == kindRaw:
+		return writer.kind == kindBytes || writer.kind == kindText && !writer.own
+	case reader.kind == kindBytes && reader.own: // it may be raw JSON under another name
+		return false
+	case reader.kind == kindBytes:
+		return !writer.own && (writer.kind == kindText || writer.kind == kindRaw || writer.kind == kindAny)
+	}
+	return writer.kind == kindBytes && !writer.own && !reader.own && (reader.kind == kindText || reader.kind == kindAny)
+}
+
+// object reads one into a struct.
+func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
+	var seen members
+	err := eachIn(dec, func(name string) error {
+		inWriter, w := writer.step(name)
+		inReader, own := reader.step(name)
+		seen.add(w)
+		switch null := dec.PeekKind() == 'n'; {
+		case own == nil && null && !reader.code && !w.isPlainNil(): // rule 2; see also [probe.nullMayCount]
+			r.wait(name, "has no field for the stored %.64q")
+		case w == nil || own == nil || own.kind == kindDropped:
+		case null && w.kind == kindPointer: // rule 3
+			if own.omits && !own.nullable() && !own.own { // or else the JSON shows it
+				r.wait(name, readsNilAsZero)
+			}
+		case w.quoted != own.quoted && w.pointee().kind == kindText && own.pointee().kind == kindText && !w.code && !own.code: // rule 6
+			return fmt.Errorf("%v would misread the stored %.64q, as if its tag had gained or lost the option \"string\"", r.root, name)
+		case own.omits && w.tellsAbsentFromZero(own): // rule 4
+			value, err := dec.ReadValue()
+			if err == nil && own.wouldOmit(value) {
+				r.wait(name, "would leave out the stored %.64q, which its writer tells from no value")
+			}
+			return cmp.Or(err, r.value(decoderOf(value), inWriter, inReader, name))
+		}
+		return r.value(dec, inWriter, inReader, name)
+	})
+	return cmp.Or(err, r.fields(writer.bare(), reader.bare(), &seen))
+}
+
+const readsNilAsZero = "would read the nil that is stored for %.64q as zero"
+
+// fields applies the rules that are about no member. If the struct itself was omitted, seen is nil.
+func (r *rules) fields(writer, reader *shape, seen *members) error {
+	for _, w := range writer.fields {
+		omitted := seen.omits(w)
+		switch own := reader.field(w.name); {
+		case w.kind == kindDropped || own != nil && own.kind == kindDropped:
+		case own == nil && !w.hidden && (omitted && w.omits || !writer.code && !reader.code): // rule 1
+			if gained := reader.gainedOver(writer); gained != nil {
+				return fmt.Errorf("%v has no field for the stored %.64q, and has one that is not stored, %q, as if it were renamed", reader.typ, w.name, gained.name)
+			}
+		case own == nil || !omitted:
+		case w.kind == kindStruct && own.kind == kindStruct:
+			if err := r.fields(w.shape, own.shape, nil); err != nil {
+				return err
+			}
+		case (w.tellsNilFromZero() || w.own && w.kind == kindStruct && !own.own) && !own.nullable(): // rule 3, also for an optional of the program's own
+			r.wait(w.name, readsNilAsZero)
+		case w.kind != own.kind && !own.omits && !own.hidden && !own.writesZeroLike(w.shape): // rule 5
+			r.wait(w.name, "would write a value for the stored %.64q, which has none")
+		}
+	}
+	return nil
+}
+
+// members are those of one object, by the writer's fields.
+type members struct {
+	fields  []*slot
+	strange bool // one has no field
+}
+
+func (m *members) add(f *slot) {
+	if m.strange = m.strange || f == nil; f != nil {
+		m.fields = append(m.fields, f)
+	}
+}
+
+// omits reports whether a field was left out for being zero.
+func (m *members) omits(f *slot) bool {
+	if m == nil {
+		return !f.hidden
+	} else if slices.Contains(m.fields, f) {
+		return false
+	}
+	// A marshaler may leave out a nil whatever the tag says. But the field may also be a cache, or be written under another name.
+	return f.omits && !f.hidden || f.code && !m.strange && f.kind == kindPointer && f.elem.kind < kindRaw && f.elem.kind != kindUnknown
+}
+
+// gainedOver returns a field that an earlier shape of the struct lacks, or nil.
+func (s *shape) gainedOver(earlier *shape) *slot {
+	for _, f := range s.fields {
+		if !f.hidden && f.kind != kindDropped && earlier.field(f.name) == nil {
+			return f
+		}
+	}
+	return nil
+}
+
+// isPlainNil reports whether a null for the field, which may be nil itself, is read as no member at all would be.
+func (f *slot) isPlainNil() bool {
+	return f != nil && !f.omits && !f.code && f.nullable() && f.kind != kindRaw
+}
+
+// tellsAbsentFromZero reports whether a field may have been written with a value that another's omitempty or omitzero leaves out.
+func (f *slot) tellsAbsentFromZero(other *slot) bool {
+	return f.kind != other.kind && (f.tellsNilFromZero() || f.own && f.omits) || f.own && f.omits && !other.own
+}
+
+// wouldOmit asks encoding/json.
+func (f *slot) wouldOmit(value []byte) bool {
+	holder := reflect.New(reflect.StructOf([]reflect.StructField{{Name: "V", Type: f.typ, Tag: f.tag}}))
+	if json.Unmarshal(bytes.Clone(value), holder.Elem().Field(0).Addr().Interface()) != nil && !(f.quoted && empty(tree([]byte(unquote(value))))) {
+		return false
+	}
+	written, _ := json.Marshal(holder.Interface())
+	return string(written) == "{}"
+}
+
+var zeros = map[shapeKind]string{kindFlag: "false", kindNumber: "0", kindText: `""`, kindTime: `"0001-01-01T00:00:00Z"`}
+
+// writesZeroLike reports whether the zero of this shape has the JSON that another's has. Null is like any.
+func (s *shape) writesZeroLike(other *shape) bool {
+	if s.nullable() {
+		return true
+	}
+	written, _ := json.Marshal(reflect.New(s.typ).Interface())
+	return string(written) == "null" || string(written) == zeros[other.kind]
+}

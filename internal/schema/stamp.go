@@ -1,0 +1,88 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"reflect"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+)
+
+// stamp is what a stored value says of its writer. These are its parts, in the order of the disk format.
+// A value that was saved before cluster version 7 has none, and is judged by its JSON alone.
+type stamp struct {
+	shape     []byte // of the type, unless the form is binary: see rules.go
+	originals []byte // see originals.go
+	occupied  []byte // only if the form is binary: see occupied.go
+}
+
+func (s stamp) on(value []byte) []byte { return app.Stamped(value, s.shape, s.originals, s.occupied) }
+
+func cutStamp(data []byte) ([]byte, stamp) {
+	value, parts := app.CutStamp(data)
+	var all [3][]byte
+	copy(all[:], parts)
+	return value, stamp{all[0], all[1], all[2]}
+}
+
+// writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.
+func (s stamp) writer(reader described) (*shape, error) {
+	switch {
+	case len(s.shape) == 0:
+		return nil, nil
+	case bytes.Equal(s.shape, reader.stored):
+		return reader.shape, nil
+	}
+	return parseShape(s.shape)
+}
+
+// EncodeStamped is [Encode] with a stamp, which only a cluster of version 7 can read.
+func EncodeStamped(value any) ([]byte, error) {
+	v, err := addressable(value)
+	if err != nil {
+		return nil, err
+	}
+	s := schemaOf(v.Type())
+	data, back, err := s.encode(v)
+	if err != nil {
+		return nil, err
+	}
+	data, st := s.mark(data, back), stamp{shape: shapeOf(v.Type()).stored}
+	if s.custom {
+		st.originals, err = originalsOf(v, back, false)
+	}
+	return st.on(data), err
+}
+
+// WithoutShape returns a stored value without that part of its stamp, for a turn that has no room for it.
+func WithoutShape(data []byte) []byte {
+	value, st := cutStamp(data)
+	st.shape = nil
+	return st.on(value)
+}
+
+// ShapeIn returns the stored shape of the type that wrote a value, or nil.
+func ShapeIn(data []byte) []byte {
+	_, st := cutStamp(data)
+	return st.shape
+}
+
+// decodeStored reads a value with or without a stamp.
+func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
+	data, st := cutStamp(data)
+	reader := shapeOf(s.root.typ)
+	writer, err := st.writer(reader)
+	if writer != nil && writer != reader.shape {
+		err = checkRules(data, writer, reader.shape)
+	}
+	if _, waits := err.(*UnknownField); err != nil && !waits {
+		return err
+	}
+	if gaps != nil || !s.plain() || !s.decodePlain(data, into, stored) {
+		err = cmp.Or(s.decodeFully(data, into, stored, gaps, writer), err)
+	}
+	if err != nil {
+		return err
+	}
+	return restoreOriginals(st.originals, reflect.ValueOf(into).Elem(), false)
+}

@@ -1,0 +1,109 @@
+package schema
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+)
+
+// Writers says which of some types, the forms that one value has had, may have written it. If it has no stamp, any may.
+//
+// A form is ruled out if another has the writer's very shape, or lacks or retypes only some of the fields that it does.
+// It must not be tried even if all the others fail: that it reads the value, as a map reads any struct, is just the danger.
+func Writers(data []byte, forms []reflect.Type) []bool {
+	may := slices.Repeat([]bool{true}, len(forms))
+	_, st := cutStamp(data)
+	writer, _ := st.writer(shapeOf(forms[0])) // to decode it will say what is wrong
+	if writer == nil {
+		return may
+	}
+	distances := make([]distance, len(forms))
+	for i, t := range forms {
+		distances[i] = distance{far: map[*slot]bool{}, seen: map[[2]*shape]bool{}}
+		distances[i].measure(nil, writer, shapeOf(t).shape)
+	}
+	for i := range forms {
+		may[i] = !slices.ContainsFunc(distances, func(other distance) bool { return other.less(distances[i]) })
+	}
+	return may
+}
+
+// distance is how a type differs from the writer of a value.
+type distance struct {
+	far     map[*slot]bool // the writer's fields that it lacks or retypes. The whole value is nil.
+	inexact bool           // it differs in any way
+	unsure  bool           // it has methods where the writer had none, so nothing is known of what it takes there
+	seen    map[[2]*shape]bool
+}
+
+func (d distance) less(other distance) bool {
+	if d.inexact != other.inexact {
+		return other.inexact
+	}
+	return !d.unsure && !other.unsure && len(d.far) < len(other.far) &&
+		!slices.ContainsFunc(slices.Collect(maps.Keys(d.far)), func(f *slot) bool { return !other.far[f] })
+}
+
+// measure compares the shapes of one field.
+func (d *distance) measure(field *slot, writer, reader *shape) {
+	// The Go fields of a type that has methods say too little to rule a form out.
+	w, r := writer.pointee(), reader.pointee()
+	if w.own || w.kind == kindDropped {
+		return
+	}
+	d.inexact = d.inexact || writer.kind != reader.kind || w.kind != r.kind || r.own
+	if d.unsure = d.unsure || r.own; r.own || r.kind == kindDropped {
+		return
+	} else if w.kind != r.kind {
+		d.far[field], r = true, missingShape
+	}
+	if d.seen[[2]*shape{w, r}] {
+		return
+	}
+	d.seen[[2]*shape{w, r}] = true
+	if w.elem != nil && r.elem != nil {
+		d.measure(field, w.elem, r.elem)
+	} else if w.elem != nil {
+		d.measure(field, w.elem, missingShape)
+	}
+	d.inexact = d.inexact || r.gainedOver(w) != nil
+	for _, f := range w.fields {
+		if own := r.field(f.name); own != nil {
+			d.inexact = d.inexact || own.omits != f.omits || own.quoted != f.quoted
+			d.measure(f, f.shape, own.shape)
+		} else if f.kind != kindDropped {
+			d.far[f], d.inexact = true, true
+			d.measure(f, f.shape, missingShape)
+		}
+	}
+}
+
+// missingShape stands for a field that a type lacks.
+var missingShape = &shape{}
+
+// Covers reports whether a type has a place for every field of a stored shape, so that the shape gives no reason to doubt any value.
+func Covers(t reflect.Type, storedShape []byte) bool {
+	writer, err := stamp{shape: storedShape}.writer(shapeOf(t))
+	return err == nil && covers(shapeOf(t).shape, writer, map[[2]*shape]bool{})
+}
+
+func covers(reader, writer *shape, seen map[[2]*shape]bool) bool {
+	if reader == writer || seen[[2]*shape{reader, writer}] || reader.kind == kindDropped || writer.kind == kindDropped {
+		return true
+	}
+	seen[[2]*shape{reader, writer}] = true
+	switch {
+	case reader.kind == kindPointer && writer.kind != kindPointer:
+		return covers(reader.elem, writer, seen)
+	case reader.kind != writer.kind:
+		return false
+	case writer.elem != nil:
+		return covers(reader.elem, writer.elem, seen)
+	}
+	return !slices.ContainsFunc(writer.fields, func(w *slot) bool {
+		if own := reader.field(w.name); own != nil {
+			return !covers(own.shape, w.shape, seen)
+		}
+		return w.kind != kindDropped && (!w.hidden || len(reader.fields) < len(writer.fields)) // a hidden one may be renamed
+	})
+}

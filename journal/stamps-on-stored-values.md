@@ -1,0 +1,29 @@
+# A stored value says what type wrote it
+
+**The problem.** JSON does not say who wrote it, so a reader had to guess: an absent member is a nil pointer, or a field that is yet to be added.
+Many bugs had that one cause, and each earlier fix had added a guess.
+
+**The choice.** From cluster version 7 each stored value is followed, in the same bytes, by a stamp. The JSON does not change, and `app.Unmarked`
+cuts the stamp off, so no key, id or trace does either. It has up to three parts.
+
+| Part | Holds | Code in `internal/schema` |
+| --- | --- | --- |
+| shape | Each field's JSON name and kind, and whether it is a pointer or omitted. No name of a type or a package. | `shape.go`; the six rules are in `rules.go`, and the choice among a `Convert`'s forms in `writers.go` |
+| originals | What it takes to get back a `json.RawMessage` that JSON has altered. | `originals.go` |
+| occupied | For a binary state: which fields without a digest are not empty, and which pointers are nil. | `occupied.go` |
+
+A collection's length has a stamp too: the shapes that its items have had, for `End`.
+
+**Cost.** A shape takes the names of the fields and two or three bytes for each, and the frame nine more. It counts against no limit, up to 128 KiB a value.
+A reader of the same shape compares those bytes, and does nothing else. One of another shape makes one more pass over the JSON.
+More values wait during an upgrade: those that an old host used to damage. Two things are newly refused, with advice: removing an unused field while adding another,
+and a `Convert` whose old type is a catch-all, such as a map, in place of the struct that was stored.
+
+**Rejected: a table of shapes, and an id in each value.** Mail, backups and splits would all have to carry it.
+
+**Rejected: digests in place of the probes.** For a type with JSON methods, the plan was to stamp a digest of each Go field, and let a member change if all of those agree.
+That is wrong both ways. A lenient enum that gains a name at its default's number has equal digests, and is misread. A cache that an unmarshaler works out from the clock has
+unequal ones, and stops the program that saved it. The probes get both right. So such a type still has them, and its marks, and the shape adds facts: a member that the writer
+had a field for is never derived, and one beside fields that all have members of their own needs only one small probe. Their work on a large value is now [bounded](bug-large-state-with-clock-member-stops-later.md).
+
+**What is left.** [Values without a stamp](bug-unstamped-value-is-misread.md), and a new meaning for the same JSON.
