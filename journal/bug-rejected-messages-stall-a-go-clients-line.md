@@ -1,0 +1,17 @@
+# Each rejected message stalled a Go client's line
+
+`rejected_messages_stall_a_go_clients_line`.
+
+**Who found it.** One of our testers.
+
+**How it showed.** Of 1,000 payments to one actor every fifth had a misspelt field. Most of the sound ones timed out, on an idle cluster.
+
+**The cause.** Messages that were sent behind a rejected one wait out their time at the host. They then all left again, behind the next bad one.
+
+**The fix.** After a rejection a line sends one message at a time, until 4.2 s have passed without another.
+
+**Test.** `TestBugRejectedMessagesStallTheirLine`.
+
+**Cost.** For those seconds that actor takes one message a round trip from this client.
+
+**What is left.** The first rejection still costs its successors one wait, of up to a few seconds.
