@@ -27,6 +27,7 @@ type activation struct {
 	// Guarded by shard.mu.
 	running    bool
 	mailbox    []*job
+	overdue    []uint64           // hashes of ids; see [activation.noteOverdue]
 	postponed  map[string][]*wait // by the id that they wait for
 	copies     map[string][]*wait // the same, by their jobs' own ids
 	links      map[string][]*link // by the id that was repeated

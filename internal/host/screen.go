@@ -16,6 +16,7 @@ import (
 // each source leaves a row with its turn, and here that row is looked for.
 func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 	if j.id != "" && time.Now().After(j.deadline) {
+		a.noteOverdue(j)
 		return false, errTooLate // its client has gone, or is about to retry
 	}
 	if err := a.load(); err != nil {

@@ -99,7 +99,11 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) er
 		j.held.Set(j.cost())
 		a.admitted.Add(int64(j.held.Bytes()))
 	}
-	a.mailbox = append(a.mailbox, jobs...)
+	if a.claimFront(jobs[0]) {
+		a.mailbox = slices.Insert(a.mailbox, 0, jobs...)
+	} else {
+		a.mailbox = append(a.mailbox, jobs...)
+	}
 	a.review()
 	return nil
 }
@@ -126,7 +130,7 @@ func (sh *shard) rest(a *activation) {
 	if a.journal != nil {
 		a.size += int64(a.journal.Bytes())
 	}
-	a.mailbox = nil
+	a.mailbox, a.overdue = nil, nil
 	a.idleAt = sh.idle.PushBack(a)
 	sh.idleBytes += a.size
 	share := sh.shardBudget()
