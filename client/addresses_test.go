@@ -13,7 +13,7 @@ func TestANameIsReachedPastItsDeadAddresses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const within = 1400 * time.Millisecond
 		dial := func(ctx context.Context, _, address string) (net.Conn, error) {
-			if address == "10.0.0.2:7700" {
+			if address == "10.0.0.2:7700" && ctx.Err() == nil {
 				conn, _ := net.Pipe()
 				return conn, nil
 			}
