@@ -10,7 +10,8 @@ import (
 
 // Cause says why a turn is taken, in a way that comes out the same when a restore or a
 // forced recovery has lost the turn and it is taken again. A call's key is made from it,
-// so that the service knows the call for a repeat.
+// so that the service knows the call for a repeat. A cluster that is founded with scopes
+// makes keys from those, which survive more changes: see scope.go in package journal.
 //
 // A client's message is its own cause. Mail and timers carry one that is made from the
 // cause of the turn that wrote them. Positions and numbers of mail would not do: after a

@@ -38,10 +38,10 @@ func (o *Output) sizes(measure func([]byte) int) (sends, timers, rows int) {
 }
 
 // Size is what counts against [limits.Output]: at least the bytes that the journal
-// writes for the output, apart from stamps. It needs no journal, so a program's own tests meet the same limit.
+// writes for the output, apart from stamps and the scopes of mail. It needs no journal, so a program's own tests meet the same limit.
 func (o *Output) Size() int { return o.total(Counted) }
 
-// SizeWithStamps is at least all the bytes that the journal writes for the output.
+// SizeWithStamps adds the stamps. Scopes go in the room that [limits.Change] leaves.
 func (o *Output) SizeWithStamps() int { return o.total(func(value []byte) int { return len(value) }) }
 
 func (o *Output) total(measure func([]byte) int) int {

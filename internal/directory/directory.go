@@ -55,6 +55,8 @@ type Config struct {
 	Load        Load // may be nil
 	// SumsVersion is the cluster version from which every node can hash the entries of its logs.
 	SumsVersion uint32
+	// ScopesVersion is the cluster version from which one that is founded has a [ident.Cluster.ScopedLineage].
+	ScopesVersion uint32
 }
 
 // Load is the work that a node does as a host.

@@ -111,7 +111,7 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 		return nil, tooFew(len(visible), nodes)
 	}
 
-	cluster := ident.Cluster(d.Env.Rand.Uint64() | 1) // never zero
+	cluster := ident.Cluster(d.Env.Rand.Uint64() | 1) // never zero, nor a scoped lineage
 	everyone := mapped(visible, func(m membership.Member) ident.Node { return m.ID })
 	defer func() {
 		if err != nil {
@@ -136,6 +136,9 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	}
 	if len(founders) < nodes {
 		return nil, tooFew(len(founders), nodes)
+	}
+	if charter.Backup == "" && version >= d.ScopesVersion {
+		charter.Ancestor = cluster.ScopedLineage()
 	}
 	if t, err = placement.Found(cluster, version, founders, charter); err != nil {
 		return nil, api.Errorf(api.CodeConflict, "%v", err)

@@ -19,7 +19,7 @@ func (a *activation) screenAnswer(j *job) (owed bool, err error) {
 		a.shard.metrics.lateAnswers.Inc()
 		return false, a.aside(j, journal.Drop(j.piece(), j.parked != nil), func() { a.shard.answer(j, api.Ack{}, nil) })
 	}
-	j.message, j.body, j.cause = sequel.Message, sequel.Body, sequel.Cause
+	j.message, j.body, j.cause, j.scope = sequel.Message, sequel.Body, sequel.Cause, sequel.Scope
 	return true, nil
 }
 

@@ -2,6 +2,8 @@ package host
 
 import (
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // causeOf says why a job takes its turn. It is nil if nothing will need that.
@@ -23,6 +25,19 @@ func (a *activation) causeOf(j *job, handler *app.Handler, out *app.Output) app.
 		return cause.Use(a.shard.Env.Rand)
 	}
 	return cause
+}
+
+// scopeOf says which scope a turn of that cause is in. Work that an earlier cluster version began has none.
+func (a *activation) scopeOf(j *job, cause app.Cause) (*pb.Scope, error) {
+	switch {
+	case cause == nil:
+		return nil, nil
+	case j.id != "" && a.shard.ClusterVersion() >= journal.ScopesVersion, j.scope != nil && j.parked.GetDoubtful():
+		return &pb.Scope{Id: cause.Kin()}, nil
+	case j.from != "":
+		return a.journal.ScopeOf(j.piece())
+	}
+	return j.scope, nil
 }
 
 func (a *activation) firstCause(name string) app.Cause {

@@ -22,6 +22,7 @@ type job struct {
 	body    []byte
 	trace   string
 	cause   app.Cause     // as stored with mail or a timer
+	scope   *pb.Scope     // likewise
 	span    *tracing.Span // of its turn, if that is traced
 
 	// A client.

@@ -126,7 +126,7 @@ func (a *activation) turnAway(j *job, why error) {
 	}
 	p := j.parked
 	if p == nil {
-		p = &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause}
+		p = &pb.Stuck{Record: j.record(sh.timeOf(j)), Timer: []byte(j.timer), Number: max(j.number, uint64(j.setAt)), Cause: j.cause, Scope: j.scope}
 		id := journal.ParkedID(j.from, j.timer, p.Number)
 		var out bool
 		if p.Tries, out = sh.parking.strike(suspect{a.actor, j.from, j.timer, p.Number}, j.slow); !out && j.crash == "" {
@@ -146,9 +146,9 @@ func (a *activation) turnAway(j *job, why error) {
 // parkDoubtful parks mail that is [journal.Doubtful].
 func (a *activation) parkDoubtful(j *job) error {
 	sh := a.shard
-	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Doubtful: true}
+	p := &pb.Stuck{Record: j.record(sh.timeOf(j)), Number: j.number, Cause: j.cause, Scope: j.scope, Doubtful: true}
 	p.Record.Node = sh.Name
-	p.Record.Reason = "its sender was recovered by force, and a turn that it lost may have sent this message before, perhaps with another body or among others of its name; " +
+	p.Record.Reason = "its sender was recovered by force, or an actor before it was, and a turn that was lost may have sent this message before, perhaps with another body or among others of its name; " +
 		"see this actor's history, and skip it if it repeats that one, or retry it if it is news"
 	sh.Env.Log.Error("parking a message that may have come before its sender was recovered; see `keelhaul parked`", "actor", a.actor.String(), "id", idOf(p), "message", j.message)
 	wake.Up(sh.parking.wake)
@@ -171,7 +171,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		return false, nil
 	}
 	r := p.Record
-	j.parked, j.message, j.body, j.trace, j.cause = p, r.Message, r.Body, r.Trace, p.Cause
+	j.parked, j.message, j.body, j.trace, j.cause, j.scope = p, r.Message, r.Body, r.Trace, p.Cause, p.Scope
 	j.from, j.number, j.timer = r.From, p.Number, string(p.Timer)
 	j.exchange, j.service, j.result = r.Exchange, r.Service, r.Result
 	if j.from != "" && j.result != nil {
@@ -189,7 +189,7 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 	}
 	skipped := j.record(a.shard.timeOf(j))
 	skipped.Outcome, skipped.Reason = pb.Outcome_SKIPPED, "skipped by an operator: "+r.Reason
-	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Number: j.number, MailCause: j.cause, Parked: true})
+	return false, a.append(j, &journal.Turn{Record: skipped, Cause: j.cause, Scope: j.scope, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: true})
 }
 
 func errNotParked(a ident.Actor, id string) error {

@@ -122,7 +122,7 @@ func (a *activation) screenMail(j *job) (owed bool, err error) {
 }
 
 func (j *job) piece() journal.Piece {
-	return journal.Piece{Number: j.number, Cause: j.cause, Record: &pb.Record{From: j.from, Message: j.message, Body: j.body, Exchange: j.exchange, Result: j.result}}
+	return journal.Piece{Number: j.number, Cause: j.cause, Scope: j.scope, Record: &pb.Record{From: j.from, Message: j.message, Body: j.body, Exchange: j.exchange, Result: j.result}}
 }
 
 // screenRepeat acknowledges mail whose number has been consumed, unless that was for other mail.
@@ -167,7 +167,7 @@ func (a *activation) screenTimer(j *job, now time.Time) (owed bool, err error) {
 	case timer.DueMs > now.UnixMilli():
 		return false, errNotDue
 	}
-	j.message, j.body, j.trace, j.cause = timer.Message, timer.Body, timer.Trace, timer.Cause
+	j.message, j.body, j.trace, j.cause, j.scope = timer.Message, timer.Body, timer.Trace, timer.Cause, timer.Scope
 	j.resume(timer)
 	if j.exchange == "" {
 		a.shard.metrics.timerDelay.Observe(float64(now.UnixMilli()-timer.DueMs) / 1000)

@@ -70,7 +70,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	t := &journal.Turn{
 		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
-		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, Parked: j.parked != nil,
+		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason
@@ -78,6 +78,9 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 		return err
 	}
 	if err := a.checkRoom(j, &own, t.Record.Outcome == pb.Outcome_REFUSED); err != nil {
+		return err
+	}
+	if t.Scope, err = a.scopeOf(j, t.Cause); err != nil {
 		return err
 	}
 	return a.append(j, t)

@@ -63,6 +63,11 @@ func (a *Actor) lookup(k kind, name string, m codec.Message) (found bool, err er
 	if !a.names.mayHave(k, name) {
 		return false, nil
 	}
+	return a.search(k, name, m)
+}
+
+// search is lookup for a row that need not be among the actor's [names].
+func (a *Actor) search(k kind, name string, m codec.Message) (found bool, err error) {
 	s, key := a.s, a.key(k, nil, []byte(name))
 	switch w := s.unsavedWrite(key); {
 	case w == nil:

@@ -1,6 +1,8 @@
 package journal
 
 import (
+	"errors"
+
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -39,6 +41,10 @@ func (d *Draft) send(t *Turn) error {
 	counts := map[ident.Actor]*pb.Count{}
 	from, _ := ident.ParseActor(d.actor.address)
 	causes := mailCauses(t)
+	scopes, err := d.outgoingOf(t).mail()
+	if err != nil {
+		return err
+	}
 	for i, m := range t.Output.Sends {
 		to := m.To.String()
 		count := counts[m.To]
@@ -54,7 +60,7 @@ func (d *Draft) send(t *Turn) error {
 		}
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
-		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i]}
+		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i]}
 		t.Mail = append(t.Mail, Sent{route, mail})
 		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
 	}
@@ -86,7 +92,7 @@ func (d *Draft) receive(p Piece, parked bool) error {
 		return err
 	}
 	content, err := d.leaveStubs(p)
-	if err != nil {
+	if err = errors.Join(err, d.tallyReceived(p)); err != nil {
 		return err
 	}
 	recent, before := remembered(&old, number)

@@ -35,6 +35,7 @@ type Piece struct {
 	Number uint64
 	Cause  app.Cause // nil in an answer, and in mail that cluster version 2 saved
 	*pb.Record
+	Scope *pb.Scope // nil in mail that goes back to a cluster version before [ScopesVersion]
 }
 
 func (d Digest) bytes() []byte { return binary.BigEndian.AppendUint64(be64(d[0]), d[1]) }
@@ -130,8 +131,9 @@ const (
 	Doubtful
 )
 
-// Resent takes a second look at mail that is [Next].
-func (a *Actor) Resent(p Piece) (Likeness, error) {
+// resentByCause is the half of [Actor.Resent] that needs no scope. unbroken says that the
+// sender remembers all that it has sent of the piece's kin, which may then differ in shape as they like.
+func (a *Actor) resentByCause(p Piece, unbroken bool) (Likeness, error) {
 	var count pb.Count
 	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || len(p.Cause) == 0 {
 		return Fresh, err
@@ -155,6 +157,8 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 		return Same, nil
 	case said != nil || count.Rewound && p.Cause.Random():
 		return Doubtful, nil
+	case unbroken && !count.Rewound && !p.Cause.Random():
+		return Fresh, nil
 	}
 	kin, err := a.kinOf(p)
 	if earlier(kin) && kin.Fingerprint != p.Cause.Shape() && !p.onlyRestoredSince(kin, &count) {

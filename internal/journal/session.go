@@ -47,6 +47,8 @@ type Config struct {
 	FilterBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.
 	ClusterVersion func() uint32
+	// KeysByScope has the keys of calls made from scopes, and not from causes. It must never change in a lineage.
+	KeysByScope bool
 }
 
 // Session is one host's hold on a shard, from its fence to the first doubt.

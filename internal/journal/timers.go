@@ -70,11 +70,11 @@ func (d *Draft) putTimer(name string, timer *pb.Timer) {
 }
 
 func (d *Draft) setTimers(t *Turn) error {
-	causes, counts := timerCauses(t), map[string]uint64{}
+	causes, counts, scope := timerCauses(t), map[string]uint64{}, d.outgoingOf(t).stays()
 	for i, cause := range causes {
 		timer := &t.Output.Timers[i]
 		if cause != nil && timer.Call != nil {
-			key, err := d.callKey(t, cause, counts)
+			key, err := d.callKey(t, timer, cause, counts)
 			if err != nil {
 				return err
 			}
@@ -96,7 +96,7 @@ func (d *Draft) setTimers(t *Turn) error {
 		row := &pb.Timer{
 			DueMs: timer.DueMs, SetAt: uint64(t.Position),
 			EveryMs: timer.Every.Milliseconds(), EveryNs: int32(timer.Every % time.Millisecond), RoundingNs: int32(timer.Rounding),
-			Message: timer.Message, Body: timer.Body, Trace: t.Record.Trace, Cause: cause,
+			Message: timer.Message, Body: timer.Body, Trace: t.Record.Trace, Cause: cause, Scope: scope,
 		}
 		if timer.Call != nil {
 			timer.DueMs = d.actor.s.AgeMs()
@@ -129,30 +129,42 @@ func labelsOf(timer *app.Timer) []string {
 
 // The marks begin the names of two sorts of [kindSent] rows. They are not UTF-8, as a receiver's address is.
 const (
-	kinMark  = "\xfe" // and a call's Kin: how many calls have had it
+	kinMark  = "\xfe" // and a call's Kin, or what stands for that in a scope: how many calls have had it
 	callMark = "\xff" // and a call's Own: what that count was once it was made
 )
 
-// callKey is what a service is given for a call of that cause. Equal calls from sibling turns are
-// numbered as they are made, so it does not matter which sibling makes which. A call that
-// is made again, as when a forced recovery repeats its mail, keeps its number. counts has what this draft has counted.
-func (d *Draft) callKey(t *Turn, cause app.Cause, counts map[string]uint64) (string, error) {
-	if !t.Cause.HasSiblings() {
+// callKey is what a service is given for a call of that cause. Equal calls from one scope, or else from sibling
+// turns, are numbered as they are made, so it does not matter which turn makes which. A sibling's call that
+// is made again, as when a forced recovery repeats mail with no scope, keeps its number. counts has what this draft has counted.
+func (d *Draft) callKey(t *Turn, call *app.Timer, cause app.Cause, counts map[string]uint64) (string, error) {
+	if t.Scope != nil && d.actor.s.KeysByScope {
+		equal := app.Cause(t.Scope.Id).Then(0, labelsOf(call)...)
+		n, err := d.countCall(equal, counts)
+		return equal.Nth(n - 1).Key(), err
+	} else if !t.Cause.HasSiblings() {
 		return cause.Own().Key(), nil // the turn's equal calls are numbered already
 	}
-	own, kin := callMark+string(cause.Own()), kinMark+string(cause.Kin())
+	own := callMark + string(cause.Own())
 	var count pb.Count
 	again, err := d.actor.lookup(kindSent, own, &count)
 	if !again && err == nil {
-		if count.Last = counts[kin]; count.Last == 0 {
-			_, err = d.actor.lookup(kindSent, kin, &count)
-		}
-		count.Last++
-		counts[kin] = count.Last
+		count.Last, err = d.countCall(cause.Kin(), counts)
 		d.put(kindSent, own, &count)
-		d.put(kindSent, kin, &count)
 	}
 	return cause.Kin().Nth(count.Last - 1).Key(), err
+}
+
+// countCall counts one more of some equal calls, and returns how many there now are.
+func (d *Draft) countCall(equal app.Cause, counts map[string]uint64) (_ uint64, err error) {
+	name := kinMark + string(equal)
+	count := pb.Count{Last: counts[name]}
+	if count.Last == 0 {
+		_, err = d.actor.lookup(kindSent, name, &count)
+	}
+	count.Last++
+	counts[name] = count.Last
+	d.put(kindSent, name, &count)
+	return count.Last, err
 }
 
 // timerOf reads a row that setTimers wrote, other than a call's.

@@ -19,6 +19,8 @@ type Turn struct {
 	Output app.Output
 	// Cause is handed on to the turn's mail and timers, and gives its calls their keys. It may be nil.
 	Cause app.Cause
+	// Scope is handed on likewise. Where there is one, the keys may be made from it instead.
+	Scope *pb.Scope
 	// Feed has the turn shown by [Session.Feed].
 	Feed bool
 
@@ -29,6 +31,7 @@ type Turn struct {
 	// For mail.
 	Number    uint64
 	MailCause app.Cause // as it came
+	MailScope *pb.Scope // likewise
 	Parked    bool      // this is the copy that was set aside
 
 	// Prepare sets these, for the host to release after the commit.
@@ -71,7 +74,7 @@ func (d *Draft) consume(t *Turn) error {
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
-		if err := d.receive(Piece{t.Number, t.MailCause, r}, t.Parked); err != nil {
+		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope}, t.Parked); err != nil {
 			return err
 		}
 		if r.Exchange != "" && r.Result == nil {

@@ -46,6 +46,9 @@ const (
 	// ShapesVersion has each stored value carry a stamp, which says what type wrote it.
 	ShapesVersion = 7
 
+	// ScopesVersion has mail and timers carry a scope. A cluster that is founded with it makes the keys of calls from scopes.
+	ScopesVersion = 7
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 7
 )

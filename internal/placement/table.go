@@ -55,6 +55,7 @@ type Settings struct {
 	Backup    string
 	Restoring bool
 	// Ancestor is the cluster that a restored one goes back to, through any number of restores.
+	// A cluster that is founded with scopes has one from the start: see [ident.Cluster.ScopedLineage].
 	Ancestor ident.Cluster
 
 	// Changing is the member that was last admitted or retired, until a quorum is known

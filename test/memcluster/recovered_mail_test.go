@@ -32,38 +32,42 @@ func withFeeLoss(t *testing.T, losing string, test func(*feeLoss)) {
 
 func withFeeLossOf(t *testing.T, shipments actor.Definition, losing string, test func(*feeLoss), settings ...string) {
 	memcluster.Run(t, []actor.Definition{shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(7, append(settings, `"shards": 7`)...)
-		place := func(actor string) (p api.Placement) {
-			_, body := c.Nodes[0].Get("/v1/actors/" + actor + "/placement")
-			c.Must(json.Unmarshal([]byte(body), &p))
-			return p
-		}
-		f := &feeLoss{Cluster: c, t: t, shard: place(losing + "/0")}
-		for _, n := range c.Nodes {
-			switch slices.Index(f.shard.Replicas, n.Config.Name) {
-			case -1:
-				f.through = n
-			case 2:
-				f.laggard = n
-			default:
-				f.lost = append(f.lost, n)
-			}
-		}
-		other, key := map[string]string{"shipment": "account", "account": "shipment"}[losing], 0
-		shared := func(name string) bool { return !slices.Contains(f.shard.Replicas, name) }
-		for ; len(slices.DeleteFunc(place(fmt.Sprint(other, "/", key)).Replicas, shared)) > 1; key++ {
-			if key > 1000 {
-				t.Fatal("the story failed: no shard is far enough away")
-			}
-		}
-		if f.shipment, f.account = "0", fmt.Sprint(key); losing == "account" {
-			f.shipment, f.account = f.account, f.shipment
-		}
-		f.fee("before")
-		time.Sleep(time.Second)
-		f.laggard.PowerOff()
-		test(f)
+		test(foundForFeeLoss(t, c, losing, settings...))
 	})
+}
+
+func foundForFeeLoss(t *testing.T, c *memcluster.Cluster, losing string, settings ...string) *feeLoss {
+	c.Found(7, append(settings, `"shards": 7`)...)
+	place := func(actor string) (p api.Placement) {
+		_, body := c.Nodes[0].Get("/v1/actors/" + actor + "/placement")
+		c.Must(json.Unmarshal([]byte(body), &p))
+		return p
+	}
+	f := &feeLoss{Cluster: c, t: t, shard: place(losing + "/0")}
+	for _, n := range c.Nodes {
+		switch slices.Index(f.shard.Replicas, n.Config.Name) {
+		case -1:
+			f.through = n
+		case 2:
+			f.laggard = n
+		default:
+			f.lost = append(f.lost, n)
+		}
+	}
+	other, key := map[string]string{"shipment": "account", "account": "shipment"}[losing], 0
+	shared := func(name string) bool { return !slices.Contains(f.shard.Replicas, name) }
+	for ; len(slices.DeleteFunc(place(fmt.Sprint(other, "/", key)).Replicas, shared)) > 1; key++ {
+		if key > 1000 {
+			t.Fatal("the story failed: no shard is far enough away")
+		}
+	}
+	if f.shipment, f.account = "0", fmt.Sprint(key); losing == "account" {
+		f.shipment, f.account = f.account, f.shipment
+	}
+	f.fee("before")
+	time.Sleep(time.Second)
+	f.laggard.PowerOff()
+	return f
 }
 
 func (f *feeLoss) fee(id string) {

@@ -1484,6 +1484,7 @@ type Mail struct {
 	Exchange      string                 `protobuf:"bytes,5,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question or its answer
 	Ending        uint32                 `protobuf:"varint,6,opt,name=ending,proto3" json:"ending,omitempty"`    // of an answer, whose body is the result's data
 	Cause         []byte                 `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`       // an app.Cause
+	Scope         *Scope                 `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1567,6 +1568,161 @@ func (x *Mail) GetCause() []byte {
 	return nil
 }
 
+func (x *Mail) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
+// Scope is the work that one actor does for one client's message. See scope.go.
+type Scope struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Forked bool                   `protobuf:"varint,2,opt,name=forked,proto3" json:"forked,omitempty"` // other turns of the scope may come before this one, or after it
+	// In mail: how many pieces the scope was sent before this one, and how many of those had the same body.
+	Earlier       uint64 `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	EarlierAlike  uint64 `protobuf:"varint,4,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Scope) Reset() {
+	*x = Scope{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Scope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Scope) ProtoMessage() {}
+
+func (x *Scope) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Scope.ProtoReflect.Descriptor instead.
+func (*Scope) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Scope) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Scope) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
+}
+
+func (x *Scope) GetEarlier() uint64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return 0
+}
+
+func (x *Scope) GetEarlierAlike() uint64 {
+	if x != nil {
+		return x.EarlierAlike
+	}
+	return 0
+}
+
+// Tally is what an actor remembers of the mail of a scope.
+type Tally struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Pieces uint64                 `protobuf:"varint,1,opt,name=pieces,proto3" json:"pieces,omitempty"` // that were sent, or one more than the highest Scope.earlier that has come
+	Peer   []byte                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`      // a digest of the actor at the other end
+	First  []byte                 `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`    // a digest of the first piece's body
+	// At the receiver.
+	Gap           uint64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`                           // the Scope.earlier of the last piece that came before its predecessor had
+	WentBack      bool   `protobuf:"varint,5,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a piece has come whose Scope.earlier had been passed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Tally) GetPieces() uint64 {
+	if x != nil {
+		return x.Pieces
+	}
+	return 0
+}
+
+func (x *Tally) GetPeer() []byte {
+	if x != nil {
+		return x.Peer
+	}
+	return nil
+}
+
+func (x *Tally) GetFirst() []byte {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *Tally) GetGap() uint64 {
+	if x != nil {
+		return x.Gap
+	}
+	return 0
+}
+
+func (x *Tally) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
+}
+
 type Timer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DueMs   int64                  `protobuf:"varint,1,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
@@ -1577,6 +1733,7 @@ type Timer struct {
 	EveryMs int64                  `protobuf:"varint,6,opt,name=every_ms,json=everyMs,proto3" json:"every_ms,omitempty"`
 	Parked  bool                   `protobuf:"varint,7,opt,name=parked,proto3" json:"parked,omitempty"` // and so in no agenda
 	Cause   []byte                 `protobuf:"bytes,14,opt,name=cause,proto3" json:"cause,omitempty"`   // an app.Cause
+	Scope   *Scope                 `protobuf:"bytes,15,opt,name=scope,proto3" json:"scope,omitempty"`
 	// For a repeating timer, what whole milliseconds leave out.
 	EveryNs    int32 `protobuf:"varint,12,opt,name=every_ns,json=everyNs,proto3" json:"every_ns,omitempty"`          // the interval is this much more than every_ms
 	RoundingNs int32 `protobuf:"varint,13,opt,name=rounding_ns,json=roundingNs,proto3" json:"rounding_ns,omitempty"` // the exact due time is this much before due_ms
@@ -1591,7 +1748,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1760,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[17]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1773,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{17}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -1675,6 +1832,13 @@ func (x *Timer) GetCause() []byte {
 	return nil
 }
 
+func (x *Timer) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
+}
+
 func (x *Timer) GetEveryNs() int32 {
 	if x != nil {
 		return x.EveryNs
@@ -1728,13 +1892,14 @@ type Stuck struct {
 	Crash         string `protobuf:"bytes,5,opt,name=crash,proto3" json:"crash,omitempty"`
 	Cause         []byte `protobuf:"bytes,6,opt,name=cause,proto3" json:"cause,omitempty"`        // an app.Cause
 	Doubtful      bool   `protobuf:"varint,7,opt,name=doubtful,proto3" json:"doubtful,omitempty"` // it may have been applied in another form, so only an operator retries it
+	Scope         *Scope `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1911,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1924,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -1809,6 +1974,13 @@ func (x *Stuck) GetDoubtful() bool {
 		return x.Doubtful
 	}
 	return false
+}
+
+func (x *Stuck) GetScope() *Scope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
 }
 
 var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
@@ -1938,7 +2110,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05topic\x18\x04 \x01(\aR\x05topic\x12\x16\n" +
 	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
 	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
-	"\arewound\x18\a \x01(\bR\arewound\"\xac\x01\n" +
+	"\arewound\x18\a \x01(\bR\arewound\"\xdb\x01\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -1946,7 +2118,19 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05trace\x18\x04 \x01(\tR\x05trace\x12\x1a\n" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
 	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
-	"\x05cause\x18\a \x01(\fR\x05cause\"\x80\x03\n" +
+	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"n\n" +
+	"\x05Scope\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
+	"\x06forked\x18\x02 \x01(\bR\x06forked\x12\x18\n" +
+	"\aearlier\x18\x03 \x01(\x04R\aearlier\x12#\n" +
+	"\rearlier_alike\x18\x04 \x01(\x04R\fearlierAlike\"x\n" +
+	"\x05Tally\x12\x16\n" +
+	"\x06pieces\x18\x01 \x01(\x04R\x06pieces\x12\x12\n" +
+	"\x04peer\x18\x02 \x01(\fR\x04peer\x12\x14\n" +
+	"\x05first\x18\x03 \x01(\fR\x05first\x12\x10\n" +
+	"\x03gap\x18\x04 \x01(\x04R\x03gap\x12\x1b\n" +
+	"\twent_back\x18\x05 \x01(\bR\bwentBack\"\xaf\x03\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
@@ -1955,7 +2139,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05trace\x18\x05 \x01(\tR\x05trace\x12\x19\n" +
 	"\bevery_ms\x18\x06 \x01(\x03R\aeveryMs\x12\x16\n" +
 	"\x06parked\x18\a \x01(\bR\x06parked\x12\x14\n" +
-	"\x05cause\x18\x0e \x01(\fR\x05cause\x12\x19\n" +
+	"\x05cause\x18\x0e \x01(\fR\x05cause\x12-\n" +
+	"\x05scope\x18\x0f \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x19\n" +
 	"\bevery_ns\x18\f \x01(\x05R\aeveryNs\x12\x1f\n" +
 	"\vrounding_ns\x18\r \x01(\x05R\n" +
 	"roundingNs\x12\x18\n" +
@@ -1963,7 +2148,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\fR\arequest\x12\x1a\n" +
 	"\battempts\x18\n" +
 	" \x01(\rR\battempts\x120\n" +
-	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\xc5\x01\n" +
+	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\xf4\x01\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
@@ -1971,7 +2156,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05tries\x18\x04 \x01(\rR\x05tries\x12\x14\n" +
 	"\x05crash\x18\x05 \x01(\tR\x05crash\x12\x14\n" +
 	"\x05cause\x18\x06 \x01(\fR\x05cause\x12\x1a\n" +
-	"\bdoubtful\x18\a \x01(\bR\bdoubtful*D\n" +
+	"\bdoubtful\x18\a \x01(\bR\bdoubtful\x12-\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope*D\n" +
 	"\aPadding\x12\x13\n" +
 	"\x0fPADDING_UNKNOWN\x10\x00\x12\x10\n" +
 	"\fNO_ID_PADDED\x10\x01\x12\x12\n" +
@@ -1994,7 +2180,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),      // 0: keelhaul.journal.Padding
 	(Outcome)(0),      // 1: keelhaul.journal.Outcome
@@ -2015,8 +2201,10 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*Receipt)(nil),   // 16: keelhaul.journal.Receipt
 	(*Count)(nil),     // 17: keelhaul.journal.Count
 	(*Mail)(nil),      // 18: keelhaul.journal.Mail
-	(*Timer)(nil),     // 19: keelhaul.journal.Timer
-	(*Stuck)(nil),     // 20: keelhaul.journal.Stuck
+	(*Scope)(nil),     // 19: keelhaul.journal.Scope
+	(*Tally)(nil),     // 20: keelhaul.journal.Tally
+	(*Timer)(nil),     // 21: keelhaul.journal.Timer
+	(*Stuck)(nil),     // 22: keelhaul.journal.Stuck
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	5,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
@@ -2031,13 +2219,16 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	11, // 9: keelhaul.journal.Meta.restored:type_name -> keelhaul.journal.Restored
 	1,  // 10: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
 	15, // 11: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
-	15, // 12: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	14, // 13: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 12: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
+	19, // 13: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	15, // 14: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	14, // 15: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	19, // 16: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -2051,7 +2242,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,116 @@
+package journal
+
+import (
+	"bytes"
+
+	"github.com/keelhaul/keelhaul/internal/app"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// A receiver tallies the mail of each scope, as its sender does. Without a forced recovery the two
+// agree, and each piece is the next. So a piece that is not shows exactly which end has lost turns:
+//
+//   - If it is behind the tally, the sender has, or an actor before it. The piece may have come before.
+//   - If it is ahead, the receiver has, and will not be sent their mail again.
+
+// opensScope reports whether a piece is mail that the tallies count.
+func (a *Actor) opensScope(p Piece) bool {
+	return p.Scope != nil && p.Result == nil && p.From != a.address
+}
+
+func (p Piece) tallyName() string { return tallyName(receivedMark, p.Scope.Id, nil) }
+
+// alikeName names the row which says that a scope's nth piece with this body has come.
+func (p Piece) alikeName() string {
+	return tallyName(receivedMark, p.Scope.Id, append(bodyDigest(p.Body), be64(p.Scope.EarlierAlike)...))
+}
+
+// tallyReceived counts a piece that is consumed.
+func (d *Draft) tallyReceived(p Piece) error {
+	if !d.actor.opensScope(p) {
+		return nil
+	}
+	tallies := &tallies{actor: d.actor}
+	all := tallies.change(p.tallyName())
+	if all.Pieces == 0 {
+		all.Peer = peerDigest(p.Scope.Id, p.From)
+	}
+	if all.Pieces == 0 && p.Scope.EarlierAlike == 0 {
+		all.First = bodyDigest(p.Body)
+	} else {
+		tallies.change(p.alikeName()).Pieces = 1
+	}
+	all.Gap = p.gap(all)
+	all.WentBack = all.WentBack || p.Scope.Earlier < all.Pieces
+	all.Pieces = max(all.Pieces, p.Scope.Earlier+1)
+	tallies.save(d)
+	return tallies.err
+}
+
+func (p Piece) gap(all *pb.Tally) uint64 {
+	if p.Scope.Earlier > all.Pieces {
+		return p.Scope.Earlier
+	}
+	return all.Gap
+}
+
+// ScopeOf is the scope of a piece's turn. After a gap that is a new one: the turns that the actor has lost may
+// have made calls and sent mail, whose counts it has lost too, and the mail that comes now is other mail.
+func (a *Actor) ScopeOf(p Piece) (*pb.Scope, error) {
+	if !a.opensScope(p) || p.Scope.Earlier == 0 {
+		return p.Scope, nil
+	}
+	tallies := &tallies{actor: a}
+	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(p.gap(tallies.get(p.tallyName()))), Forked: p.Scope.Forked}, tallies.err
+}
+
+// arrival is how a piece stands with the tally of its scope. It is zero for one that has no scope.
+type arrival struct {
+	behind      bool // as many pieces have come as it says went before it, and more
+	alikeCame   bool // so have as many with its body
+	otherSender bool // they came from another actor, whose key was perhaps made up
+	// unbroken says that pieces have come, and that the sender remembers them all.
+	unbroken bool
+}
+
+func (a *Actor) arrivalOf(p Piece) (arrival, error) {
+	if !a.opensScope(p) {
+		return arrival{}, nil
+	}
+	tallies := &tallies{actor: a}
+	all := tallies.get(p.tallyName())
+	if all.Pieces == 0 {
+		return arrival{}, tallies.err
+	}
+	r := arrival{behind: p.Scope.Earlier < all.Pieces, otherSender: !bytes.Equal(all.Peer, peerDigest(p.Scope.Id, p.From))}
+	if r.unbroken = !r.behind && !all.WentBack; !r.unbroken {
+		r.alikeCame = p.Scope.EarlierAlike == 0 && bytes.Equal(all.First, bodyDigest(p.Body)) || tallies.get(p.alikeName()).Pieces > 0
+	}
+	return r, tallies.err
+}
+
+// Resent takes a second look at mail that is [Next], by its cause and by its scope. The cause knows a piece
+// that came by the same path, whatever it now says. The scope knows one that says the same, whatever its path.
+// A piece is dropped only if no other can be dropped for the same original.
+func (a *Actor) Resent(p Piece) (Likeness, error) {
+	arrived, err := a.arrivalOf(p)
+	if err != nil {
+		return Fresh, err
+	}
+	byCause, err := a.resentByCause(p, arrived.unbroken)
+	if err != nil || byCause == Doubtful || !a.opensScope(p) {
+		return byCause, err
+	}
+	var count pb.Count
+	_, err = a.lookup(kindReceived, p.From, &count)
+	recovered := p.Number >= epochNumbers || count.Rewound
+	switch {
+	case byCause == Same && (arrived.alikeCame || p.Scope.EarlierAlike == 0):
+		return Same, err
+	case arrived.alikeCame && recovered && !arrived.otherSender && !p.Cause.Random():
+		return Same, err
+	case byCause == Same || arrived.alikeCame || arrived.behind:
+		return Doubtful, err
+	}
+	return Fresh, err
+}

@@ -1,0 +1,34 @@
+# After a restore, a call behind a timer with a made-up name was paid twice
+
+`timer_name_pays_twice`. It is fixed in clusters that are founded with cluster version 7, and **open** in older ones, as `old_lineage_keys_follow_the_path`.
+
+**Who found it.** One of our testers.
+
+**How it showed.** A handler set a timer for each invoice, and named it after its turn's position. The timer's turn called the bank. After a restore the bills were sent again, in the same order, and the positions came out otherwise.
+Ten requests reached the bank under 19 keys.
+
+**The cause.** A key was made from [its turn's cause](bug-restore-pays-twice.md), a digest of the whole path from the client's message: each timer's name, each receiver's key, and so the number of steps.
+None of those need come out the same. [Polling](bug-polling-before-a-call-pays-twice.md), [made-up keys](bug-generated-key-pays-twice.md) and [repeated mail](bug-recovery-repeats-mail-of-named-timer.md) show the same mistake.
+
+**The fix.** Beside its cause a turn has a *scope*, which is the work that one actor does for one client's message (`internal/journal/scope.go`). Timers, sequels and mail to the actor itself stay in it.
+All mail of one name from a scope to another actor opens one scope there. A key is made from the scope, the service, the request, and the number of equal calls that the scope has made.
+A scope belongs to one actor, which keeps that count in a row, so two calls never have one key. A restore takes the row back with the turns.
+
+A receiver that a forced recovery has set back would count again from too low, and give a new piece's call the key of a lost piece's. So mail is numbered within its scope, and a receiver that sees a gap goes on in a new scope.
+
+**Not taken.** *One count for the whole message,* kept by one actor that every caller asks. That alone would serve any path. But each call would wait for another shard, and after a recovery of that shard two living actors could be given one number.
+
+**Test.** `TestBugTimerNamePaysTwice`, `TestReceiverThatHasLostMailGoesOnInANewScope`, `TestNoTwoActorsHaveOneScope`, `TestTurnsFromBeforeScopesKeepTheirKeys`.
+`TestGeneratedWorkflowsKeepTheirKeysThroughARestore` and `TestGeneratedWorkflowsGoOnFromABackup` each draw 60 workflows of timers, polls, questions, calls, fan-out and made-up names, with many equal requests, and play them again at another pace.
+Without scopes their 519 and 619 calls had 821 and 917 keys. They also passed with 25 other seeds.
+
+**Cost.** Cluster version 7. A timer or a piece of mail takes about 22 bytes more while it waits. Each different request of a scope leaves a row for the actor's life, of about 25 bytes and its address, and takes a look-up. The time is not measured.
+
+## What is left
+
+**Older clusters keep their keys,** and so do those that are restored from them. A client may send again at any time, and nothing that outlives a lost turn says under which version it was taken.
+So whenever the keys changed, a message from just before would pay twice, even on a path with fixed names. We thought of changing at the first backup after the upgrade, which only moves that moment to the restore of an earlier backup.
+The choice is therefore made when a cluster is founded, and is written in its lineage's lowest bit, which the commands of earlier releases carry too. A call that a client's message makes in its own turn has the same key either way, and Parcelwise makes no others.
+`TestBugOldLineageKeysFollowThePath` shows it.
+
+**A call that a recovery has lost counts as its scope's next equal call,** whichever turn makes that. It is the same message and the same request, and the actor's books then agree with the service's, as for [beats](bug-restore-repeats-beats.md).
