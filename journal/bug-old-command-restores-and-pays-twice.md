@@ -10,10 +10,8 @@
 
 **The fix.** Nodes refuse to restore a backup of version 3 or later without a lineage, and say which command to use. For a backup of version 2 they take the cluster that its id names, as the new command does.
 
-The same command also left the lineage out of a backup that it *took*. That is harmless for a cluster that is its own lineage, and wrong for one that was restored. Such a cluster now refuses a backup by a command that does not name the cluster in its requests.
+The same command also [left the lineage out of a backup that it took](bug-old-command-backs-up-and-pays-twice.md).
 
 **Test.** `TestBugOldCommandRestoresAndPaysTwice`.
 
-**Cost.** The commands of cluster versions 3 and 4 do not name the cluster either, and are refused by a restored cluster although they would do no harm.
-
-**What is left.** A backup that the first release's command has already taken of a restored cluster lacks the lineage, and nothing in it tells what that was.
+**Cost.** None.

@@ -13,6 +13,8 @@ import (
 
 // Backups is this node's part in backups and restores. Its errors are [*api.Error].
 type Backups interface {
+	// NeedsLineage reports whether a backup must name its lineage, since that is not the cluster's id.
+	NeedsLineage() bool
 	Mark(context.Context, api.Mark) (api.Marked, error)
 	Hold(holder string, h api.Hold) (api.Held, error)
 	ReadCut(api.CutPage) (api.Rows, error)
@@ -36,10 +38,12 @@ func (g *Gateway) markShard(x *exchange) error {
 	if mark.Slice >= ident.Slices || mark.Epoch >= maxEpoch {
 		return invalid("slice must be below %d, and epoch below 2^53", ident.Slices)
 	}
-	// The first release's command leaves the lineage out of its manifest, and only a cluster
-	// that was never restored can do without. It shows itself by not naming the cluster.
-	if x.r.Header.Get(api.HeaderCluster) == "" && g.Cluster.Status().Backup != "" {
-		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up a cluster that was restored; use the command of the nodes' release")
+	// The first release's command leaves the lineage out of its manifest. A command says that it does not,
+	// or, if it is too old for that, shows it by naming the cluster, which came later than the lineage.
+	keepsLineage := x.r.URL.Query().Get("lineage") == "true" || x.r.Header.Get(api.HeaderCluster) != ""
+	if !keepsLineage && g.Backups.NeedsLineage() {
+		return api.Errorf(api.CodeConflict, "this keelhaul command is too old to back up this cluster, whose calls would get new keys after a restore; "+
+			"use the command of the nodes' release")
 	}
 	ctx, cancel := x.workContext()
 	defer cancel()

@@ -3,21 +3,22 @@ package memcluster_test
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
 // The first release's command knows no lineage, from which the keys of calls are made.
 func TestBugOldCommandRestoresAndPaysTwice(t *testing.T) {
 	withAPayment(t, func(t *testing.T, b *books) {
-		if status, answer := b.post("/v1/backup/mark", "", `{"slice": 0, "epoch": 0}`); status != http.StatusOK {
-			t.Errorf("a cluster that is its own lineage refuses the old command's backup: %s", answer)
-		}
 		store := b.backUp()
 		b.wipe()
 		old := b.target()
@@ -33,6 +34,25 @@ func TestBugOldCommandRestoresAndPaysTwice(t *testing.T) {
 			t.Errorf("the old command may take a backup that forgets the lineage: %s", answer)
 		}
 	})
+}
+
+// That command leaves the lineage out of a backup too. Only a cluster whose id is its lineage can do without.
+func TestBugOldCommandBacksUpAndPaysTwice(t *testing.T) {
+	for version, want := range map[uint32]int{journal.ScopesVersion - 1: http.StatusOK, journal.ScopesVersion: http.StatusConflict} {
+		t.Run(fmt.Sprint("founded with version ", version), func(t *testing.T) {
+			withFlows(t, 3, func(t *testing.T, b *flowBooks) {
+				b.speak(version)
+				b.Found(3, `"shards": 1`)
+				var host api.Placement
+				_, body := b.Nodes[0].Get("/v1/actors/shipment/0/placement")
+				b.Must(json.Unmarshal([]byte(body), &host))
+				i := slices.IndexFunc(b.Nodes, func(n *memcluster.Node) bool { return n.Config.Name == host.Host })
+				if status, answer := paysTwiceAsk(b.Cluster, b.Nodes[i], "POST", "/v1/backup/mark", "", `{"slice": 0, "epoch": 0}`); status != want {
+					t.Errorf("the old command's first request gets %d, and not %d: %s", status, want, answer)
+				}
+			})
+		})
+	}
 }
 
 // The first release's nodes refuse a member that they do not know.

@@ -1164,9 +1164,16 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "mail that a recovered sender repeats is dropped",
-		file: "internal/journal/resent.go",
-		find: "err != nil || len(p.Cause) == 0 {", put: "err != nil || BROKEN || len(p.Cause) == 0 {",
+		file: "internal/journal/scope_received.go",
+		find: "arrived, err := a.arrivalOf(p)", put: "if BROKEN { return Fresh, nil }; arrived, err := a.arrivalOf(p)",
 		pkg: "test/memcluster", test: "TestMailOfATurnThatIsTakenAgainAfterARecoveryIsAppliedOnce",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "also if it has come by another path",
+		file: "internal/journal/scope_received.go",
+		find: "byCause == Doubtful ||", put: "BROKEN || byCause == Doubtful ||",
+		pkg: "test/memcluster", test: "TestBugRecoveryRepeatsMailOfNamedTimer",
 		unseen: "it never recovers by force",
 	},
 	{
