@@ -10,19 +10,11 @@ import (
 
 // TakesOnlyAsKey reports whether a type has no field of some name, but has a part that takes any: a map, an interface or raw JSON.
 func TakesOnlyAsKey(t reflect.Type, name string) bool {
-	s := schemaOf(t)
-	return (s.maps || s.dynamic || s.custom) && !anyStructIn(t, func(t reflect.Type) bool {
+	return anyTypeIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+		return t == rawType || t.Kind() == reflect.Map || t.Kind() == reflect.Interface
+	}) && !anyStructIn(t, func(t reflect.Type) bool {
 		return slices.ContainsFunc(placesOf(t), func(f place) bool { return f.name == name })
-	}) && takesAnyName(s.root, map[*node]bool{})
-}
-
-func takesAnyName(n *node, seen map[*node]bool) bool {
-	if n == nil || seen[n] {
-		return false
-	}
-	seen[n] = true
-	return n.typ == rawType || n.typ.Kind() == reflect.Map || n.typ.Kind() == reflect.Interface || takesAnyName(n.elem, seen) ||
-		slices.ContainsFunc(n.fields, func(f *field) bool { return takesAnyName(f.node, seen) })
+	})
 }
 
 // WithoutMember returns stored JSON without the members of some name, at any depth.

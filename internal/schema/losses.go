@@ -18,12 +18,14 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 	for first := true; first || len(lost) > 0 && varies.learn(maxWrites); first = false {
 		found = nil
 		found.find(p.given, varies.inOrderOf(p.given, tree(again)), nil)
-		lost = p.withoutDerived(slices.DeleteFunc(p.losses(found), varies.excuses))
+		lost = p.withoutDerived(slices.DeleteFunc(p.losses(found), func(d divergence) bool { return varies.excuses(d) && !p.mayHideField(d.at) }))
 	}
 	f.noteGaps(found)
 	gainers := p.gainers(found)
 	for _, d := range lost {
-		if d.how == changed || gainers[d.at.parent().spot()] {
+		if varies.excuses(d) {
+			return &UnknownField{In: p.typ, because: "lacks or has retyped a field that its writer had, which may lie in a part that it writes differently each time"}
+		} else if d.how == changed || gainers[d.at.parent().spot()] {
 			return fmt.Errorf("the unmarshaler of %v reads the stored value as another, as if a part were renamed or retyped", p.typ)
 		}
 		if f.unknown.add(d.at.name(), p.typ); f.unknown.count == 1 && p.unchecked[d.at.spot()] {
@@ -78,6 +80,24 @@ func (p *probe) gainers(ds divergences) map[spot]bool {
 		}
 	}
 	return objects
+}
+
+// mayHideField reports whether a part that cannot be compared, as when it is encrypted, may hold a field that the reader lacks.
+func (p *probe) mayHideField(at path) bool {
+	if !p.reshaped {
+		return false
+	}
+	writer, reader := p.writer, shapeOf(p.typ).shape
+	for _, step := range at { // to the innermost shapes that it is known to lie in
+		name, _ := step.(string)
+		w, _ := writer.step(name)
+		r, _ := reader.step(name)
+		if w == unknownShape || r == unknownShape {
+			break
+		}
+		writer, reader = w, r
+	}
+	return writer != unknownShape && !covers(reader.bare(), writer.bare(), map[[2]*shape]bool{})
 }
 
 func (p *probe) writerDropped(member path) bool {

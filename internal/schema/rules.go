@@ -115,7 +115,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 		case own == nil && null && !reader.code && !w.isPlainNil(): // rule 2; see also [probe.nullMayCount]
 			r.wait(name, "has no field for the stored %.64q")
 		case w == nil || own == nil || own.kind == kindDropped:
-		case null && w.kind == kindPointer: // rule 3
+		case null && (w.kind == kindPointer || w.kind == kindAny): // rule 3
 			if own.omits && !own.nullable() && !own.own { // or else the JSON shows it
 				r.wait(name, readsNilAsZero)
 			}

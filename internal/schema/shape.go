@@ -95,12 +95,11 @@ func (begun shaping) of(t setting) *shape {
 	if s.kind == kindTime || s.kind == kindRaw || s.kind == kindDropped {
 		return s
 	}
-	asJSON := has(t.Type, jsonMarshaler) || has(t.Type, jsonUnmarshaler)
-	s.own = asJSON || has(t.Type, textMarshaler) || has(t.Type, textUnmarshaler)
+	s.own = has(t.Type, jsonMarshaler) || has(t.Type, jsonUnmarshaler) || has(t.Type, textMarshaler) || has(t.Type, textUnmarshaler)
 	s.code = s.code || s.own
 	switch {
 	case s.kind < kindPointer:
-	case s.own && !asJSON || t.hidden > maxHidden || t.ConvertibleTo(timeType):
+	case t.hidden > maxHidden || t.ConvertibleTo(timeType):
 		s.kind = kindUnknown
 	case s.kind == kindStruct:
 		begun.addFields(s, setting{t.Type, s.code, t.hidden}, nil, false)
