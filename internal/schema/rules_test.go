@@ -293,3 +293,19 @@ func FuzzStamp(f *testing.F) {
 		_, _ = Writers(data, types), checkOccupied(reflect.TypeFor[packed](), occupied)
 	})
 }
+
+// A stamp only adds reasons to refuse: never for its own writer, and whatever it lets through is read as it would be without.
+func TestGeneratedValuesWithStamps(t *testing.T) {
+	eachSaved(t, func(value any, bare []byte, next reflect.Type) error {
+		data, err := EncodeStamped(value)
+		back := reflect.New(reflect.TypeOf(value).Elem()).Interface()
+		if err = errors.Join(err, Decode(data, back)); err != nil || !Equal(value, back) || Check(next) != nil {
+			return errors.Join(err, (&comparison{exact: true}).check(reflect.ValueOf(value).Elem(), reflect.ValueOf(back).Elem()))
+		}
+		with, without := reflect.New(next).Interface(), reflect.New(next).Interface()
+		if Decode(data, with) == nil && (Decode(bare, without) != nil || !Equal(with, without)) {
+			return fmt.Errorf("only its stamp lets a %v read it so", next)
+		}
+		return nil
+	})
+}
