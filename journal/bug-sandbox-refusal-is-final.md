@@ -18,7 +18,7 @@ Code that used to be contained by living in the sandbox needed another answer (`
 | --- | --- | --- |
 | Some of its messages crash a sandbox. | The others took their turns there for an hour. | They are rehearsed, and run in the node. |
 | It crashes by two calls at once, or on a goroutine that it leaves behind. | Its messages were applied in the sandbox. | They are held until it has gone 10 s without such a crash. A rehearsal waits a second for the goroutine, and so can convict the one call. |
-| It crashes only in a node, and Go reports that. | It was kept in the sandbox, and so was all that had run beside it. | The report's stack names the call (`report.go`). That call is parked after two crashes, and its handler held after three in a row. |
+| It crashes only in a node, and Go reports that. | It was kept in the sandbox, and so was all that had run beside it. | The report's stack names the call (`report.go`). That call is parked, and its handler held after three such crashes in a row. Waiting for a second crash of the call cost three or four deaths on real processes. |
 | It is a provider. | It made its request from the sandbox. | It is rehearsed only for a reason of its own, and at first with a cancelled context. |
 
 We chose to hold such code, and not to run it alone in the node. Running alone cures only a race between its own calls, and nothing tells that from the other cases but a further death.

@@ -110,7 +110,7 @@ func TestGosReportNamesTheCallThatCrashed(t *testing.T) {
 func TestACallThatCrashesOnlyNodesIsHeldUntilADeploy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := withSandbox(t, harmless)
-		q.learn(crashedIn(call(1), call(2)), crashedIn(call(1), call(2)))
+		q.learn(crashedIn(call(1), call(2)))
 		for range 2 {
 			if err := q.Vet(t.Context(), call(1), time.Second); !sandbox.Is(err, sandbox.Crashed) || !inNode(t, q, call(2)) {
 				t.Errorf("the culprit got %v, and the call beside it must run", err)

@@ -21,8 +21,8 @@ func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 	deaths := s.unexplained(s.calls[id.call])
 	crashes := streak(blamedOn(s.unexplained(s.crashes[id.code]), callID{code: id.code}))
 	switch own := blamedOn(deaths, id); {
-	case len(own) >= 2 && s.bears(own[0]):
-		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node twice, though it crashes no sandbox, and is not run again until this node has been restarted")
+	case len(own) > 0 && s.bears(own[0]): // one is enough, since the news of a second may come only after a third
+		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node, though it crashes no sandbox, and is not run again until this node has been restarted")
 		f.Stack = "Go's report of the crash is in the log of each node that died."
 		return f
 	case serving(deaths, refuseDeaths, now) && age(deaths[0], now) < longestDoubt && s.bears(deaths[0]):

@@ -65,6 +65,10 @@ func (b Bug) bite() error {
 		panic(unprintable{})
 	case "overflow":
 		return fmt.Errorf("it came back with %d", recurse(0))
+	case "overflow in a node":
+		if !keelhaul.Sandboxed() {
+			return fmt.Errorf("it came back with %d", recurse(0))
+		}
 	case "exit":
 		log.Fatal("the tariff is missing")
 	case "stray panic":

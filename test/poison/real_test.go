@@ -109,6 +109,23 @@ func TestRealCrashesAreParkedAndShown(t *testing.T) {
 	}
 }
 
+// The message passes its rehearsal, so only Go's report of the crash can say that it is the culprit.
+func TestRealCrashThatNoSandboxRepeatsIsParked(t *testing.T) {
+	s := supervise(t)
+	s.send(200, message("a", "later", `{"By": "timer", "Bug": "overflow in a node"}`))
+	s.until(func(n *cluster.Node) error {
+		var list api.StuckList
+		if err := n.Get(t.Context(), "/v1/parked", &list); err != nil || len(list.Messages) != 1 {
+			return fmt.Errorf("parked: %v, %v", list, err)
+		}
+		return nil
+	})
+	s.send(200, message("a", "do", `{}`))
+	if t.Logf("%d deaths", s.deaths); s.deaths > 3 {
+		t.Fail()
+	}
+}
+
 func TestRealEndlessLoopsAreShakenOff(t *testing.T) {
 	if testing.Short() {
 		t.Skip("skipped under -short: it runs real processes")
