@@ -88,7 +88,7 @@ func resultOf[R any](reply R, err error) (app.Result, error) {
 	} else if err != nil {
 		return app.Result{}, err
 	} else if result.Data, err = schema.EncodeStamped(&reply); err != nil {
-		return app.Result{}, fmt.Errorf("%w: cannot encode the reply %T: %w", app.ErrMisfit, reply, err)
+		return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, fmt.Errorf("cannot encode the reply %T: %w", reply, err))
 	}
 	if size := app.Counted(result.Data); size > api.MaxBodyBytes {
 		return app.Result{}, fmt.Errorf("the result is %d bytes, over the limit of %d: return less of it", size, api.MaxBodyBytes)

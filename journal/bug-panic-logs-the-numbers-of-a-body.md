@@ -8,7 +8,7 @@
 
 **The cause.** Go's stack has each function's arguments, and a message is its handler's receiver. Go's own panics quote indices and lengths.
 
-**The fix.** The logged stack has only functions and lines, and the numbers are taken out of Go's own panics. The same mistake was in a provider's errors: one of decoding its request or encoding its reply was logged whole, and now only its kind is.
+**The fix.** The logged stack has only functions and lines, and the numbers are taken out of Go's own panics. The same mistake was in a provider's errors: one of decoding its request or encoding its reply was logged whole, and now only the runtime's own advice is, with the type of the cause.
 
 **Test.** `TestBugPanicLogsTheNumbersOfABody` and `TestARequestThatDoesNotFitIsKeptFromTheLog`.
 

@@ -29,10 +29,10 @@ func TestBugPanicLogsTheNumbersOfABody(t *testing.T) {
 
 func TestARequestThatDoesNotFitIsKeptFromTheLog(t *testing.T) {
 	p := Program{Services: app.Services{"bank": {Try: func(context.Context, string, []byte) (app.Result, error) {
-		return app.Result{}, fmt.Errorf("%w: cannot unmarshal number %d", app.ErrMisfit, cardNumber)
+		return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, fmt.Errorf("add a Convert: %w", fmt.Errorf("cannot unmarshal %d", cardNumber)))
 	}}}}
 	_, err := p.Run(t.Context(), &Call{Code: Code{Role: Provider, Name: "bank"}})
-	if logged := err.(*Failure).ForLog; strings.Contains(logged, fmt.Sprint(cardNumber)) {
+	if logged := err.(*Failure).ForLog; strings.Contains(logged, fmt.Sprint(cardNumber)) || !strings.Contains(logged, "add a Convert") {
 		t.Error(logged)
 	}
 }

@@ -9,6 +9,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -224,9 +225,15 @@ func failureOf(err error, role Role) *Failure {
 	f := &Failure{Text: brief(text), ForLog: brief(text)}
 	// A provider words its errors for the log. All others that wrap a cause have it from
 	// a decoder or from the application, so only its type is named.
-	if role == Provider && errors.Is(err, app.ErrMisfit) { // of its request or its reply, which the text may quote
-		f.ForLog = "its stored request cannot be read, or its reply cannot be stored: " + app.ErrMisfit.Error()
-	} else if cause := errors.Unwrap(err); cause != nil && role != Provider {
+	// So it is if a provider's request or reply does not fit: the mark is then followed by such an error.
+	cause := errors.Unwrap(err)
+	if both, ok := err.(interface{ Unwrap() []error }); ok && errors.Is(err, app.ErrMisfit) {
+		parts := both.Unwrap()
+		cause = cmp.Or(errors.Unwrap(parts[len(parts)-1]), parts[len(parts)-1])
+	} else if role == Provider {
+		cause = nil
+	}
+	if cause != nil {
 		ours, _, _ := strings.Cut(text, cause.Error())
 		f.ForLog = fmt.Sprintf("%sa %T", brief(ours), cause)
 	}
