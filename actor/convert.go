@@ -28,11 +28,11 @@ type Conversion struct {
 // a message, to [OnAnswer] for a sequel or its reply, to [Holds] for a collection's
 // values, and to [Service.Provide] for a request. Old is the type as it was.
 //
-// These are stored without a version, so the JSON must tell the two apart: whenever a field's
-// meaning changes, give it a new name. A value is read as the type that loses nothing of it. If
-// both do, as when that field was left out, it is read as the one that would have written just
-// these fields. If both would, they must come to the same New, or the turn fails. To rule that
-// out, do not tag the new field omitempty or omitzero.
+// These are stored without a version, so the fields must tell the two apart: whenever a field's
+// meaning changes, give it a new name. A value is read as the type that wrote it. If neither is just like
+// that, it is read as the one that loses nothing of it. If both do, as when that field was left out, it is
+// read as the one that would have written just these fields. If both would, they must come to the same
+// New, or the turn fails. To rule that out, do not tag the new field omitempty or omitzero.
 //
 // A client's body is read in the same way.
 func Convert[Old, New any](convert func(Old) (New, error)) Conversion {

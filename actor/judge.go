@@ -18,11 +18,11 @@ func (c *collection) judge(name string, data []byte) error {
 	return c.conversions.judge(data, c.value, "a value of the collection "+name, "actor.Holds")
 }
 
-// End must take no longer for a million items than for thousands. So it judges this much of each collection, and
+// End must take no longer for a million items than a handler may for one scan. So it judges this much of each collection, and
 // the rest by the shapes that its items have had, which are the stamp of its length.
 const (
-	judgedItems = 4096
-	judgedBytes = 2 << 20
+	judgedItems = MaxScan
+	judgedBytes = 1 << 20
 )
 
 // judgeEnd fails if the actor has items that this release could not read.

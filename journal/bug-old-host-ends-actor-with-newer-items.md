@@ -6,7 +6,7 @@
 
 **The cause.** `End` deleted all rows without a look at them.
 
-**The fix.** It judges them as [`Delete` does](bug-old-node-overwrites-newer-item.md). A collection that the program does not hold makes the turn wait, until it is held as one of `actor.Dropped`. Beyond 4,096 items or 2 MiB of a collection, it goes by the shapes that the items have had, which are the [stamp](stamps-on-stored-values.md) of its length.
+**The fix.** It judges them as [`Delete` does](bug-old-node-overwrites-newer-item.md). A collection that the program does not hold makes the turn wait, until it is held as one of `actor.Dropped`. Beyond 1,000 items or 1 MiB of a collection, it goes by the shapes that the items have had, which are the [stamp](stamps-on-stored-values.md) of its length.
 
 **Test.** `TestBugOldHostEndsActorWithNewerItems`.
 

@@ -14,10 +14,13 @@ cuts the stamp off, so no key, id or trace does either. It has up to three parts
 
 A collection's length has a stamp too: the shapes that its items have had, for `End`.
 
-**Cost.** A shape takes the names of the fields and two or three bytes for each, and the frame nine more. It counts against no limit, up to 128 KiB a value.
+**Cost.** A shape takes the names of the fields and two or three bytes for each, and the frame nine more. Parcelwise's stamps take 11 to 128 bytes, and saving and reading one of its states 0.5 to 1.6 µs longer (one run, on a busy machine).
+A stamp counts against no limit, up to 128 KiB a value.
 A reader of the same shape compares those bytes, and does nothing else. One of another shape makes one more pass over the JSON.
 More values wait during an upgrade: those that an old host used to damage. Two things are newly refused, with advice: removing an unused field while adding another,
 and a `Convert` whose old type is a catch-all, such as a map, in place of the struct that was stored.
+
+**Checked.** Three nodes went from 379c13b to this, one at a time and under load, with states, items, timers, asks, calls and a gob state. Every count was right, and the stamps began with the last node.
 
 **Rejected: a table of shapes, and an id in each value.** Mail, backups and splits would all have to carry it.
 

@@ -102,7 +102,7 @@ func covers(reader, writer *shape, seen map[[2]*shape]bool) bool {
 	}
 	return !slices.ContainsFunc(writer.fields, func(w *slot) bool {
 		if own := reader.field(w.name); own != nil {
-			return !covers(own.shape, w.shape, seen)
+			return (!w.hidden || own.kind == w.kind) && !covers(own.shape, w.shape, seen) // a library may retype what it hides
 		}
 		return w.kind != kindDropped && (!w.hidden || len(reader.fields) < len(writer.fields)) // a hidden one may be renamed
 	})
