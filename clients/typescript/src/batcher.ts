@@ -110,9 +110,10 @@ export class Batcher {
     const number = Math.min(...waiters.map(({ request }) => request.number!));
     const batch: Request = { path: "/v1/batch", body, number, headers: { "Content-Type": "application/json" } };
     const ms = Math.min(...waiters.map(({ patience }) => patience.ms));
+    const deadline = Math.min(...waiters.map(({ patience }) => patience.deadline ?? Infinity));
     try {
       const answerWithinMs = Math.min(this.#batchMs(), answerWithin * ms);
-      const answer = await this.node.document<{ results: Result[] }>(batch, { ms, answerWithinMs });
+      const answer = await this.node.document<{ results: Result[] }>(batch, { ms, deadline, answerWithinMs });
       const { results } = answer.body;
       if (results.length !== waiters.length) throw new Error(`${waiters.length} sends got ${results.length} results`);
       const statuses = new Set(results.map(({ status }) => status));

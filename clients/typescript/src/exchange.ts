@@ -14,7 +14,15 @@ export const ackMembers = ["position", "token", "duplicate", "reply"];
 /** As much of `fetch` as the client uses. */
 export type Fetch = (
   url: string,
-  init: { method: string; headers: Record<string, string>; body?: string; signal: AbortSignal; redirect?: "manual" },
+  init: {
+    method: string;
+    headers: Record<string, string>;
+    body?: string;
+    signal: AbortSignal;
+    redirect?: "manual";
+    /** Ours: to call when the node has done its part of a handshake, so that the time to connect is not silence. */
+    heard?: () => void;
+  },
 ) => Promise<Response>;
 
 /** A request, over all its attempts. */
@@ -47,6 +55,8 @@ export function nextNumber(): number {
 export interface Patience {
   /** For which the node may stay silent. */
   ms: number;
+  /** Of the call, by `performance.now()`. Handshakes give an attempt more time, but not beyond this. */
+  deadline?: number;
   /** What the node is told, in place of the usual share of that. */
   answerWithinMs?: number;
   signal?: AbortSignal;
@@ -97,7 +107,7 @@ export class Node {
   /** Makes one attempt, as far as the headers of a 200. */
   async open(
     request: Request,
-    { ms, answerWithinMs = answerWithin * ms, signal }: Patience,
+    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal }: Patience,
   ): Promise<Answer<AsyncIterable<string>>> {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
@@ -109,15 +119,22 @@ export class Node {
     if (this.identity.cluster) headers[clusterHeader] = this.identity.cluster;
 
     const attempt = new AbortController();
+    const abort = () => attempt.abort(new Error(`${this.url} stayed silent for too long`));
+    let watchdog: ReturnType<typeof setTimeout> | undefined;
+    const heard = () => {
+      if (watchdog === undefined) return;
+      clearTimeout(watchdog);
+      watchdog = setTimeout(abort, Math.min(ms, deadline - performance.now()));
+    };
     const patiently = async <T>(step: Promise<T>): Promise<T> => {
-      const abort = () => attempt.abort(new Error(`${this.url} stayed silent for too long`));
-      const watchdog = setTimeout(abort, ms);
+      watchdog = setTimeout(abort, ms);
       signal?.addEventListener("abort", abort);
       if (signal?.aborted) abort();
       try {
         return await step;
       } finally {
         clearTimeout(watchdog);
+        watchdog = undefined;
         signal?.removeEventListener("abort", abort);
       }
     };
@@ -128,9 +145,8 @@ export class Node {
     const { fetch } = this; // a browser's refuses to be called as a method
     const method = request.body === undefined ? "GET" : "POST";
     // No node redirects. The answer at the other end would say nothing of what became of the request here.
-    const response = await patiently(
-      fetch(this.url + request.path, { method, headers, body: request.body, signal: attempt.signal, redirect: "manual" }),
-    );
+    const init = { method, headers, body: request.body, signal: attempt.signal, redirect: "manual", heard } as const;
+    const response = await patiently(fetch(this.url + request.path, init));
     // Nodes of earlier releases give no echo, and a proxy may drop it.
     if (response.redirected || (response.headers.get(echoHeader) ?? echo) !== echo) {
       response.body?.cancel().catch(() => {});

@@ -14,13 +14,18 @@ const handshakeMs = 200; // after which one no longer counts: its node is far, o
  */
 export function trusting(ca: string): Fetch {
   const pools = new Map<string, Pool>();
-  return async (url, { body, redirect: _neverFollowed, ...init }) => {
+  return async (url, { body, redirect: _neverFollowed, heard = () => {}, ...init }) => {
     const { origin } = new URL(url);
     const pool = pools.get(origin) ?? new Pool(ca);
     pools.set(origin, pool);
     const answer = await new Promise<IncomingMessage>((resolve, reject) => {
-      // With a string for a body, Node would write the headers as UTF-8 too, and so encode an id twice.
-      pool.request(url, init, reject, (sent) => sent.on("response", resolve).end(Buffer.from(body ?? "")));
+      pool.request(url, init, reject, (sent) => {
+        if (!sent.reusedSocket) {
+          sent.once("socket", (socket) => socket.once("connect", heard).once("secureConnect", heard));
+        }
+        // With a string for a body, Node would write the headers as UTF-8 too, and so encode an id twice.
+        sent.on("response", resolve).end(Buffer.from(body ?? ""));
+      });
     });
     const headers = Object.entries(answer.headers).map(([name, value]) => [name, String(value)]);
     return new Response(answer, { status: answer.statusCode, headers: Object.fromEntries(headers) });

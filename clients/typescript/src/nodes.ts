@@ -56,7 +56,8 @@ export class Nodes {
       let waitedMs: number | undefined;
       const uploadMs = ((request.entry?.length ?? 0) * 2 ** Math.min(cutOffs, maxCutOffs)) / uploadSpeed;
       const [alone, began] = [request.settle || uploadMs >= longUploadMs, performance.now()];
-      const patience = { ms: Math.min(this.attemptTimeoutMs + (alone ? uploadMs : 0), deadline - began), signal };
+      const mostMs = this.attemptTimeoutMs + (alone ? uploadMs : 0);
+      const patience = { ms: Math.min(mostMs, deadline - began), deadline, signal };
       try {
         signal?.throwIfAborted();
         const node = choose();

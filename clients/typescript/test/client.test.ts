@@ -363,3 +363,22 @@ test("a number beyond 2^53 is written as the integer that it is", async () => {
   await actor.send("m", [2 ** 60, -(2 ** 60), new Number(2 ** 60), 1e21]);
   assert.deepEqual(bodies, ["[1152921504606846976,-1152921504606846976,1152921504606846976,1e+21]"]);
 });
+
+test("the handshakes of a far node are not silence, and still end at the call's time-out", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const fetch: Fetch = async (_, { signal, heard }) => {
+    for (let trip = 0; trip < 3; trip++) {
+      await settle();
+      now += 750;
+      t.mock.timers.tick(750);
+      signal.throwIfAborted();
+      heard?.();
+    }
+    return Response.json({ position: 1, state: {} });
+  };
+  const actor = new Client({ urls: ["http://node"], fetch }).actor("t", "k");
+  await assert.rejects(actor.read({ timeoutMs: 2100 }), Unavailable);
+  assert.equal((await actor.read({ timeoutMs: 2251 })).position, 1);
+});
