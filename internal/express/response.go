@@ -58,7 +58,9 @@ func (w *response) Write(p []byte) (int, error) {
 
 // SetWriteDeadline is for [http.ResponseController].
 func (w *response) SetWriteDeadline(t time.Time) error {
-	w.deadline = t
+	if w.deadline = t; w.begun {
+		return w.conn.SetWriteDeadline(t)
+	}
 	return nil
 }
 

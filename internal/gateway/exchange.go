@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,9 +22,10 @@ const (
 	// maxDiscard is the most that is read of a body that was turned down.
 	maxDiscard = 4 * api.MaxBatchBytes
 	// A response up to smallResponse fits the server's buffer. A larger one waits
-	// for the client, but for no longer than writeTimeout.
+	// for the client, but for no longer than writeTimeout for each writePiece.
 	smallResponse = 1 << 10
 	writeTimeout  = 30 * time.Second
+	writePiece    = 1 << 20
 )
 
 // exchange is one request and its response.
@@ -184,8 +186,22 @@ func (x *exchange) write(status int, contentType []string, body ...[]byte) {
 		header.Set("Content-Length", strconv.Itoa(size))
 	}
 	x.w.WriteHeader(status)
+	x.writeBody(body)
+}
+
+// writeBody gives the client more time for each piece that it has taken, so that a slow link can carry any answer.
+func (x *exchange) writeBody(body [][]byte) {
+	written := 0 // since the deadline was set
 	for _, part := range body {
-		_, _ = x.w.Write(part) // a client that has left cannot be told so
+		for piece := range slices.Chunk(part, writePiece) {
+			if written += len(piece); written > writePiece {
+				written = len(piece)
+				_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(writeTimeout))
+			}
+			if _, err := x.w.Write(piece); err != nil {
+				return // a client that has left cannot be told so
+			}
+		}
 	}
 }
 
