@@ -54,6 +54,21 @@ func bringBack(c *memcluster.Cluster, originals []vfs.FS, nodes int) {
 	time.Sleep(10 * time.Second)
 }
 
+// keepAhead has the copies' table stay the newest after [bringBack], whose vouches make the originals'
+// version leap once. The copy is vouched for twice, which its next start forgets.
+func keepAhead(c *memcluster.Cluster, copied *memcluster.Node) {
+	for range 2 {
+		c.Net.Cut([]string{copied.IP}, twinsIPs(c.Nodes[:2]))
+		copied.PowerOff()
+		copied.Start()
+		time.Sleep(5 * time.Second)
+		oldDisksCall(c, copied, "/v1/cluster/vouch", "{}")
+		time.Sleep(time.Second)
+		c.Net.Heal()
+		time.Sleep(20 * time.Second)
+	}
+}
+
 func readsOriginal(t *testing.T, c *memcluster.Cluster, nodes ...*memcluster.Node) {
 	t.Helper()
 	for _, n := range nodes {
@@ -70,6 +85,7 @@ func TestBugBootingCopyHandsOutItsTable(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		originals := copiesRemoveTheFirst(t, c, 1)
 		moved := c.Nodes[2]
+		keepAhead(c, moved)
 		moved.PowerOff() // so that it is behind no mark
 		moved.Start()
 		time.Sleep(10 * time.Second)
@@ -88,6 +104,7 @@ func TestBugRunningCopyHandsOutItsTable(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		originals := copiesRemoveTheFirst(t, c, 1)
 		moved := c.Nodes[2]
+		keepAhead(c, moved)
 		moved.PowerOff() // so that it is of a later boot than its original
 		moved.Start()
 		time.Sleep(10 * time.Second)
@@ -104,9 +121,13 @@ func TestBugRecoveryTakesTheTableOfACopy(t *testing.T) {
 		originals := copiesRemoveTheFirst(t, c, 2)
 		original, moved := c.Nodes[1], c.Nodes[2]
 		moved.PowerOff()
-		bringBack(c, originals, 2)
-		c.Nodes[0].PowerOff()
-		c.Net.Heal()
+		original.PowerOff() // alone it elects nobody, and so its table stays older than the copy's
+		original.FS = originals[1]
+		time.Sleep(time.Second) // no packet of a copy may reach an original
+		original.Start()
+		time.Sleep(20 * time.Second)
+		oldDisksCall(c, original, "/v1/cluster/vouch", "{}")
+		time.Sleep(10 * time.Second)
 		moved.Start()
 		time.Sleep(time.Minute)
 		refusesToRecover(t, c, original, "the newest table is on a disk that n3 set aside")
