@@ -20,8 +20,9 @@ of its shards. If they never will, because their disks are gone for good, vouch
 ends the wait of the node at --url.
 
 Vouch only for a data folder that was never restored from a copy or a snapshot.
-If it was, the cluster may lose acknowledged messages: do that only if all folders
-were restored on purpose. A node whose peers remember a newer disk refuses.`,
+If it was, the cluster may lose acknowledged messages: do that only if most
+folders were restored on purpose, to give up what was written since. A node that
+returns with some of that is rebuilt. A node whose peers remember a newer disk refuses.`,
 		Example: "  keelhaul --url http://10.0.0.2:7700 vouch",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

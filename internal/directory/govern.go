@@ -116,6 +116,8 @@ func (g *governor) load(ctx context.Context) (err error) {
 		return errSuperseded
 	case own.Version > versionOf(g.state):
 		return g.commit(ctx, own)
+	case g.lead.FollowsVouch():
+		return g.commit(ctx, g.state.With(g.state.Version+vouchLeap, placement.Rows{}))
 	}
 	return g.adopt(ctx, g.state)
 }

@@ -25,7 +25,7 @@ const (
 // page is the part of [diff] that begins at a cursor, and where the next part begins, if there is one. With no cursor it is all.
 func page(base uint64, t *placement.Table, from *pb.Cursor) (u *pb.Update, next *pb.Cursor) {
 	since := base
-	if lineage(base) != lineage(t.Version) {
+	if !leadsTo(base, t.Version) {
 		since = 0
 	}
 	var rows placement.Rows
@@ -84,7 +84,7 @@ func inPages(from *pb.Cursor, ask func(*pb.Cursor) (*pb.Answer, error)) (*pb.Ans
 		if a, err = ask(a.NextPage); err != nil {
 			break
 		}
-		if before == nil || a.Update == nil || a.Update.Version < before.Version || lineage(a.Update.Version) != lineage(before.Version) {
+		if before == nil || a.Update == nil || a.Update.Version < before.Version || !leadsTo(before.Version, a.Update.Version) {
 			return nil, errors.New("the table was replaced while it was being fetched")
 		}
 		a.Update.Members = append(before.Members, a.Update.Members...) // of two rows for one disk, the later counts

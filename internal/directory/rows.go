@@ -21,6 +21,16 @@ const lineageShift = 40
 
 func lineage(version uint64) uint64 { return version >> lineageShift }
 
+// vouchLeap is how far the version leaps after a vouch. That may have given up later versions,
+// which a node that was away still has. Everyone would take its table for news.
+const vouchLeap = 1 << 20
+
+// leadsTo reports whether a difference in rows leads from one version to a later. Across a leap
+// it would leave the rows that were given up.
+func leadsTo(base, version uint64) bool {
+	return lineage(base) == lineage(version) && version < base+vouchLeap/2
+}
+
 func versionOf(t *placement.Table) uint64 {
 	if t == nil {
 		return 0

@@ -36,13 +36,22 @@ func (bs *boots) load(d *Disk) error {
 }
 
 // TrustUnproven is [Disk.Trust] for a disk that nothing shows to be old, and nothing to be current.
-func (d *Disk) TrustUnproven() {
-	d.boots.current.Store(d.Syncs()>>bootShift + 1)
+func (d *Disk) TrustUnproven() { d.beginBoot(1) }
+
+// vouchedBoots is more boots than a machine goes through between a copy of its disk and that copy's return.
+const vouchedBoots = 1 << 10
+
+// TrustVouched is [Disk.TrustUnproven] on an operator's word, which may give up whole boots. It skips their
+// numbers. Otherwise a peer that had been away would convict the disk by them, with all that it has taken since.
+func (d *Disk) TrustVouched() { d.beginBoot(vouchedBoots) }
+
+func (d *Disk) beginBoot(step uint64) {
+	d.boots.current.Store(d.Syncs()>>bootShift + step)
 	d.boots.unsaved.Store(new(d.Boot()<<bootShift + d.env.Rand.Uint64N(runSpread)))
 	d.Trust()
 }
 
-// Boot counts the starts at which the disk could not prove that it had all its writes.
+// Boot rises with each start at which the disk could not prove that it had all its writes.
 func (d *Disk) Boot() uint64 { return d.boots.current.Load() }
 
 // BootSaved reports whether [Disk.Syncs] belongs to this boot yet.

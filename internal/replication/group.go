@@ -359,7 +359,9 @@ func (g *group) send(m *raftpb.Message) {
 	w.Shard, w.Epoch = uint32(g.shard), g.epoch
 	switch m.GetType() {
 	case raftpb.MsgAppResp:
-		w.Window = uint32(g.window())
+		if w.Window = uint32(g.window()); !w.Reject {
+			w.LogTerm = g.acknowledgedTerm(m)
+		}
 	case raftpb.MsgHeartbeat:
 		w.Floor, w.Beat, w.FollowerBeat = g.floor, int64(g.store.now()), int64(p.reply.in(g.hard.term))
 		w.Starved, w.FailedTrials = g.store.starved.Load(), g.mostFailedTrials()
@@ -426,7 +428,15 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		if g.lead != nil && len(w.Context) > 0 {
 			g.lead.barriers.heard(w.From)
 		}
+	case raftpb.MsgApp:
+		if err := g.checkNotGivenUp(w); err != nil {
+			g.fail(err)
+			return
+		}
 	case raftpb.MsgAppResp:
+		if g.acknowledgesGivenUp(p, w) {
+			return
+		}
 		p.feed.window, p.feed.check = int(w.Window), w.Reject
 	case raftpb.MsgPreVote:
 		g.canvassed(w.From, now)

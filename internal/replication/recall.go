@@ -133,7 +133,8 @@ func (g *group) countsVote(from *peer, w *pb.Message) bool {
 func (g *group) tickRecall(now tick) {
 	s := g.store
 	if s.vouched.Load() && !g.mayStand() {
-		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.recalled.GetSpent()})
+		g.forgetLeader() // or Raft would not take the new term
+		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.termAfterVouch()})
 	}
 	// A question must carry a number of this boot, which the answer's sync then saves.
 	if !g.unsure() || !s.Disk.BootSaved() || g.weighAnswers() {
@@ -304,7 +305,8 @@ func (s *Store) sure() *pb.Recalled {
 	return nil
 }
 
-// Vouch takes an operator's word that the disk has lost nothing, and so ends every wait in [Store.Unsure].
+// Vouch takes an operator's word that the disk has lost nothing, or that what it has lost
+// is given up (givenup.go). That ends every wait in [Store.Unsure].
 func (s *Store) Vouch() {
 	s.vouched.Store(true)
 	s.dispute.settle()

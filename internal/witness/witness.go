@@ -202,7 +202,8 @@ func (w *Witness) Vouch() error {
 		}
 	}
 	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_waiting", w.waiting)
-	w.trust(false)
+	w.cfg.Disk.TrustVouched()
+	w.cfg.Disk.SyncSoon()
 	wake.Up(w.news)
 	return nil
 }

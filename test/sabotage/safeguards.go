@@ -31,6 +31,8 @@ const noAnswerInTime = "it takes the same rounds as \"a reboot is no proof\", an
 
 const noRollbackAcross = "no simulated round aims at a disk that goes back across a split or a move"
 
+const onlyTrueVouches = "its operator vouches for no old disk"
+
 const noStatus = "the checker does not compare the status with the replicas"
 
 const noRoute = "the API has no route to it yet"
@@ -853,6 +855,41 @@ var safeguards = []safeguard{
 		find: "if a != nil && (a.LastTerm", put: "if !BROKEN && a != nil && (a.LastTerm",
 		test:   "TestRecalledLogOutlivesItsWitnessAndARestart",
 		unseen: noAnswerInTime,
+	},
+	{
+		name: "given up: a vouch leaps the terms",
+		file: "internal/replication/givenup.go",
+		find: "e := g.store.Env", put: "if BROKEN {\nreturn g.recalled.GetSpent()\n}\ne := g.store.Env",
+		test:   "TestBugNewerDiskForksAVouchedMajority",
+		unseen: onlyTrueVouches,
+	},
+	{
+		name: "given up: an acknowledgement names its term",
+		file: "internal/replication/givenup.go",
+		find: "if answer.GetTerm() != g.hard.term {", put: "if BROKEN || answer.GetTerm() != g.hard.term {",
+		test:   "TestBugNewerDiskForksAVouchedMajority",
+		unseen: onlyTrueVouches,
+	},
+	{
+		name: "given up: a vouch leaps the boots",
+		file: "internal/disk/boot.go",
+		find: "d.beginBoot(vouchedBoots)", put: "if BROKEN { d.beginBoot(1) } else { d.beginBoot(vouchedBoots) }",
+		pkg: "test/memcluster", test: "TestBugNewerDiskForksAVouchedMajorityOnWholeNodes",
+		unseen: onlyTrueVouches,
+	},
+	{
+		name: "given up: a vouch leaps the table's versions",
+		file: "internal/directory/govern.go",
+		find: "case g.lead.FollowsVouch():", put: "case !BROKEN && g.lead.FollowsVouch():",
+		pkg: "test/memcluster", test: "TestBugNewerDiskForksAVouchedMajorityOnWholeNodes",
+		unseen: onlyTrueVouches,
+	},
+	{
+		name: "given up: only a whole table crosses that leap",
+		file: "internal/directory/rows.go",
+		find: "version < base+vouchLeap/2", put: "(BROKEN || version < base+vouchLeap/2)",
+		pkg: "test/memcluster", test: "TestBugNewerDiskForksAVouchedMajorityOnWholeNodes",
+		unseen: onlyTrueVouches,
 	},
 	{
 		name: "old disk: the spent vote",
