@@ -24,6 +24,7 @@ func (a App) addOwnFlags(to *pflag.FlagSet, given func(name, text string)) (clas
 		}
 		to.AddFlag(f)
 	})
+	to.AddGoFlagSet(a.Flags) // adds no more, but has the set marked as parsed
 	return clash
 }
 

@@ -38,4 +38,7 @@ func TestBugDevPassesFlagsOnAsTheyWereGiven(t *testing.T) {
 	if err := flags.Parse([]string{"--bar", "XA", "--dry-run", "--bar=XB"}); err != nil || !slices.Equal(got, []string{"bar=XA", "dry-run=true", "bar=XB"}) {
 		t.Errorf("the nodes would get %q; %v", got, err)
 	}
+	if !app.Flags.Parsed() {
+		t.Error("the program's flags do not count as parsed")
+	}
 }

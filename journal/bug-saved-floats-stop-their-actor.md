@@ -10,7 +10,7 @@
 
 **The fix.** The same as for [batch_of_floats_stops_the_node](bug-batch-of-floats-stops-the-node.md). The check of a stored float uses `parseFloat` too, and no longer prints 300 zeros. A state of 140,000 is read in 0.4 s.
 
-**What is left.** Such numbers inside a type with an unmarshaler of its own are read by that, at strconv's pace.
+**What is left.** A stored value whose type has an unmarshaler, a tag option such as `string`, or a map with other keys than strings, is still read once at strconv's pace. A client cannot send it more than 1,000 such numbers at a time.
 
 **Test.** `TestBugSlowNumbersAreNotLeftToStrconv`; `BenchmarkSubnormalFloats` has the time.
 

@@ -16,7 +16,10 @@ type filing struct{}
 const filedPapers actor.Collection[filing, string, string] = "papers"
 
 // refile gives the first papers a size, or with none deletes them. It also sets or cancels timers.
-type refile struct{ Papers, Bytes, Set, Cancel int }
+type refile struct {
+	Papers, Bytes, Set, Cancel int
+	Names                      string // stands for a list of what is to go
+}
 
 func (m refile) Apply(t *actor.Turn[filing]) error {
 	for i := range m.Papers {
@@ -42,11 +45,11 @@ func TestBugFullDisksHoldTurnsThatDelete(t *testing.T) {
 		expect := func(want int, body string) {
 			t.Helper()
 			request := post(t.Context(), c.Nodes[0].URL+"/v1/actors/filing/a/refile", body)
-			request.Header.Set("Idempotency-Key", fmt.Sprint(want, body))
+			request.Header.Set("Idempotency-Key", fmt.Sprintf("%d %.60s", want, body))
 			response, err := c.HTTP.Do(request)
 			c.Must(err)
 			if response.Body.Close(); response.StatusCode != want {
-				t.Errorf("%s got %d, want %d", body, response.StatusCode, want)
+				t.Errorf("%.60s got %d, want %d", body, response.StatusCode, want)
 			}
 		}
 		expect(http.StatusOK, `{"Papers": 10, "Bytes": 9000, "Set": 100}`)
@@ -56,7 +59,7 @@ func TestBugFullDisksHoldTurnsThatDelete(t *testing.T) {
 		expect(http.StatusOK, `{"Papers": 1, "Bytes": 1}`)
 		expect(http.StatusOK, `{"Papers": 1}`)
 		expect(http.StatusOK, `{"Papers": 9}`)
-		expect(http.StatusOK, `{"Cancel": 100}`)
+		expect(http.StatusOK, `{"Cancel": 100, "Names": "`+noise(6000)+`"}`)
 		expect(http.StatusTooManyRequests, `{"Cancel": 101}`) // none is set
 	})
 }

@@ -66,36 +66,38 @@ func (a *activation) checkRoom(j *job, out *app.Output, refused bool) error {
 
 // change is what an output does to the space that its actor takes.
 type change struct {
-	bytes      int  // that it writes, less the items that it deletes or replaces
+	bytes      int  // that it writes, less the items and timers that it deletes or replaces
 	deletes    bool // an item or a timer that was there
 	addsToRows bool // some row is new, or longer than it was
 }
 
 func (a *activation) netChange(out *app.Output) (c change, err error) {
-	kept := *out
+	kept, freed := *out, app.Output{}
 	kept.Rows, kept.Timers = nil, nil
 	for _, row := range out.Rows {
 		old, err := a.journal.Get(row.Name)
 		if err != nil {
 			return c, err
+		} else if old != nil {
+			freed.Rows = append(freed.Rows, &app.Row{Name: row.Name, Value: old})
 		}
-		c.bytes -= len(old)
 		c.deletes = c.deletes || old != nil && row.Value == nil
 		c.addsToRows = c.addsToRows || len(row.Value) > len(old)
 		if row.Value != nil {
 			kept.Rows = append(kept.Rows, row)
 		}
 	}
+	last := offspring(out) == 0 // or a chain of turns that each cancel a time-out would never be held
 	for _, timer := range out.Timers {
 		if timer.Message != "" {
 			kept.Timers = append(kept.Timers, timer)
 		} else if set, err := a.journal.Timer(timer.Name); err != nil {
 			return c, err
-		} else if set != nil && offspring(out) == 0 { // or a chain of turns that each cancel a time-out would never be held
-			c.deletes = true
+		} else if set != nil && last {
+			c.deletes, freed.Timers = true, append(freed.Timers, app.Timer{Name: timer.Name, Message: set.Message, Body: set.Body})
 		}
 	}
-	c.bytes += kept.Size()
+	c.bytes = kept.Size() - freed.Size()
 	return c, nil
 }
 

@@ -101,7 +101,7 @@ func (a *analysis) node(t placed, path string) *node {
 		n.byName = map[string]*field{}
 		a.addFields(n, embedding{placed: t}, path)
 	case reflect.Float32, reflect.Float64:
-		a.irregular = true
+		a.rounds = true
 	case reflect.String:
 		a.custom = a.custom || t.Type == numberType // encoding/json treats it as no other string
 	}

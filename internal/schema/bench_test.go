@@ -45,7 +45,7 @@ func BenchmarkTurn(b *testing.B) {
 
 func benchmarkTurn[T any](b *testing.B, name string, state T) {
 	everything := *schemaOf(reflect.TypeFor[T]())
-	everything.traits = traits{true, true, true, true, true, true, true, true}
+	everything.traits = traits{true, true, true, true, true, true, true, true, true}
 	data, _ := json.Marshal(state)
 	for _, way := range []struct {
 		name   string

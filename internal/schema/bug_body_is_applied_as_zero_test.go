@@ -103,3 +103,21 @@ func TestBugNullIsNotTakenForZero(t *testing.T) {
 	}
 	wantError(t, "stored", Decode([]byte(`{"Cents":"null"}`), new(quotes)), "null")
 }
+
+// booking reads any speed but one as the default.
+type booking struct{ Speed string }
+
+func (b *booking) UnmarshalJSON(data []byte) error {
+	var given struct{ Speed any }
+	err := json.Unmarshal(data, &given)
+	if b.Speed = "standard"; given.Speed == 2.0 {
+		b.Speed = "express"
+	}
+	return err
+}
+
+func TestBugLenientUnmarshalerTakesItsDefault(t *testing.T) {
+	for _, body := range []string{`{"Speed":"STANDARD"}`, `{"Speed":""}`, `{"Speed":1}`, `{"Speed":2}`} {
+		wantError(t, body, DecodeRequest([]byte(body), new(booking)), "")
+	}
+}

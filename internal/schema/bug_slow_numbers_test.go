@@ -18,10 +18,7 @@ type (
 		Wide   []celsius
 		Narrow map[string]*float32
 		Any    any
-		Quoted []struct {
-			F float64 `json:",string"`
-		}
-		Note string
+		Note   string
 	}
 )
 
@@ -31,13 +28,10 @@ func repeated(element string) string {
 
 func TestBugSlowNumbersAreNotLeftToStrconv(t *testing.T) {
 	for _, body := range []string{
-		`{"Wide":` + repeated("5e-324") + `,"Narrow":{"a":1e-44,"b":null},"Any":[1,"2",{"x":-5e-324}],"Quoted":[{"F":"0.5"}],"Note":"<"}`,
+		`{"Wide":` + repeated("5e-324") + `,"Narrow":{"a":1e-44,"b":null},"Any":[1,"2",{"x":-5e-324}],"Note":"<"}`,
 		`{"Any":` + repeated("-1e-320") + `}`,
-		`{"Quoted":` + repeated(`{"F":"5e-32\u0033"}`) + `}`,
 		`{"Wide":` + repeated("1e309") + `}`,
 		`{"Wide":` + repeated("5e-324") + `,"Note":1}`,
-		`{"Wide":` + repeated("5e-324") + `,"Quoted":[{"F":1}]}`,
-		`{"Wide":` + repeated("5e-324") + `,"Quoted":[{"F":"NaN"}]}`,
 	} {
 		var got, want readings
 		if !targetOf(&got).floats.manySlow([]byte(body)) {
@@ -62,6 +56,21 @@ func TestBugSlowNumbersAreNotLeftToStrconv(t *testing.T) {
 	wantError(t, "beside an unmarshaler", DecodeRequest([]byte(`{"Samples":`+repeated("5e-324")+`}`), new(sampled)), "round them")
 	wantError(t, "ordinary numbers", DecodeRequest([]byte(`{"Samples":`+repeated("5e-300")+`}`), new(sampled)), "")
 	wantError(t, "stored", Decode([]byte(`{"Samples":`+repeated("5e-324")+`,"Fee":{"Cents":1}}`), new(sampled)), "")
+}
+
+func TestBugSlowNumbersChangeNoOtherField(t *testing.T) {
+	type model struct {
+		Weights []float32
+		Day     string                `json:"day,format:DateOnly"`
+		Account struct{ Cents int64 } `json:",embed"`
+		Ratio   float64               `json:",string"`
+	}
+	var got model
+	data := []byte(`{"Weights":` + repeated("1e-40") + `,"day":"1 May","Account":{"Cents":900},"Ratio":"0.5"}`)
+	if err := Decode(data, &got); err != nil || got.Day != "1 May" || got.Account.Cents != 900 || got.Ratio != 0.5 {
+		t.Errorf("read as %q, %v and %v; %v", got.Day, got.Account, got.Ratio, err)
+	}
+	wantError(t, "from a client", DecodeRequest(data, new(model)), "round them")
 }
 
 func TestParseFloatAgreesWithStrconv(t *testing.T) {

@@ -3,6 +3,7 @@ package schema
 import (
 	"encoding/json"
 	"math/big"
+	"strings"
 	"testing"
 )
 
@@ -38,11 +39,11 @@ func (o *offer) UnmarshalJSON(data []byte) error {
 }
 
 func TestBugVastExponentIsNeverWrittenOut(t *testing.T) {
-	for _, number := range []string{`"1e-9999999"`, `1E+600000000`, `"1e60000000\u0030"`, `"0x1p99999999"`, `"-.5e9_999_999"`} {
+	for _, number := range []string{`"1e-9999999"`, `1E+600000000`, `"1e60000000\u0030"`, `"0x1p99999999"`, `"-.5e9_999_999"`, `"0.` + strings.Repeat("0", 5000) + `1"`} {
 		wantError(t, number, DecodeRequest([]byte(`{"V":`+number+`}`), new(of[*rate])), "")
 		var got offer
 		wantError(t, number, DecodeRequest([]byte(`{"Rates":[`+number+`],"Ref":"12e45678"}`), &got), "")
-		if exponent := got.Rates[0].f.MantExp(nil); max(exponent, -exponent) < 1e6 || got.Ref != "12e45678" {
+		if exponent := got.Rates[0].f.MantExp(nil); max(exponent, -exponent) < 1e4 || got.Ref != "12e45678" {
 			t.Errorf("%s: the handler got the exponent %d and the text %s", number, exponent, got.Ref)
 		}
 		wantError(t, number, DecodeRequest([]byte(`{"Rates":[`+number+`],"Dais":1}`), new(offer)), "Dais")

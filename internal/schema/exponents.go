@@ -13,8 +13,10 @@ import (
 // vast matches a number or a text whose exponent is 100 or more, in any notation that math/big reads.
 var vast = regexp.MustCompile(`^"?\s*[-+]?(?:0[xX][[:xdigit:]_.]+[pP]|(?:0[bBoO])?[0-9_.]+[eEpP])[-+]?([0_]*[1-9]_?[0-9]_?[0-9][0-9_]*)\s*"?$`)
 
-// withSmallExponents returns some JSON with 30 in place of each vast exponent, or nil if it has none.
-// The length stays, since the text may be an id that only looks like a number.
+// lengthy matches one that has so many digits that they amount to such an exponent.
+var lengthy = regexp.MustCompile(`^"?\s*[-+]?([0-9_.]{400,}|0[xX][[:xdigit:]_.]{400,}|0[bBoO][0-7_.]{400,})(?:[eEpP][-+]?[0-9_]+)?\s*"?$`)
+
+// withSmallExponents returns some JSON with modest numbers in place of its vast ones, or nil if it has none.
 func withSmallExponents(data []byte) (tamed []byte) {
 	copied := 0
 	for start, end := range scalars(data) {
@@ -22,12 +24,8 @@ func withSmallExponents(data []byte) (tamed []byte) {
 		if bytes.IndexByte(text, '\\') >= 0 {
 			text = slices.Concat([]byte(`"`), unquoteName(text), []byte(`"`))
 		}
-		if !bytes.ContainsAny(text, "eEpP") {
-			continue
-		} else if at := vast.FindSubmatchIndex(text); at != nil {
-			zeros := bytes.Repeat([]byte("0"), at[3]-at[2]-2)
-			tamed = append(tamed, data[copied:start]...)
-			tamed = append(tamed, bytes.Map(asSpace, slices.Concat(text[:at[2]], zeros, []byte("30"), text[at[3]:]))...)
+		if small := modest(text); !bytes.Equal(small, text) {
+			tamed = append(append(tamed, data[copied:start]...), bytes.Map(asSpace, small)...)
 			copied = end
 		}
 	}
@@ -35,6 +33,22 @@ func withSmallExponents(data []byte) (tamed []byte) {
 		return nil
 	}
 	return append(tamed, data[copied:]...)
+}
+
+// modest cuts a lengthy number to 31 digits, and makes a vast exponent 30. That keeps
+// its length, since the text may be an id that only looks like a number.
+func modest(text []byte) []byte {
+	if len(text) >= longNumber {
+		if at := lengthy.FindSubmatchIndex(text); at != nil {
+			text = slices.Concat(text[:at[2]+30], []byte("1"), text[at[3]:])
+		}
+	}
+	if bytes.ContainsAny(text, "eEpP") {
+		if at := vast.FindSubmatchIndex(text); at != nil {
+			text = slices.Concat(text[:at[2]], bytes.Repeat([]byte("0"), at[3]-at[2]-2), []byte("30"), text[at[3]:])
+		}
+	}
+	return text
 }
 
 // asSpace keeps a tab or a newline that was escaped from spoiling its string.

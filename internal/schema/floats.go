@@ -58,15 +58,16 @@ func (f *floats) note(t reflect.Type, seen map[reflect.Type]bool) {
 
 func isFloat(t reflect.Type) bool { return t.Kind() == reflect.Float32 || t.Kind() == reflect.Float64 }
 
-// unmarshal is json.Unmarshal, in a time that is in proportion to the length.
+// unmarshal is json.Unmarshal, but leaves few slow numbers of a client's to strconv.
 func (s *schema) unmarshal(data []byte, into any, from source) error {
-	switch {
-	case !s.floats.manySlow(data):
-		return json.Unmarshal(data, into)
-	case from == request && s.root.lends: // an unmarshaler would use strconv
+	// Only encoding/json/v2 can be given another way to read floats, and it reads some types differently.
+	switch slow := s.floats.manySlow(data); {
+	case slow && !s.custom && !s.irregular:
+		return jsonv2.Unmarshal(data, into, jsonv1.DefaultOptionsV1(), withParseFloat)
+	case slow && from == request:
 		return errSlowNumbers
 	}
-	return jsonv2.Unmarshal(data, into, jsonv1.DefaultOptionsV1(), withParseFloat)
+	return json.Unmarshal(data, into)
 }
 
 func (f floats) manySlow(data []byte) bool {
@@ -196,26 +197,19 @@ func parseFloat(text string, bits int) (float64, error) {
 
 var withParseFloat = jsonv2.WithUnmarshalers(jsonv2.UnmarshalFromFunc(func(dec *jsontext.Decoder, pointer any) error {
 	v := reflect.ValueOf(pointer).Elem()
-	t, want := v.Type(), jsontext.Kind('0')
+	t := v.Type()
 	if t == reflect.TypeFor[any]() {
 		t = reflect.TypeFor[float64]()
-	} else if quoted, _ := jsonv2.GetOption(dec.Options(), jsonv2.StringifyNumbers); quoted {
-		want = '"'
 	}
-	if !isFloat(t) || dec.PeekKind() != want || t.PkgPath() != "" && (has(t, jsonUnmarshaler) || has(t, textUnmarshaler)) {
+	if !isFloat(t) || dec.PeekKind() != '0' {
 		return errors.ErrUnsupported // so it is decoded as usual
 	}
 	text, err := dec.ReadValue()
 	if err != nil {
 		return err
-	} else if want == '"' {
-		text = unquoteName(text)
-	}
-	if string(text) == "null" { // which [fitting.object] judges
-		return nil
 	}
 	parsed, err := parseFloat(string(text), t.Bits())
-	if err != nil || want == '"' && !isNumeral(string(text)) {
+	if err != nil {
 		return &json.UnmarshalTypeError{Value: "number " + string(text), Type: t, Field: dec.StackPointer().LastToken()}
 	}
 	v.Set(reflect.ValueOf(parsed).Convert(t))

@@ -24,7 +24,7 @@ type fieldID struct {
 // ignores reports whether a member is for one of the type's fields, and is not read. One that has no field is derived.
 func (c *changedFields) ignores(d divergence) bool {
 	member := d.at.member()
-	if len(member) == 0 || member.in(c.typ) == nil {
+	if len(member) == 0 || member.in(c.typ) == nil || respells(d) {
 		return false
 	}
 	field := fieldID{owner: pointee(member[:len(member)-1].in(c.typ))}
@@ -41,6 +41,14 @@ func (c *changedFields) ignores(d divergence) bool {
 	}
 	c.read[field] = asker.knows(member)
 	return !c.read[field]
+}
+
+// respells reports whether a value is written in another case or as another kind of JSON, or is an empty text. A client that sends it so
+// means a form that the unmarshaler takes. If that is of the default, and any other value gives the default too, no probe could tell.
+func respells(d divergence) bool {
+	given, text := d.value.(string)
+	written, _ := d.written.(string)
+	return text && (given == "" || strings.EqualFold(strings.TrimSpace(given), written)) || d.written != nil && reflect.TypeOf(d.value) != reflect.TypeOf(d.written)
 }
 
 // member is the path as far as its last name.

@@ -47,14 +47,17 @@ type traits struct {
 	bytes     bool // a slice of bytes
 	custom    bool // code of its own has a say in its JSON
 	ambiguous bool // two of its values have the same JSON, as do nil and a pointer to nil
-	// irregular says that it has something else that [schema.decodePlain] is not trusted with: a float, a
+	rounds    bool // a float
+	// irregular says that it has something else that [schema.decodePlain] is not trusted with: a
 	// map whose keys are not strings, or a tag or a method that encoding/json/v2 reads differently.
 	irregular bool
 }
 
 func (t traits) needsRoundTrip() bool { return t.custom || t.dynamic || t.ambiguous }
 
-func (t traits) plain() bool { return !t.custom && !t.dynamic && !t.arrays && !t.irregular }
+func (t traits) plain() bool {
+	return !t.custom && !t.dynamic && !t.arrays && !t.rounds && !t.irregular
+}
 
 // node describes the JSON of one type. Those of a recursive type form a cycle.
 type node struct {
