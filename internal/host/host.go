@@ -211,7 +211,7 @@ func (h *Host) Lead(log journal.Log) {
 	for {
 		session, err := journal.Fence(h.quit, journal.Config{
 			Log: log, DB: h.DB, Node: h.Name, Retention: h.Retention(), Queue: h.Queue, Fail: h.Fail, Reads: h.reads, FilterBudget: h.filterBudget,
-			ClusterVersion: h.ClusterVersion, KeysByScope: h.Lineage().KeysByScope(),
+			ClusterVersion: h.ClusterVersion, Now: h.Env.Now, KeysByScope: h.Lineage().KeysByScope(),
 		})
 		if err != nil {
 			return

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -47,6 +46,8 @@ type Config struct {
 	FilterBudget func() int64
 	// ClusterVersion is the newest that every member is known to speak; [Version] if nil.
 	ClusterVersion func() uint32
+	// Now reads the wall clock, for [leastToken]. It may be nil.
+	Now func() time.Time
 	// KeysByScope has the keys of calls made from scopes, and not from causes. It must never change in a lineage.
 	KeysByScope bool
 }
@@ -95,7 +96,7 @@ func (b *batch) weight() int { return max(len(b.appends), 1) }
 // disk holds all that they did.
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
-	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: uint64(desc.Epoch) * api.TokensPerRecovery, KeepsIds: true}}
+	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true}}
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err
