@@ -32,10 +32,16 @@ func openBucket(location string) (Store, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" {
 		return nil, fmt.Errorf("$AWS_ENDPOINT_URL must be like https://HOST:PORT, not %q", raw)
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
+	transport.DialContext = watched(transport.DialContext)
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Secure: endpoint.Scheme == "https",
-		Region: os.Getenv("AWS_REGION"),
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
+		Transport: transport,
+		Secure:    endpoint.Scheme == "https",
+		Region:    os.Getenv("AWS_REGION"),
+		Creds:     credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials), new(credentials.IAM)}),
 	})
 	if err != nil {
 		return nil, err
