@@ -13,7 +13,8 @@ requests for the others' votes leave at once. Two of three, or three of five, ar
 a term that its disk had never heard of. No finished sync was lost, so no check of the disk could notice.
 
 **The fix.** The requests ride on the write of the new term, and leave after its sync (`advance` in `internal/replication/group.go`). Every
-election passes there: a campaign or a hand-over, of a shard or of the directory. The candidate's time for the ballot stands still meanwhile.
+election passes there: a campaign or a hand-over, of a shard or of the directory. The time for the ballot stands still meanwhile, and grows with that sync. Without the
+latter, a failover on five disks with syncs of 1.8 s took three elections and 16 s.
 
 The other way is to ask at once, and count no votes until the candidate's own is in. That costs nothing, and is not enough. The
 request would describe a log that a kill can still shorten, and a late answer to it would count in the next life's election for the same term.
@@ -21,4 +22,34 @@ request would describe a log that a kill can still shorten, and a late answer to
 **Test.** `TestBugLeaderElectedTwiceInOneTerm`, for three and five replicas, campaigns and hand-overs, a shard and the directory.
 `make sabotage` has it as "sync before asking for votes". `TestElectionEndsThoughEverySyncIsSlow` guards the ballot's time.
 
-**Cost.** One more sync in a row for each failover and hand-over: three where there were two. No format changes. A node has the bug until it is upgraded.
+**Cost.** One more sync in a row for each failover and hand-over: three where there were two. No format changes. These are from the leader's death until
+its successor may propose, on three replicas under virtual time, where every sync takes as long:
+
+| A sync takes | Before | After |
+| --- | --- | --- |
+| 1 ms | 94 ms | 95 ms |
+| 10 ms | 112 ms | 122 ms |
+| 100 ms | 0.29 s | 0.49 s |
+| 400 ms | 0.9 s | 1.4 s |
+| 1.8 s | 5.5 s | 5.6 s |
+
+A hand-over to a replica whose sync takes over 1.5 s now times out, and its late request costs an election.
+
+## Its kin
+
+[unsynced.go](../internal/replication/unsynced.go) lists all that leaves a node or is acted on before a sync, and holds that against what etcd raft asks. Each row that rests on an order has a test,
+which cuts the power at that moment, and most have a safeguard in `make sabotage`. [One more row was wrong](bug-survey-counts-unsynced-entries.md).
+
+One message does carry a term that may not be synced: the answer to a heartbeat, which gives a leader its own term back. To hold it would stop reads beside a stalled disk, and make nothing safer.
+
+## Why the simulator missed it
+
+Its syncs took 30 ms at most, and it judged only what clients saw. The seeds from 4,000,000 on have syncs of up to 3 s, kill nodes just after a message of any kind, and
+[check Raft's own invariants](../docs/chaos.md#the-hostile-workload). With the fix taken out, **the second seed finds it**: a replica comes back in an earlier term than it had spoken in. So did 57 of the first 100.
+In one of those a term was won twice, and in none did a client see anything. The seeds were written after the bug was known, but favour no kind of message or order of faults.
+The first seed also finds a vote that is not saved, and a vote or an acknowledgement that is sent too soon.
+
+## What is left
+
+A node has the bug until it is upgraded, and a fork from before then stays until the replicas' rows are compared. [The runbook](../docs/runbook.md#when-replicas-have-diverged) says how soon that is, and what to do.
+`TestAuditFindsALogThatHasForked` shows it.

@@ -49,7 +49,7 @@ func TestBugLeaderElectedTwiceInOneTerm(t *testing.T) {
 
 // An election now takes two syncs in a row. The candidate's own must not use up the voters' time.
 func TestElectionEndsThoughEverySyncIsSlow(t *testing.T) {
-	for _, sync := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond} {
+	for _, sync := range []time.Duration{300 * time.Millisecond, 800 * time.Millisecond, 1800 * time.Millisecond} {
 		for _, replicas := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%d replicas, %v", replicas, sync), func(t *testing.T) {
 				inWorld(t, rig.Config{Nodes: replicas, Replicas: replicas}, func(t *testing.T, w *world) {

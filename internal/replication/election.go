@@ -111,6 +111,13 @@ func (g *group) awaitBallot(now tick) {
 	g.ballots++
 }
 
+// prolongBallot runs at each tick for which a replica's new term is not synced. Its request or its vote has not
+// left, so the ballot's time stands still. The others' disks may be as slow, and their sync may have to wait for
+// one that is under way. So it also allows them twice as long as its own takes, up to the longest ballot.
+func (g *group) prolongBallot(now tick) {
+	g.campaignAt = max(g.campaignAt+1, min(g.campaignAt+3, now+4*ballotTime))
+}
+
 func (g *group) tick(now tick) {
 	g.tickRecall(now)
 	switch {
@@ -170,8 +177,8 @@ func (g *group) campaign(now tick) {
 	if !g.fit() || !g.desc.votes(s.self) || g.standsBack(now) || !g.mayStand() {
 		g.campaignAt = now + 1
 	}
-	if g.role == raft.StateCandidate && g.syncedTerm < g.hard.term {
-		g.campaignAt++ // it has asked nobody yet, so the voters' time has not begun
+	if g.syncedTerm < g.hard.term {
+		g.prolongBallot(now)
 	}
 	if now < g.campaignAt {
 		return
