@@ -47,3 +47,11 @@ func (s *Store) MomentWith(peer ident.Node) uint64 { return uint64(s.moments.get
 
 // Connected is called as if the peer had made a new connection.
 func (s *Store) Connected(peer ident.Node) { s.connected(peer) }
+
+// CopyVouch returns a function that gives a new store this one's memory of a vouch.
+func (s *Store) CopyVouch() (restore func(*Store)) {
+	return func(to *Store) {
+		to.vouchedAt.Store(s.vouchedAt.Load())
+		to.vouched.Store(s.vouched.Load())
+	}
+}

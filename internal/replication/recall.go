@@ -308,6 +308,7 @@ func (s *Store) sure() *pb.Recalled {
 // Vouch takes an operator's word that the disk has lost nothing, or that what it has lost
 // is given up (givenup.go). That ends every wait in [Store.Unsure].
 func (s *Store) Vouch() {
+	s.vouchedAt.Store(s.Disk.Syncs())
 	s.vouched.Store(true)
 	s.dispute.settle()
 }

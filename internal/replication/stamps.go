@@ -20,9 +20,13 @@ type strangers struct {
 	at map[ident.Node]tick
 }
 
-// estranged reports whether a message is from such a peer. An operator's vouch overrules that.
+// estranged reports whether a message is from such a peer. An operator's vouch overrules what peers
+// say, and the stamps of the syncs until then. It says nothing of copies that are made afterwards.
 func (s *Store) estranged(from ident.Node, w *pb.Message) bool {
-	if !w.Disowns && !s.Disk.Disowns(disk.Stamp{Syncs: w.SeenStampSyncs, Time: w.SeenStampTime}) || s.vouched.Load() {
+	stamp, vouched := disk.Stamp{Syncs: w.SeenStampSyncs, Time: w.SeenStampTime}, s.vouched.Load()
+	disowned := w.Disowns && !vouched
+	disowns := s.Disk.Disowns(stamp) && !(vouched && stamp.Syncs <= s.vouchedAt.Load())
+	if !disowned && !disowns {
 		return false
 	}
 	roster, now := s.Roster(), s.now()

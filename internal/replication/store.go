@@ -93,10 +93,11 @@ type Store struct {
 	cramped   atomic.Pointer[time.Time] // when a new replica's snapshot last found the disk too full
 	unfitting sync.Map                  // likewise for a voter's, by shard
 	vouched   atomic.Bool
-	fit       atomic.Bool  // the Advisor's word at the last tick
-	starved   atomic.Bool  // see starved.go
-	slowUntil atomic.Int64 // likewise
-	census    census       // the ticker's own
+	vouchedAt atomic.Uint64 // the disk's sync number then
+	fit       atomic.Bool   // the Advisor's word at the last tick
+	starved   atomic.Bool   // see starved.go
+	slowUntil atomic.Int64  // likewise
+	census    census        // the ticker's own
 	resting   atomic.Bool
 	ticks     atomic.Int64
 	leading   atomic.Int64

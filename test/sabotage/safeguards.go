@@ -857,6 +857,13 @@ var safeguards = []safeguard{
 		unseen: noAnswerInTime,
 	},
 	{
+		name: "old disk: a vouch overrules no later stamp",
+		file: "internal/replication/stamps.go",
+		find: "stamp.Syncs <= s.vouchedAt.Load()", put: "(BROKEN || stamp.Syncs <= s.vouchedAt.Load())",
+		test:   "TestBugVouchExcusesLaterCopies",
+		unseen: "its copies of disks never run elsewhere",
+	},
+	{
 		name: "given up: a vouch leaps the terms",
 		file: "internal/replication/givenup.go",
 		find: "e := g.store.Env", put: "if BROKEN {\nreturn g.recalled.GetSpent()\n}\ne := g.store.Env",
