@@ -8,7 +8,7 @@
 
 **The cause.** Equal `--advertise` texts were taken to prove that the old process had gone.
 
-**The fix.** The leader also compares the addresses at which gossip sees the two, and refuses while the old one is alive at another.
+**The fix.** The leader refuses while gossip has the old disk alive. A first version compared addresses, and [left a hole](bug-empty-disk-ousts-a-running-node-when-its-name-follows.md).
 
 **Test.** `TestBugEmptyDiskOustsARunningNodeByHostName`.
 

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"text/tabwriter"
@@ -74,13 +75,14 @@ func Run(ctx context.Context, cfg Config) error {
 		children[i] = newChild(cfg, plan, i)
 		keepers.Go(func() { children[i].keep(running, startup, abort) })
 	}
-	if err := bringUp(startup, plan); ctx.Err() != nil {
+	removed, err := bringUp(startup, plan)
+	if ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	abort(nil)
-	announce(cfg, children, temporary)
+	announce(cfg, slices.DeleteFunc(slices.Clone(children), func(c *child) bool { return removed[c.Name] }), temporary)
 	<-ctx.Done()
 	fmt.Fprintln(cfg.Out, "Stopping ...")
 	return nil

@@ -22,32 +22,35 @@ const (
 
 // bringUp founds the cluster unless some node already belongs to one, and waits
 // until every node is ready, but for those that know that they were removed.
-func bringUp(ctx context.Context, plan []place) error {
+func bringUp(ctx context.Context, plan []place) (removed map[string]bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	founded, removed := false, map[string]bool{}
 	for _, p := range plan {
 		var view api.Cluster
 		if err := insist(ctx, http.MethodGet, p.url()+"/v1/cluster", "", &view); err != nil {
-			return err
+			return nil, err
 		}
 		founded = founded || view.Initialized
 		removed[p.Name] = view.Initialized && !slices.ContainsFunc(view.Nodes, func(n api.Node) bool { return n.Name == p.Name && n.State != api.NodeJoining })
 	}
+	if !slices.ContainsFunc(plan, func(p place) bool { return !removed[p.Name] }) {
+		return nil, errors.New("every node of this folder was removed from its cluster")
+	}
 	if !founded {
 		request := fmt.Sprintf(`{"nodes": %d}`, len(plan))
 		if err := insist(ctx, http.MethodPost, plan[0].url()+"/v1/cluster/init", request, nil); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, p := range plan {
 		if removed[p.Name] {
 			continue
 		} else if err := insist(ctx, http.MethodGet, p.url()+"/readyz", "", nil); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return removed, nil
 }
 
 // insist repeats a request until it succeeds, fails for good, or ctx ends.

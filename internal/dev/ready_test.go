@@ -25,7 +25,7 @@ func TestBugDevDoesNotWaitForARemovedNode(t *testing.T) {
 		t.Cleanup(server.Close)
 		return place{Name: name, HTTP: server.Listener.Addr().String()}
 	}
-	if err := bringUp(ctx, []place{node("n1"), node("n2")}); err != nil {
-		t.Error(err)
+	if removed, err := bringUp(ctx, []place{node("n1"), node("n2")}); err != nil || removed["n1"] || !removed["n2"] {
+		t.Errorf("these would be left out of the announcement: %v; %v", removed, err)
 	}
 }

@@ -424,10 +424,9 @@ func (g *governor) admit(t *placement.Table, m placement.Member, former ident.No
 		if old.ID != former { // the newcomer may have died while its request waited, and this be its successor
 			return placement.Rows{}, api.Errorf(api.CodeOverloaded, "another disk has just been admitted as %s", m.Name)
 		}
-		// One host name may have stood for two machines in turn.
-		newcomer, _ := view.Member(m.ID)
-		if running, alive := view.Member(old.ID); alive && running.Resolved != 0 && running.Resolved != newcomer.Resolved {
-			return placement.Rows{}, api.Errorf(api.CodeConflict, "a node named %q is running at the address that %s stood for before: stop it first, or choose another --name", m.Name, old.Addr)
+		// Two processes cannot share an IP address and port, but a host name may stand for two machines in turn.
+		if view.Alive(old.ID) && membership.IsHostName(old.Addr) {
+			return placement.Rows{}, api.Errorf(api.CodeConflict, "a node named %q seems still to run, at an address that %s has stood for: stop it first, or choose another --name", m.Name, old.Addr)
 		}
 		if err := checkSpare(t, view, old, func(n ident.Node) bool { return view.Alive(n) && present(n) }); err != nil {
 			return placement.Rows{}, err

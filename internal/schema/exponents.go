@@ -13,8 +13,11 @@ import (
 // vast matches a number or a text whose exponent is 100 or more, in any notation that math/big reads.
 var vast = regexp.MustCompile(`^"?\s*[-+]?(?:0[xX][[:xdigit:]_.]+[pP]|(?:0[bBoO])?[0-9_.]+[eEpP])[-+]?([0_]*[1-9]_?[0-9]_?[0-9][0-9_]*)\s*"?$`)
 
-// lengthy matches one that has so many digits that they amount to such an exponent.
-var lengthy = regexp.MustCompile(`^"?\s*[-+]?([0-9_.]{400,}|0[xX][[:xdigit:]_.]{400,}|0[bBoO][0-7_.]{400,})(?:[eEpP][-+]?[0-9_]+)?\s*"?$`)
+// These match what stands before and after the digits of such a number.
+var (
+	beforeDigits = regexp.MustCompile(`^"?\s*[-+]?(0[xXbBoO])?`)
+	afterDigits  = regexp.MustCompile(`^(?:[eEpP][-+]?[0-9_]+)?\s*"?$`)
+)
 
 // withSmallExponents returns some JSON with modest numbers in place of its vast ones, or nil if it has none.
 func withSmallExponents(data []byte) (tamed []byte) {
@@ -38,9 +41,13 @@ func withSmallExponents(data []byte) (tamed []byte) {
 // modest cuts a lengthy number to 31 digits, and makes a vast exponent 30. That keeps
 // its length, since the text may be an id that only looks like a number.
 func modest(text []byte) []byte {
-	if len(text) >= longNumber {
-		if at := lengthy.FindSubmatchIndex(text); at != nil {
-			text = slices.Concat(text[:at[2]+30], []byte("1"), text[at[3]:])
+	if len(text) >= longNumber { // so many digits amount to an exponent
+		head, digits := beforeDigits.Find(text), "0123456789_."
+		if bytes.ContainsAny(head, "xX") {
+			digits += "abcdefABCDEF"
+		}
+		if tail := bytes.TrimLeft(text[len(head):], digits); len(text)-len(head)-len(tail) >= longNumber && afterDigits.Match(tail) {
+			text = slices.Concat(text[:len(head)+30], []byte("1"), tail)
 		}
 	}
 	if bytes.ContainsAny(text, "eEpP") {

@@ -94,6 +94,21 @@ func TestBugEmptyDiskOustsARunningNodeByHostName(t *testing.T) {
 	})
 }
 
+func TestBugEmptyDiskOustsARunningNodeWhenItsNameFollows(t *testing.T) {
+	for delay := 100 * time.Millisecond; delay < 1500*time.Millisecond; delay += 300 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			memcluster.Run(t, nil, func(t *testing.T, c *memcluster.Cluster) {
+				names, second := foundByNames(c)
+				second.Start()
+				time.Sleep(delay)
+				names.point("n3.cluster", second)
+				time.Sleep(20 * time.Second)
+				wantProbe(t, c.Nodes[2], "/readyz", http.StatusOK)
+			})
+		})
+	}
+}
+
 // All pods come back at new addresses, which one name lists a little later.
 func TestBugReplacedPodsAreSlowToMeet(t *testing.T) {
 	memcluster.Run(t, nil, func(t *testing.T, c *memcluster.Cluster) {
