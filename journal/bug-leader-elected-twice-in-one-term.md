@@ -33,7 +33,7 @@ its successor may propose, on three replicas under virtual time, where every syn
 | 400 ms | 0.9 s | 1.4 s |
 | 1.8 s | 5.5 s | 5.6 s |
 
-A hand-over to a replica whose sync takes over 1.5 s now times out, and its late request costs an election.
+The fix had one new bug, which is fixed: [a hand-over timed out while its heir was syncing](bug-hand-over-times-out-before-heir-asks.md).
 
 ## Its kin
 

@@ -58,7 +58,8 @@ type election struct {
 
 	commits   [2]uint64 // the commit index at the last beat, and at the one before
 	heirReady int       // beats for which the preferred replica has kept up
-	mute      bool      // it was heirless at the last tick
+	order     order
+	mute      bool // it was heirless at the last tick
 }
 
 // fit reports whether this replica may lead.
@@ -95,6 +96,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
 	g.resetGait(now)
+	g.order = order{}
 	g.role, g.leader, g.heirReady, g.mute, g.roleSince = role, leader, 0, false, now
 }
 
@@ -223,6 +225,7 @@ func (g *group) tickLeader(now tick) {
 		g.lead.barriers.expire(time.Now())
 	}
 	g.watchGait(now)
+	g.reviewOrder(now)
 	// A hand-over that has just timed out is renewed before a Lead can begin, or
 	// its proposals would put the heir behind again.
 	switch {
@@ -347,7 +350,9 @@ func (g *group) resign(nodes []ident.Node) {
 	}
 }
 
-func (g *group) handingOver() bool { return g.raft.BasicStatus().LeadTransferee != raft.None }
+func (g *group) handingOver() bool {
+	return g.order.heir != raft.None || g.raft.BasicStatus().LeadTransferee != raft.None
+}
 
 // remindHeir repeats the order to take over, which Raft gives only once. An heir
 // ignores it until it has applied every change of membership, its own promotion

@@ -376,6 +376,7 @@ func (g *group) send(m *raftpb.Message) {
 		w.Boots = g.knownBoots()
 	case raftpb.MsgTimeoutNow:
 		w.Limping = g.limps(g.store.now())
+		g.noteOrder(m.GetTo())
 	}
 	g.store.post(p.node, w)
 }

@@ -264,6 +264,13 @@ var safeguards = []safeguard{
 		test: "TestBugLeaderElectedTwiceInOneTerm", seed: 4000001,
 	},
 	{
+		name: "a hand-over waits for its heir's sync",
+		file: "internal/replication/heir.go",
+		find: "if !silent || gone", put: "if BROKEN || !silent || gone",
+		test:   "TestBugHandOverTimesOutBeforeHeirAsks",
+		unseen: "without it answers are late, and only if most disks are slow",
+	},
+	{
 		name: "sync before a vote is sent",
 		file: "internal/replication/group.go",
 		find: "if g.writing++; g.proposing {", put: "if BROKEN && voted {\ng.release(w.then...)\nw.then = nil\n}\nif g.writing++; g.proposing {",

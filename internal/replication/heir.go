@@ -1,0 +1,37 @@
+package replication
+
+import "go.etcd.io/raft/v3"
+
+// Raft gives a hand-over up after 1.5 s. But an heir asks for votes only once its new term is synced, which on a slow
+// disk is later than that. A leader that had gone on meanwhile would be deposed by the request, and refuse it for the
+// entries that the heir lacks. Its successor would hand over again, and so on.
+//
+// An heir that stands answers none of its leader's heartbeats. So the hand-over lasts for as long as that silence does.
+
+// maxStanding covers two syncs that are just short of a stall: the heir's own, and the one under way before it.
+const maxStanding tick = 40
+
+// order is a leader's word to its heir to take over. It is zero unless that may yet be obeyed.
+type order struct {
+	heir uint64
+	at   tick // when it was first sent
+}
+
+func (g *group) noteOrder(heir uint64) {
+	if g.order.heir != heir {
+		g.order = order{heir, g.store.now()}
+	}
+}
+
+// reviewOrder ends a hand-over that Raft has given up, unless the heir may be standing.
+func (g *group) reviewOrder(now tick) {
+	if g.order.heir == raft.None || g.raft.BasicStatus().LeadTransferee != raft.None {
+		return
+	}
+	s, p := g.store, g.peers[g.order.heir]
+	silent := p.echoed <= g.order.at || now-p.echoed > stagger+s.slack()
+	gone := s.Transport.Refused(p.node) || !s.Advisor.Willing(p.node)
+	if !silent || gone || now >= g.order.at+maxStanding+s.slack() {
+		g.order = order{}
+	}
+}
