@@ -190,8 +190,8 @@ func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 	} else if had && !has {
 		n--
 	}
-	if _, shapes := app.CutStamp(stored); n > 0 {
-		length.Value = app.Stamped(strconv.AppendInt(nil, int64(n), 10), withShapeOf(data, shapes)...)
+	if n > 0 {
+		length.Value = censusIn(stored).add(schema.ShapeIn(data), 1).add(schema.ShapeIn(old), -1).on(strconv.AppendInt(nil, int64(n), 10))
 	}
 	t.rows.Set(length)
 }

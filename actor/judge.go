@@ -1,7 +1,7 @@
 package actor
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -18,8 +18,8 @@ func (c *collection) judge(name string, data []byte) error {
 	return c.conversions.judge(data, c.value, "a value of the collection "+name, "actor.Holds")
 }
 
-// End must take no longer for a million items than a handler may for one scan. So it judges this much of each collection, and
-// the rest by the shapes that its items have had, which are the stamp of its length.
+// End should take no longer for a million items than a handler may for one scan. So it judges this much of each collection, and
+// the rest only if the [census] has a shape that gives a reason to.
 const (
 	judgedItems = MaxScan
 	judgedBytes = 1 << 20
@@ -50,30 +50,26 @@ func (e *effects) judgeCollection(name string, length []byte) (misfit error) {
 	} else if c.value == reflect.TypeFor[Dropped]() {
 		return nil
 	}
-	count, size, all := 0, 0, true
+	doubted := slices.DeleteFunc(censusIn(length), func(g group) bool { return !c.doubts(g.shape) })
+	count, size, left := 0, 0, doubted.items()
 	err := e.rows.Scan(app.ItemRow(name, ""), app.ItemRow(name, app.AfterKeys), func(r app.Row) bool {
-		if all = count < judgedItems && size < judgedBytes; all {
+		sampled, shape := count < judgedItems && size < judgedBytes, schema.ShapeIn(r.Value)
+		if !sampled && left == 0 {
+			return false
+		}
+		suspect := doubted.find(shape) >= 0
+		if suspect {
+			left--
+		}
+		if sampled || suspect || shape == nil { // an overfull turn saves items without the shapes that it has counted
 			count, size, misfit = count+1, size+len(r.Value), c.judge(name, r.Value)
 		}
-		return all && misfit == nil
+		return misfit == nil
 	})
-	if _, shapes := app.CutStamp(length); err == nil && !all && slices.ContainsFunc(shapes, c.doubts) {
-		return fmt.Errorf("the collection %q has had values with a field that %v lacks or has retyped, and has too many to check; declare the field as actor.Dropped, delete the items first, or if a later release added it, %w", name, c.value, app.ErrNewer)
-	} else if err != nil {
-		return err
-	}
-	return misfit
+	return cmp.Or(err, misfit)
 }
 
 // doubts reports whether no form of the collection's values covers a shape.
 func (c *collection) doubts(shape []byte) bool {
 	return !schema.Covers(c.value, shape) && !slices.ContainsFunc(c.conversions, func(c Conversion) bool { return schema.Covers(c.from, shape) })
-}
-
-// withShapeOf adds that of an item, if it has one, to the shapes that a collection's items have had.
-func withShapeOf(item []byte, shapes [][]byte) [][]byte {
-	if shape := schema.ShapeIn(item); shape != nil && !slices.ContainsFunc(shapes, func(s []byte) bool { return bytes.Equal(s, shape) }) {
-		return append(shapes, shape)
-	}
-	return shapes
 }

@@ -6,10 +6,10 @@
 
 **The cause.** `End` deleted all rows without a look at them.
 
-**The fix.** It judges them as [`Delete` does](bug-old-node-overwrites-newer-item.md). A collection that the program does not hold makes the turn wait, until it is held as one of `actor.Dropped`. Beyond 1,000 items or 1 MiB of a collection, it goes by the shapes that the items have had, which are the [stamp](stamps-on-stored-values.md) of its length.
+**The fix.** It judges them as [`Delete` does](bug-old-node-overwrites-newer-item.md). A collection that the program does not hold makes the turn wait, until it is held as one of `actor.Dropped`. Beyond 1,000 items or 1 MiB of a collection, it reads [only those whose shape is in doubt](bug-end-refuses-readable-items.md). The shapes are the [stamp](stamps-on-stored-values.md) of its length.
 
 **Test.** `TestBugOldHostEndsActorWithNewerItems`.
 
-**Cost.** `End` decodes up to that many items of each collection. A collection's length is stored with each shape that it has had since it was last empty.
+**Cost.** `End` decodes up to that many items of each collection. A collection's length is stored with each shape that its items have.
 
 **What is left.** Beyond that many, an item without a stamp is not judged, nor is one that only its marshaler has changed.

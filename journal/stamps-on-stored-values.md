@@ -12,7 +12,7 @@ cuts the stamp off, so no key, id or trace does either. It has up to three parts
 | originals | What it takes to get back a `json.RawMessage` that JSON has altered. | `originals.go` |
 | occupied | For a binary state: which fields without a digest are not empty, and which pointers are nil. | `occupied.go` |
 
-A collection's length has a stamp too: the shapes that its items have had, for `End`.
+A collection's length has a stamp too: how many of its items have each shape, for `End`.
 
 **Cost.** A shape takes the names of the fields and two or three bytes for each, and the frame nine more. Parcelwise's stamps take 11 to 128 bytes, and saving and reading one of its states 0.5 to 1.6 µs longer (one run, on a busy machine).
 A stamp counts against no limit, up to 128 KiB a value.

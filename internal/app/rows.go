@@ -24,7 +24,7 @@ func FirstOfCollection(row string) string { return row[:strings.IndexByte(row, '
 const AfterKeys = "\xff"
 
 // Length reads the value of a [LengthRow], which is nil for an empty collection.
-// Its stamp has the shapes that the items have had.
+// Its stamp says how many items have each shape.
 func Length(value []byte) (int, error) {
 	if value == nil {
 		return 0, nil
