@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"hash/fnv"
-	"maps"
 	"math/big"
 	"reflect"
 	"slices"
@@ -23,10 +22,17 @@ import (
 // json.Number as 0, and gives a big.Float a precision if it had none. To refuse those would stop ordinary programs, and
 // the JSON cannot change, since the keys of calls are made from it. So the stamp has what it takes to get the originals back:
 //
-//	for each: hash of its place and its JSON (8) | length of its edits | edits
+//	all:      isPlain or isDeflated (1) | entries
+//	entry:    key (8) | length of its edits | edits
 //	edit:     bytes of the JSON to copy | bytes of it to skip | length of a text to put in | text
 //
 // The numbers are uvarints. What is left of the JSON after the last edit is dropped.
+//
+// A key is a hash of the JSON, so an original is found again wherever a later release keeps it. Only where several have the
+// same JSON and differ is each keyed by its place too. The entry for that JSON alone is then [byPlace].
+
+// byPlace is too short to be an edit.
+const byPlace = "\x00"
 
 var floatType = reflect.TypeFor[big.Float]()
 
@@ -35,54 +41,77 @@ func isAltered(t reflect.Type) bool { return t == rawType || t == numberType || 
 
 // originalsOf returns that part of the stamp, and gives the originals to the value that was read back.
 func originalsOf(was, back reflect.Value, binaryForm bool) (stored []byte, err error) {
-	type original struct{ key, text, json string }
-	altered, some := map[uint64]original{}, false
+	originals, altered := map[uint64]original{}, false
 	eachAltered(was, binaryForm, func(v reflect.Value, place uint64) bool {
-		if text, written := textAndJSON(v); !bytes.Equal(text, written) {
-			altered[place] = original{keyOf(place, written), string(text), string(written)}
-		}
-		some = true
+		text, written := textAndJSON(v)
+		originals[place], altered = original{text: text, json: written}, altered || !bytes.Equal(text, written)
 		return false
 	})
-	if len(altered) > 0 {
-		entries := map[string][]byte{}
-		eachAltered(back, binaryForm, func(v reflect.Value, place uint64) bool {
-			o, found := altered[place]
-			if text, written := textAndJSON(v); found && string(text) != o.text && string(written) == o.json {
-				entries[o.key] = editsFor(written, []byte(o.text))
-			}
-			return false
-		})
-		for _, key := range slices.Sorted(maps.Keys(entries)) { // an unchanged state must be written in the same bytes
-			stored = append(binary.AppendUvarint(append(stored, key...), uint64(len(entries[key]))), entries[key]...)
-		}
+	if altered {
+		stored = packEntries(entriesFor(originals, back, binaryForm))
 	}
-	if err := restoreOriginals(stored, back, binaryForm); err != nil || !some {
+	if err := restoreOriginals(stored, back, binaryForm); err != nil || len(originals) == 0 {
 		return nil, err
 	}
 	return stored, (&comparison{binary: binaryForm, exact: true}).check(was, back)
 }
 
-func restoreOriginals(stored []byte, v reflect.Value, binaryForm bool) (err error) {
+// original is what one part of a value held, and how it came back.
+type original struct {
+	text, json, back []byte
+	place            uint64
+}
+
+// entriesFor takes the originals by their places, and returns edits by their keys.
+func entriesFor(originals map[uint64]original, back reflect.Value, binaryForm bool) map[uint64][]byte {
+	twins := map[uint64][]original{}
+	eachAltered(back, binaryForm, func(v reflect.Value, place uint64) bool {
+		text, written := textAndJSON(v)
+		o := original{text, written, text, place}
+		if was, found := originals[place]; found && bytes.Equal(was.json, written) {
+			o.text = was.text
+		}
+		if key := keyOf(v, written); len(o.text) > 0 || len(o.back) > 0 {
+			twins[key] = append(twins[key], o)
+		}
+		return false
+	})
+	entries := map[uint64][]byte{}
+	for key, all := range twins {
+		switch {
+		case !slices.ContainsFunc(all, func(o original) bool { return !bytes.Equal(o.text, o.back) }):
+		case !slices.ContainsFunc(all, func(o original) bool { return !bytes.Equal(o.text, all[0].text) || len(o.back) == 0 }):
+			entries[key] = editsFor(all[0].json, all[0].text)
+		default:
+			entries[key] = []byte(byPlace)
+			for _, o := range all {
+				entries[mix(o.place, key)] = editsFor(o.json, o.text)
+			}
+		}
+	}
+	return entries
+}
+
+func restoreOriginals(stored []byte, whole reflect.Value, binaryForm bool) error {
 	if len(stored) == 0 {
 		return nil
 	}
-	entries := map[string][]byte{}
-	for rest := bytes.NewBuffer(stored); rest.Len() > 0; {
-		key := string(rest.Next(8))
-		size, err := binary.ReadUvarint(rest)
-		if err != nil || size > uint64(rest.Len()) {
-			return errBadStamp
-		}
-		entries[key] = rest.Next(int(size))
+	entries, err := unpackEntries(stored)
+	if err != nil {
+		return err
 	}
-	eachAltered(v, binaryForm, func(v reflect.Value, place uint64) bool {
-		_, written := textAndJSON(v)
-		edits, found := entries[keyOf(place, written)]
-		if !found {
-			return false
+	eachAltered(whole, binaryForm, func(v reflect.Value, place uint64) bool {
+		read, written := textAndJSON(v)
+		key := keyOf(v, written)
+		edits, found := entries[mix(place, key)]
+		if !found && len(read) > 0 { // an empty one may be a new field
+			edits, found = entries[key]
 		}
 		switch text, ok := edited(written, edits); {
+		case !found:
+			return false
+		case string(edits) == byPlace:
+			err = &UnknownField{In: whole.Type(), because: "cannot tell which of several stored json.RawMessages is which, since they differ only in their spelling: keep the names of the Go fields that lead to them"}
 		case !ok:
 			err = errBadStamp
 		case len(text) == 0:
@@ -119,8 +148,8 @@ func textAndJSON(v reflect.Value) (text, written []byte) {
 	return nil, nil
 }
 
-func keyOf(place uint64, written []byte) string {
-	return string(binary.BigEndian.AppendUint64(nil, mix(place, digestOfBytes(written))))
+func keyOf(v reflect.Value, written []byte) uint64 {
+	return mix(placeOf(0, v.Kind().String()), digestOfBytes(written))
 }
 
 // editsFor returns those that turn the JSON of a text into that text.

@@ -150,8 +150,10 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 			if err := r.fields(w.shape, own.shape, nil); err != nil {
 				return err
 			}
-		case (w.tellsNilFromZero() || w.own && w.kind == kindStruct && !own.own) && !own.nullable(): // rule 3, also for an optional of the program's own
-			r.wait(w.name, readsNilAsZero)
+		case (w.tellsNilFromZero() || w.own && w.kind == kindStruct && !w.plainZero && !own.own) && !own.nullable(): // rule 3, also for an optional of the program's own
+			if !own.isOptional() {
+				r.wait(w.name, readsNilAsZero)
+			}
 		case w.kind != own.kind && !own.omits && !own.hidden && !own.writesZeroLike(w.shape): // rule 5
 			r.wait(w.name, "would write a value for the stored %.64q, which has none")
 		}

@@ -17,6 +17,8 @@ type shape struct {
 	kind shapeKind
 	own  bool // it has JSON or text methods
 	code bool // it has, or lies in a type that has
+	// plainZero says that it is a struct with methods, whose zero is a plain "", 0 or false. So it is no optional.
+	plainZero bool
 
 	elem   *shape // of a pointer, a list or a map
 	fields []*slot
@@ -80,7 +82,8 @@ type shaping map[setting]*shape
 type setting struct {
 	reflect.Type
 	inCode bool
-	hidden int // in how many hidden fields
+	shown  bool // a marshaler may show its hidden fields
+	hidden int  // in how many hidden fields
 }
 
 // maxHidden keeps a shape out of the depths of libraries.
@@ -97,15 +100,16 @@ func (begun shaping) of(t setting) *shape {
 	}
 	s.own = has(t.Type, jsonMarshaler) || has(t.Type, jsonUnmarshaler) || has(t.Type, textMarshaler) || has(t.Type, textUnmarshaler)
 	s.code = s.code || s.own
+	t.shown = t.shown || has(t.Type, jsonMarshaler) || has(t.Type, textMarshaler)
 	switch {
 	case s.kind < kindPointer:
 	case t.hidden > maxHidden || t.ConvertibleTo(timeType):
 		s.kind = kindUnknown
 	case s.kind == kindStruct:
-		begun.addFields(s, setting{t.Type, s.code, t.hidden}, nil, false)
+		begun.addFields(s, setting{t.Type, s.code, t.shown, t.hidden}, nil, false)
 		s.index()
 	default:
-		s.elem = begun.of(setting{t.Elem(), s.code, t.hidden})
+		s.elem = begun.of(setting{t.Elem(), s.code, t.shown, t.hidden})
 	}
 	return s
 }
@@ -147,21 +151,22 @@ func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, option
 		options := strings.Split(tag, ",")
 		name, options := validTag.FindString(options[0]), options[1:]
 		switch {
-		case !mayHoldData(f) || inner.PkgPath() == "sync" || tag == "-" && !s.code:
+		case !mayHoldData(f) || inner.PkgPath() == "sync" || tag == "-" && !t.shown:
 		case f.Anonymous && tag != "-" && name == "" && kindOf(inner) == kindStruct:
 			if outer := append(slices.Clone(outer), t.Type); !slices.Contains(outer, inner) {
-				begun.addFields(s, setting{inner, t.inCode, t.hidden}, outer, optional || inner != f.Type)
+				begun.addFields(s, setting{inner, t.inCode, t.shown, t.hidden}, outer, optional || inner != f.Type)
 			}
 		default:
 			field := &slot{
 				name: cmp.Or(name, f.Name), hidden: tag == "-" || !f.IsExported() && !f.Anonymous, quoted: slices.Contains(options, "string"), tag: f.Tag,
 				omits: optional || slices.Contains(options, "omitzero") || slices.Contains(options, "omitempty") && f.Type.Kind() != reflect.Struct,
 			}
-			within := setting{f.Type, t.inCode, t.hidden}
+			within := setting{f.Type, t.inCode, t.shown, t.hidden}
 			if field.hidden {
 				field.name, within.hidden = f.Name, t.hidden+1
 			}
 			field.shape = begun.of(within)
+			field.plainZero = field.plainZero || field.hasPlainZero()
 			s.fields = append(s.fields, field)
 		}
 	}

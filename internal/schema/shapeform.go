@@ -8,15 +8,16 @@ import (
 
 // The stored form of a shape is part of the disk format. Its numbers are uvarints:
 //
-//	shape:  kind + ownBit + codeBit, and then
+//	shape:  kind + ownBit + codeBit + plainZeroBit, and then
 //	        for a pointer, a list or a map: the shape of its element
 //	        for a struct: the number of its fields, and each field
 //	        for kindEarlier: which of the pointers, lists, maps and structs so far it is, counted from 0
 //	field:  length of its name × 8 + omitsBit + hiddenBit + quotedBit | name | shape
 const (
-	kindBits = 0x0f
-	ownBit   = 0x10
-	codeBit  = 0x20
+	kindBits     = 0x0f
+	ownBit       = 0x10
+	codeBit      = 0x20
+	plainZeroBit = 0x40
 
 	omitsBit  = 1
 	hiddenBit = 2
@@ -34,7 +35,7 @@ func (s *shape) appendTo(to []byte, earlier map[*shape]int) []byte {
 	if i, given := earlier[s]; given {
 		return binary.AppendUvarint(append(to, byte(kindEarlier)), uint64(i))
 	}
-	to = binary.AppendUvarint(to, uint64(s.kind)|bitIf(s.own, ownBit)|bitIf(s.code, codeBit))
+	to = binary.AppendUvarint(to, uint64(s.kind)|bitIf(s.own, ownBit)|bitIf(s.code, codeBit)|bitIf(s.plainZero, plainZeroBit))
 	if s.kind < kindPointer {
 		return to
 	} else if earlier[s] = len(earlier); s.kind != kindStruct {
@@ -74,8 +75,8 @@ func (p *shapeParser) number(limit int) int {
 }
 
 func (p *shapeParser) shape() *shape {
-	head := p.number(2 * codeBit)
-	s := &shape{kind: shapeKind(head & kindBits), own: head&ownBit != 0, code: head&codeBit != 0}
+	head := p.number(2 * plainZeroBit)
+	s := &shape{kind: shapeKind(head & kindBits), own: head&ownBit != 0, code: head&codeBit != 0, plainZero: head&plainZeroBit != 0}
 	switch s.kind {
 	case kindEarlier:
 		if i := p.number(len(p.earlier)); !p.bad {
