@@ -56,7 +56,7 @@ func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next uint64, e
 	nodes := c.several(c.route(of.Slice()))
 	for _, n := range nodes {
 		c.workers.Go(func() {
-			w := &watch{Client: c, path: watchPath(of)}
+			w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
 			_, err := w.follow(ctx, n, false)
 			answers <- answer{w.next, err}
 		})

@@ -16,5 +16,4 @@ kind it answers 503. So nothing has to be held back until the cluster's version 
 
 **Test.** `TestBugRetryOfRetiredMessage` retries through every node, alone and in batches, at each step of an upgrade.
 
-**Cost.** A misspelt message or type costs a read at its host. It gets 503 in place of 404 while that host is out of reach, or runs a release of Keelhaul from before this fix.
-A client then holds it in doubt, as it does a bad body in the same case, and may need `Forget`.
+**Cost.** A misspelt message or type costs a read at its host. It [gets 429](bug-misspelt-message-blocks-its-actor.md) in place of 404 while that host is out of reach, or runs a release of Keelhaul from before this fix.

@@ -26,11 +26,18 @@ func mayHaveBeenTaken(s *api.Send) bool {
 	return fit(s.Type) && fit(s.Message) && !strings.Contains(s.Type, "/") && api.ValidID(s.ID) && checkKey(s.Key) == nil
 }
 
+// errNotLookedUp is no 503, which would say that this attempt may yet be applied. A client would
+// then hold a misspelt message in doubt, and its later ones behind it.
+var errNotLookedUp = api.Errorf(api.CodeOverloaded, "this node's program takes no such message from clients, and has not applied it; "+
+	"the actor's host has not said whether another release once applied this id, so check the names, or retry")
+
 // answerRetired gives a send its first answer, or else its rejection.
 func (g *Gateway) answerRetired(s *api.Send, deadline time.Time, done func(api.Result)) {
 	g.Receipts.FirstAnswer(s, deadline, func(r api.Result) {
 		if r.Err != nil && r.Err.Code == api.CodeNotFound {
 			r.Err = s.Rejection
+		} else if r.Err != nil && r.Err.Code == api.CodeUnavailable {
+			r.Err = errNotLookedUp
 		}
 		done(r)
 	})

@@ -77,6 +77,9 @@ func (g *Gateway) dispatch(x *exchange, sends []*api.Send, order *chains, result
 		} else if s != nil {
 			s.Attempt = attempt
 			results[i].Err = errTimedOut // until we hear better
+			if s.Rejection != nil {
+				results[i].Err = errNotLookedUp
+			}
 			f.missing++
 		}
 	}

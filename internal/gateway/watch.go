@@ -54,6 +54,9 @@ func (g *Gateway) watch(x *exchange) error {
 	if bad != nil {
 		return bad
 	}
+	if x.r.URL.Query().Get("peek") == "true" {
+		return g.peek(x)
+	}
 	// Watchers stay, so they are counted among the connections, where they keep no send out.
 	ctx, end := context.WithCancel(x.r.Context())
 	defer end()
@@ -81,6 +84,21 @@ func (g *Gateway) watch(x *exchange) error {
 	if w.write(fmt.Appendf(nil, "id: %d\n\n", w.next-1)) && x.r.Method != http.MethodHead {
 		w.stream(turns)
 	}
+	return nil
+}
+
+// peek answers with the first event of a watch without a position, and ends. Clients ask
+// several nodes for that at once, so it takes no watcher's place.
+func (g *Gateway) peek(x *exchange) error {
+	ctx, cancel := x.workContext()
+	defer cancel()
+	reached, err := g.Browser.Await(ctx, x.actor, 0)
+	if err != nil {
+		return err
+	}
+	x.status = http.StatusOK
+	x.w.Header().Set("Content-Type", "text/event-stream")
+	(&watcher{Gateway: g, x: x, silence: minSilence}).write(fmt.Appendf(nil, "id: %d\n\n", reached))
 	return nil
 }
 

@@ -2,7 +2,11 @@ package memcluster_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -98,4 +102,45 @@ func sendAlone(t *testing.T, c *memcluster.Cluster, n *memcluster.Node, m client
 	c.Must(err)
 	response.Body.Close()
 	return response.StatusCode
+}
+
+func TestBugMisspeltMessageIsNeverInDoubt(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{actor.Define("till", actor.On[tillDebit]("refund"))}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 3`)
+		c.Net.Freeze(c.Nodes[2].IP)
+		defer c.Net.Thaw(c.Nodes[2].IP)
+		var sends sync.WaitGroup
+		var unsettled atomic.Int32
+		for key := range 30 {
+			sends.Go(func() {
+				request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, fmt.Sprint(c.Nodes[0].URL, "/v1/actors/till/", key, "/refnud"), strings.NewReader("{}"))
+				request.Header.Set(api.HeaderID, "1")
+				request.Header.Set(api.HeaderTimeout, "500")
+				response, err := c.HTTP.Do(request)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if response.Body.Close(); response.StatusCode == http.StatusTooManyRequests {
+					unsettled.Add(1)
+				} else if response.StatusCode != http.StatusNotFound {
+					t.Errorf("a message that nobody has applied, or will, got %d", response.StatusCode)
+				}
+			})
+		}
+		if sends.Wait(); unsettled.Load() == 0 {
+			t.Error("no send had to wait for the paused host")
+		}
+	})
+}
+
+func TestBugAskingWhereAWatchStartsTakesNoPlace(t *testing.T) {
+	memcluster.Run(t, []actor.Definition{actor.Define("till", actor.On[tillDebit]("refund"))}, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(1)
+		sendAlone(t, c, c.Nodes[0], client.Message{Type: "till", Key: "a", Name: "refund", ID: "1", Body: []byte("{}")})
+		c.HTTP.Timeout = time.Minute // a watch would never end
+		if status, body := c.Nodes[0].Get("/v1/actors/till/a/watch?peek=true"); status != http.StatusOK || body != "id: 1\n\n" {
+			t.Errorf("got %d %q", status, body)
+		}
+	})
 }

@@ -106,7 +106,7 @@ export class Actor<T extends ActorType = ActorType> {
    * or the `Problem` "expired".
    */
   async *watch({ from, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
-    if (from === undefined) from = await this.nodes.nextTurn(this.#get("/watch"), options.signal);
+    if (from === undefined) from = await this.nodes.nextTurn(this.#get("/watch?peek=true"), options.signal);
     for (;;) {
       const stream: Stream = await this.nodes.stream(this.#get(`/watch?from=${from}`), from, this.#limit(options));
       for await (const { event, data = "" } of stream) {

@@ -101,7 +101,7 @@ class Actor:
         the Problem "expired".
         """
         if start is None:
-            start = self._process.get().nodes.next_turn(self._get("/watch"))
+            start = self._process.get().nodes.next_turn(self._get("/watch?peek=true"))
         while True:
             local = self._process.get()
             stream = local.nodes.stream(self._get(f"/watch?from={start}"), start, self._deadline(timeout))
