@@ -158,7 +158,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([turn.position for turn in islice(turns, 2)], [7, 8])
         with self.assertRaisesRegex(keelhaul.Problem, "expired"):
             next(turns)
-        self.assertEqual(self.paths, ["/watch", "/watch?from=7", "/watch?from=8", "/watch?from=9"])
+        self.assertEqual(self.paths, ["/watch?peek=true", "/watch?from=7", "/watch?from=8", "/watch?from=9"])
 
     def test_retry_after_is_spread_up_to_twice_as_long(self) -> None:
         actor = self.serve(*[problem(429, "overloaded", "3")] * 30, OK)

@@ -129,7 +129,7 @@ test("a watch resumes after its last whole event", async (t) => {
   assert.equal((await turns.next()).value?.position, 7);
   assert.equal((await turns.next()).value?.position, 8);
   await assert.rejects(turns.next(), { code: "expired", position: 20 });
-  assert.deepEqual(paths, ["/watch", "/watch?from=7", "/watch?from=8", "/watch?from=9"]);
+  assert.deepEqual(paths, ["/watch?peek=true", "/watch?from=7", "/watch?from=8", "/watch?from=9"]);
 });
 
 /** A client whose requests stay under way until the test answers them. */
