@@ -54,6 +54,10 @@ func TestBugSlowNumbersAreNotLeftToStrconv(t *testing.T) {
 		Fee     wrapped
 	}
 	wantError(t, "beside an unmarshaler", DecodeRequest([]byte(`{"Samples":`+repeated("5e-324")+`}`), new(sampled)), "round them")
+	type quoted struct {
+		F float64 `json:",string"`
+	}
+	wantError(t, "quoted", DecodeRequest([]byte(`{"V":`+repeated(`{"F":"5e-32\u0033"}`)+`}`), new(of[[]quoted])), "round them")
 	wantError(t, "ordinary numbers", DecodeRequest([]byte(`{"Samples":`+repeated("5e-300")+`}`), new(sampled)), "")
 	wantError(t, "stored", Decode([]byte(`{"Samples":`+repeated("5e-324")+`,"Fee":{"Cents":1}}`), new(sampled)), "")
 }

@@ -43,7 +43,9 @@ func TestBugVastExponentIsNeverWrittenOut(t *testing.T) {
 		wantError(t, number, DecodeRequest([]byte(`{"V":`+number+`}`), new(of[*rate])), "")
 		var got offer
 		wantError(t, number, DecodeRequest([]byte(`{"Rates":[`+number+`],"Ref":"12e45678"}`), &got), "")
-		if exponent := got.Rates[0].f.MantExp(nil); max(exponent, -exponent) < 1e4 || got.Ref != "12e45678" {
+		var want rate
+		wantError(t, number, want.UnmarshalJSON([]byte(number)), "")
+		if exponent := got.Rates[0].f.MantExp(nil); got.Rates[0].f.Cmp(&want.f) != 0 || got.Ref != "12e45678" {
 			t.Errorf("%s: the handler got the exponent %d and the text %s", number, exponent, got.Ref)
 		}
 		wantError(t, number, DecodeRequest([]byte(`{"Rates":[`+number+`],"Dais":1}`), new(offer)), "Dais")
