@@ -183,6 +183,19 @@ func (s *suspects) grave(code uint64, now time.Time) bool {
 	})
 }
 
+// spateTime is long enough for a cluster to die twice, under a supervisor that waits minutes before a restart.
+const spateTime = 10 * time.Minute
+
+// spate counts the deaths that some code has been at in the last [spateTime].
+func (s *suspects) spate(code uint64, now time.Time) (count int) {
+	for _, d := range s.codes[code] {
+		if age(d, now) < spateTime {
+			count++
+		}
+	}
+	return count
+}
+
 // proven reports whether some code has lately been shown to be deadly.
 func (s *suspects) proven(code uint64, now time.Time) bool {
 	_, proven := recent(s.codes[code], now)

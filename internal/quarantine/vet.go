@@ -29,11 +29,11 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 		return q.held(c, id)
 	}
 	// Every busy handler is on probation after two kills. Its actors must not stand still while a program starts.
-	if err := f.pool.Ready(ctx); err != nil {
+	if err := f.pool.Ready(ctx, startPatience[0]); err != nil {
 		if err == sandbox.ErrStarting {
 			q.postponeProbation(id.code)
 		}
-		if f.slight {
+		if f.slight && f.pool.Ready(ctx, f.patience) != nil {
 			return ctx.Err()
 		}
 	}
@@ -70,6 +70,11 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 	return q.held(c, id)
 }
 
+// startPatience is how long a slight suspect waits for a sandbox to start, by the number of deaths that its code
+// has lately been at. After more than these it waits to the end: in a burst of deadly messages each death has
+// a new call, so that only their number tells them from kills.
+var startPatience = [...]time.Duration{2 * time.Second, 2 * time.Second, 2 * time.Second, 8 * time.Second}
+
 // headStart is the first part of a provider's probation, during which only calls that get a full rehearsal go on.
 const headStart = 3 * time.Second
 
@@ -88,6 +93,7 @@ type findings struct {
 	crash       *sandbox.Failure // by which it has just ended a sandbox
 	deadlyState bool             // reading a state of its type has done so
 	slight      bool             // its code was busy at what may have been kills, and that is all
+	patience    time.Duration    // of a slight suspect; see [startPatience]
 	grave       bool             // its code is on probation for more than that
 	linger      bool             // see [sandbox.Call]
 	pool        *sandbox.Pool
@@ -115,7 +121,10 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 	}
 	deaths, grave := s.calls[id.call], s.grave(id.code, now)
 	singledOut := c.Crashed || c.Hung || deaths != nil || s.hangs.calls[id.call]
-	f.slight = !singledOut && !grave && !f.deadlyState && !s.hangs.suspect(id) && s.abandoned[id.code] < isolateAbandoned
+	if spate := s.spate(id.code, now); spate < len(startPatience) {
+		f.slight = !singledOut && !grave && !f.deadlyState && !s.hangs.suspect(id) && s.abandoned[id.code] < isolateAbandoned
+		f.patience = startPatience[spate]
+	}
 	f.linger = c.Crashed || s.mayStray(id, now)
 	f.reachesService = c.Crashed || len(deaths) >= 2 || len(blamedOn(deaths, id)) > 0 || s.shown(id.code, now)
 	f.grave = grave && s.onProbation(id.code)

@@ -22,8 +22,6 @@ const (
 	// maxKills is how often in a row a call's child must be singled out by SIGKILL, for that to be its doing.
 	// killPause follows each, and lets whoever kills all children get to the idle one.
 	maxKills, killPause = 4, 250 * time.Millisecond
-	// startPatience is how long [Pool.Ready] waits for a child, counted from its launch.
-	startPatience = 2 * time.Second
 	// keepIdle spares a trickle of calls the start of a process each.
 	keepIdle = 10 * time.Second
 )
@@ -179,9 +177,9 @@ func (p *Pool) runWatched(ctx context.Context, call *Call, timeout time.Duration
 // ErrStarting means that a child is still in the program's set-up.
 var ErrStarting = errors.New("the sandbox is still starting")
 
-// Ready starts the shared child if there is none, and waits for it, unless it is slow to start.
+// Ready starts the shared child if there is none, and waits for it until patience has passed since its launch.
 // Then it returns [ErrStarting], or [ErrUnavailable] if the last child never got ready either.
-func (p *Pool) Ready(ctx context.Context) error {
+func (p *Pool) Ready(ctx context.Context, patience time.Duration) error {
 	s, err := p.join()
 	if err != nil {
 		return err
@@ -201,7 +199,7 @@ func (p *Pool) Ready(ctx context.Context) error {
 		return nil
 	case <-s.ended:
 		return ErrUnavailable
-	case <-time.After(startPatience - time.Since(s.born)):
+	case <-time.After(patience - time.Since(s.born)):
 		return ErrStarting
 	case <-ctx.Done():
 		return ctx.Err()
