@@ -12,7 +12,7 @@ It takes such a provider, and one of these:
 - The provider ignores its context, and the call was running at a death before its request had left.
 
 **What was done.** A provider is no longer rehearsed because it was busy at kills, or has hung. A call that was running at one death is rehearsed with a cancelled context. That costs one more death if the crash needs the service's answer.
-While a call that has died twice is rehearsed in full, the provider's other calls wait 3 s. At first they failed for 10 s, which with their backoff made them up to 19 s late in simulated seeds 10 and 25.
+While a call that has died twice is rehearsed in full, the provider's other calls wait [3 to 10 s](bug-fatal-provider-of-slow-service-kills-for-ever.md). At first they failed for 10 s, which with their backoff made them up to 19 s late in simulated seeds 10 and 25.
 
 **Why the rest stays.** A provider that ends its process on reading an answer, as with `log.Fatal`, shows that only if it gets one. Without a full rehearsal each of its calls would be [deadly only in a node](bug-deadly-only-in-a-node.md),
 and a service that changed its answers would stop the cluster. A rehearsal under another key would charge twice.

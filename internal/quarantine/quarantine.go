@@ -109,16 +109,14 @@ type Config struct {
 
 // Quarantine is the one door to the application's code.
 type Quarantine struct {
-	env     env.Env
-	program sandbox.Program
-	// Providers have sandboxes of their own, or after a crash turns would wait for slow
-	// services. Both are nil if there is no sandbox.
-	pool, providers *sandbox.Pool
-	archive         archive
-	recorder        recorder
-	overran         chan struct{} // a call has been abandoned
-	proved          chan struct{} // there is proof that peers may lack
-	hung            chan struct{} // a call has been abandoned, or has returned after all
+	env      env.Env
+	program  sandbox.Program
+	pool     *sandbox.Pool // nil if there is no sandbox
+	archive  archive
+	recorder recorder
+	overran  chan struct{} // a call has been abandoned
+	proved   chan struct{} // there is proof that peers may lack
+	hung     chan struct{} // a call has been abandoned, or has returned after all
 
 	launch    sandbox.Launch
 	inquiring chan struct{}   // held by the inquest that is under way
@@ -138,7 +136,8 @@ type Quarantine struct {
 	suspects *suspects
 	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
 	inquests inquests
-	apart    map[sandbox.Code]*sandbox.Pool // for code that has shared a crash which no call explains
+	inFull   map[uint64]int                 // by provider, the rehearsals under way that may reach its service
+	apart    map[sandbox.Code]*sandbox.Pool // for each provider, and for code that has shared a crash which no call explains
 	fickle   bool                           // this program's sandboxes end by themselves, so such a crash says nothing
 }
 
@@ -154,7 +153,7 @@ type crash struct {
 func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
-		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, apart: map[sandbox.Code]*sandbox.Pool{},
+		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, apart: map[sandbox.Code]*sandbox.Pool{}, inFull: map[uint64]int{},
 		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
 		launch: c.Launch, inquiring: make(chan struct{}, 1), comparing: make(chan struct{}, 1), inquests: inquests{settled: map[callID]int64{}, queued: map[uint64]int{}},
 		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
@@ -163,7 +162,7 @@ func Open(c Config) *Quarantine {
 	}
 	q.life, q.end = context.WithCancel(context.Background())
 	if c.Launch != nil {
-		q.pool, q.providers = q.newPool(), q.newPool()
+		q.pool = q.newPool()
 	}
 	q.recorder = newRecorder(mapFile(c))
 	q.archive = archive{env: c.Env, file: c.File, busy: make(chan struct{}, 1)}
@@ -213,7 +212,6 @@ func (q *Quarantine) Close() {
 	q.mu.Unlock()
 	if q.pool != nil {
 		q.pool.Close()
-		q.providers.Close()
 	}
 }
 

@@ -1,13 +1,13 @@
 package quarantine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Vet returns nil if a call may run in the node, having rehearsed it if it is a suspect. timeout
@@ -38,6 +38,10 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 		}
 	}
 
+	if c.Role == sandbox.Provider && f.reachesService {
+		q.countInFull(id.code, +1)
+		defer q.countInFull(id.code, -1)
+	}
 	rehearsal := c.Call
 	rehearsal.Linger, rehearsal.Cancelled = f.linger, !f.reachesService
 	err := f.pool.Run(ctx, &rehearsal, 2*timeout) // a call that is eating memory is given the time to show it
@@ -60,7 +64,7 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 	}
 	if c.Role == sandbox.Provider && !f.reachesService && f.grave {
 		// Its crash may need the service's answer. A call that has died of that gets a head start to show it.
-		if !wake.After(ctx, q.headStartLeft(id.code)) {
+		if !q.giveHeadStart(ctx, id.code) {
 			return ctx.Err()
 		} else if q.look(c, id).reachesService {
 			return q.Vet(ctx, c, timeout)
@@ -74,18 +78,6 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 // has lately been at. After more than these it waits to the end: in a burst of deadly messages each death has
 // a new call, so that only their number tells them from kills.
 var startPatience = [...]time.Duration{2 * time.Second, 2 * time.Second, 2 * time.Second, 8 * time.Second}
-
-// headStart is the first part of a provider's probation, during which only calls that get a full rehearsal go on.
-const headStart = 3 * time.Second
-
-func (q *Quarantine) headStartLeft(code uint64) time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if !q.suspects.onProbation(code) {
-		return 0
-	}
-	return headStart - time.Since(q.suspects.onTrial[code])
-}
 
 // findings is what is known against a call before it is rehearsed.
 type findings struct {
@@ -130,11 +122,11 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 	f.grave = grave && s.onProbation(id.code)
 	f.rehearsesProvider = singledOut || f.reachesService || f.grave
 
-	if f.pool = q.apart[c.Code]; f.pool == nil && c.Role == sandbox.Provider {
-		f.pool = q.providers
-	} else if f.pool == nil {
-		f.pool = q.pool
+	// Each provider has sandboxes of its own, so that no turn waits for a slow service, and a crash there names the provider.
+	if c.Role == sandbox.Provider && q.pool != nil && q.apart[c.Code] == nil && q.life.Err() == nil {
+		q.apart[c.Code] = q.newPool()
 	}
+	f.pool = cmp.Or(q.apart[c.Code], q.pool)
 	return f
 }
 
@@ -169,7 +161,10 @@ func (q *Quarantine) held(c *Call, id callID) error {
 
 func (q *Quarantine) newPool() *sandbox.Pool {
 	pool := sandbox.NewPool(q.launch)
-	pool.Crashed = q.sandboxCrashed
+	pool.Crashed = func(ran []sandbox.Code, end *sandbox.Failure) {
+		q.sandboxCrashed(ran, end)
+		q.blameProvider(ran[0], end)
+	}
 	pool.Unexplained = func(ran []sandbox.Code, age time.Duration) { q.strayCrash(pool, ran, age) }
 	return pool
 }

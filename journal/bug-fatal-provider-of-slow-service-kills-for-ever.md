@@ -1,0 +1,21 @@
+# A provider that died of a slow answer killed nodes for ever
+
+`fatal_provider_of_slow_service_kills_for_ever`. Fixed. It came with [rehearsals](bug-sandbox-refusal-is-final.md), and was in no release.
+
+**Who found it.** One of our testers.
+
+**How it showed.** A service answered after 4 s with a page on which its provider calls `log.Fatal`. With two new calls a second there were 43 deaths in 120 s, at an even pace.
+
+**The cause.** Only calls that have died twice get a rehearsal that reaches the service, and the others waited 3 s for it. Nothing came of that rehearsal until one call had crashed a sandbox of its own, which takes an answer for each round of repeats.
+By then the others had killed the node, and the sandbox with it.
+
+**The fix.** In `internal/quarantine/providers.go`:
+
+- Each provider has its own sandboxes, so the first crash of one names it. That is told to the peers at once: for 3 minutes every node rehearses all its calls in full, and within that time comes the proof. The crash is ahead of the node's however slow the service is.
+- The other calls wait for as long as a full rehearsal is under way on their node, up to the end of the probation.
+
+**Test.** `TestBugFatalProviderOfSlowServiceKillsForEver`, and `TestASoundProviderWaitsForItsRehearsalNoLongerThanItsProbation` for the other side.
+
+**Cost.** If one call of a sound provider has met two kills, its other calls on that node wait for the service's answer, at most 10 s and no longer 3. There may be a child process for each suspect provider. No format has changed.
+
+**What is left.** A call must still die twice before any rehearsal reaches the service, and every node that has a call under way by then dies of it. So such a provider can kill each node two or three times. That is the price of [keeping sandboxes from services](bug-rehearsal-reaches-a-service.md) after kills.
