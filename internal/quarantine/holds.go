@@ -31,8 +31,8 @@ func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 		return sandbox.Failuref(sandbox.Held, "its code has crashed %d nodes, though it crashes no sandbox, and is held for now", len(crashes))
 	case s.strayProof(id.code) != nil && s.onProbation(id.code):
 		return sandbox.Failuref(sandbox.Held, "its code crashes a sandbox by two calls at once, or by a goroutine that it leaves behind, and is held until that stops")
-	case s.abandoned[id.code] >= refuseAbandoned:
-		return sandbox.Failuref(sandbox.Held, "%d calls of its code have never returned, and it is held until some do", s.abandoned[id.code])
+	case s.breakers[id.code].stops(id):
+		return sandbox.Failuref(sandbox.Held, "%d calls of its code have never returned, and it is held until one does", s.abandoned[id.code])
 	}
 	return nil
 }

@@ -228,7 +228,13 @@ func (q *Quarantine) learn(deaths ...*pb.Death) {
 func (q *Quarantine) Run(ctx context.Context, c *Call) (sandbox.Return, error) {
 	id := c.id()
 	defer q.recorder.leave(q.recorder.enter(id), id)
-	return q.runSigned(ctx, c, [2]uint64{id.code, id.call})
+	r, err := q.runSigned(ctx, c, [2]uint64{id.code, id.call})
+	if q.wary.Load() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.suspects.breakers[id.code].reset()
+	}
+	return r, err
 }
 
 // Abandon counts a call that has overrun in the node, or with -1 one that has returned after all.

@@ -22,7 +22,7 @@ const (
 	growth, maxGrowths = 8, 6
 
 	// Abandoned calls cannot be stopped outside a sandbox. So once a piece of code has this
-	// many it is isolated, and if that is impossible, at the higher number it is not run.
+	// many it is rehearsed, and at the higher number it is held (breaker.go).
 	isolateAbandoned, refuseAbandoned = 4, 1024
 	// refuseDeaths is how often a call may be running at a death before it is kept out of
 	// the node, even if the sandbox is of no use to it.
@@ -49,12 +49,13 @@ type suspects struct {
 	onTrial   map[uint64]time.Time   // code on probation, and since when; zero before its first call
 	killed    map[uint64]bool        // code whose sandbox has been killed during that
 	abandoned map[uint64]int         // by code
+	breakers  map[uint64]*breaker    // of code that has too many of those
 	hangs     hangs
 	sinceMs   int64 // no call is held for a death before this; see [suspects.begin]
 }
 
 func newSuspects() *suspects {
-	return &suspects{history: new(pb.History), onTrial: map[uint64]time.Time{}, killed: map[uint64]bool{}, abandoned: map[uint64]int{}}
+	return &suspects{history: new(pb.History), onTrial: map[uint64]time.Time{}, killed: map[uint64]bool{}, abandoned: map[uint64]int{}, breakers: map[uint64]*breaker{}}
 }
 
 // learn adds to the history, and drops its oldest deaths if there are then too many.
@@ -153,7 +154,7 @@ func recent(deaths []*pb.Death, now time.Time) (count int, proven bool) {
 func (s *suspects) judge(id callID, now time.Time) verdict {
 	proven := s.shown(id.code, now) // a remand comes last, so that the probation passes within it
 	switch abandoned := s.abandoned[id.code]; {
-	case serving(s.calls[id.call], refuseDeaths, now), abandoned >= refuseAbandoned:
+	case serving(s.calls[id.call], refuseDeaths, now), s.breakers[id.code].stops(id):
 		return convicted
 	case s.calls[id.call] != nil, proven, s.hangs.suspect(id), abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code), s.remanded(id.code, now):
 		return suspected
@@ -218,6 +219,11 @@ func (s *suspects) onProbation(code uint64) bool {
 func (s *suspects) abandon(code uint64, delta int) {
 	if s.abandoned[code] += delta; s.abandoned[code] == 0 {
 		delete(s.abandoned, code)
+	}
+	if s.abandoned[code] < refuseAbandoned {
+		delete(s.breakers, code)
+	} else if delta > 0 {
+		s.breakers[code] = s.breakers[code].tripped()
 	}
 }
 

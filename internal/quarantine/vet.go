@@ -101,6 +101,7 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	s := q.suspects
+	s.breakers[id.code].offerTrial(id)
 	if f.verdict, f.deadlyState = s.judge(id, now), s.proven(reader, now); f.deadlyState {
 		f.verdict = max(f.verdict, suspected)
 	}
