@@ -43,7 +43,7 @@ func (q *Quarantine) Vet(ctx context.Context, c *Call, timeout time.Duration) er
 		defer q.countInFull(id.code, -1)
 	}
 	rehearsal := c.Call
-	rehearsal.Linger, rehearsal.Cancelled = f.linger, !f.reachesService
+	rehearsal.Linger, rehearsal.Follow, rehearsal.Cancelled = f.linger, f.follow, !f.reachesService
 	err := f.pool.Run(ctx, &rehearsal, 2*timeout) // a call that is eating memory is given the time to show it
 	if errors.Is(err, sandbox.ErrUnavailable) {
 		return q.unrehearsed(c, f.verdict, err)
@@ -88,6 +88,7 @@ type findings struct {
 	patience    time.Duration    // of a slight suspect; see [startPatience]
 	grave       bool             // its code is on probation for more than that
 	linger      bool             // see [sandbox.Call]
+	follow      bool             // likewise
 	pool        *sandbox.Pool
 
 	// A provider's rehearsal is not without effect. The service would remember its request, which may lack
@@ -119,6 +120,7 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 		f.patience = startPatience[spate]
 	}
 	f.linger = c.Crashed || s.mayStray(id, now)
+	f.follow = f.linger || grave
 	f.reachesService = c.Crashed || len(deaths) >= 2 || len(blamedOn(deaths, id)) > 0 || s.shown(id.code, now)
 	f.grave = grave && s.onProbation(id.code)
 	f.rehearsesProvider = singledOut || f.reachesService || f.grave

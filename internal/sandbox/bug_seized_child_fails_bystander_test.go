@@ -27,7 +27,7 @@ func TestBugSeizedChildFailsBystander(t *testing.T) {
 					time.Sleep(time.Minute)
 				}
 				return app.Output{}, nil
-			}}}}}}, nil, deep.Load)
+			}}}}}}, nil, deep.Load, nil)
 			return pipeProcess{near}, nil
 		})
 		run := func(body string) error {

@@ -62,6 +62,8 @@ type Call struct {
 
 	// The rest is heeded only in a child. Linger has a crash in the next second count as the call's own.
 	Linger bool
+	// Follow has the call last until the goroutines that it has started have ended, or for up to a second if they do not.
+	Follow bool
 	// Cancelled gives a provider a context that is over already, so that it does not reach its service.
 	Cancelled bool
 }

@@ -144,7 +144,7 @@ func Main(p Program, random *rand.Rand, memory int64) {
 	serve(struct {
 		io.Reader
 		io.Writer
-	}{os.NewFile(3, "requests"), os.NewFile(4, "responses")}, p, random, hasDeepStack)
+	}{os.NewFile(3, "requests"), os.NewFile(4, "responses")}, p, random, hasDeepStack, new(offspring))
 	os.Exit(0)
 }
 

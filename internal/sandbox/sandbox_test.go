@@ -40,7 +40,8 @@ var program = Program{Types: app.Registry{"t": {Handlers: map[string]*app.Handle
 		}
 		return app.Output{}, nil
 	}},
-	"block": {Run: func(app.Input) (app.Output, error) { select {} }},
+	"leave a goroutine": {Run: leaveAGoroutine},
+	"block":             {Run: func(app.Input) (app.Output, error) { select {} }},
 }}}}
 
 func TestMain(m *testing.M) {

@@ -14,7 +14,7 @@ import (
 // Serve is the child's side. It makes the calls that come over conn, each on a
 // goroutine of its own, until conn is closed. random must be safe for concurrent use.
 func Serve(conn io.ReadWriter, p Program, random *rand.Rand) {
-	serve(conn, p, random, func() bool { return false })
+	serve(conn, p, random, func() bool { return false }, nil)
 }
 
 // deepStacks is far more than sound calls need, and a small part of what a stack may grow to.
@@ -27,10 +27,10 @@ func hasDeepStack() bool {
 	return stacks[0].Value.Uint64() > deepStacks
 }
 
-func serve(conn io.ReadWriter, p Program, random *rand.Rand, deepStack func() bool) {
+func serve(conn io.ReadWriter, p Program, random *rand.Rand, deepStack func() bool, offspring *offspring) {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
-	s := &server{program: p, random: random, deepStack: deepStack, responses: make(chan *response), stopped: ctx.Done()}
+	s := &server{program: p, random: random, deepStack: deepStack, offspring: offspring, responses: make(chan *response), stopped: ctx.Done()}
 	go transmit(conn, s.responses, s.stopped)
 	s.respond(new(response))
 	for decoder := gob.NewDecoder(conn); ; {
@@ -50,6 +50,7 @@ type server struct {
 	program   Program
 	random    *rand.Rand
 	deepStack func() bool
+	offspring *offspring // nil unless the child has a process to itself
 	responses chan *response
 	stopped   <-chan struct{}
 	scans     sync.Map // from a call's number to the chan page on which it waits
@@ -76,6 +77,9 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 		if b.Cancelled {
 			cancel()
 		}
+	}
+	if b.Follow > 0 && s.offspring != nil {
+		defer s.offspring.follow(number, b.Follow)()
 	}
 	_, err := s.program.Run(ctx, &Call{Code: b.Code, Key: b.Key, Items: b.Items, Input: app.Input{
 		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, HoldMarks: b.HoldMarks, Stamp: b.Stamp, State: b.State, Result: b.Result,
