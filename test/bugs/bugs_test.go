@@ -37,7 +37,7 @@ func TestEveryMarkedTestIsListed(t *testing.T) {
 			return err
 		case entry.IsDir() && slices.Contains([]string{".git", ".venv", "node_modules", "out"}, entry.Name()):
 			return fs.SkipDir
-		case filepath.Dir(file) == "test/bugs/real" && !entry.IsDir(),
+		case filepath.Dir(file) == "test/bugs/real" && !entry.IsDir(), strings.HasPrefix(file, "test/bugs/real/") && entry.Name() == "run.py",
 			strings.HasSuffix(file, "_test.go") && strings.HasPrefix(read(t, file), "//go:build "+tag):
 			marked = append(marked, file)
 		}

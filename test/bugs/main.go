@@ -6,7 +6,8 @@
 // So a bug that is fixed must leave open.txt, and its test joins the others. A test that
 // depends on luck or on real time is run and reported, and need only build.
 //
-// The scripts in real/ start real processes, and need root.
+// The scripts in real/ start real processes, and need root. One that has a folder prints "BUG:" while its bug
+// shows, and with --control leaves the trigger out. They share the Python modules beside this file.
 package main
 
 import (
