@@ -18,4 +18,4 @@ By then the others had killed the node, and the sandbox with it.
 
 **Cost.** If one call of a sound provider has met two kills, its other calls on that node wait for the service's answer, at most 10 s and no longer 3. There may be a child process for each suspect provider. No format has changed.
 
-**What is left.** A call must still die twice before any rehearsal reaches the service, and every node that has a call under way by then dies of it. So such a provider can kill each node two or three times. That is the price of [keeping sandboxes from services](bug-rehearsal-reaches-a-service.md) after kills.
+**What is left.** A call must still die twice before any rehearsal reaches the service, and every node that has a call under way by then dies of it. So such a provider can kill each node two or three times: the case above now has 6 or 7 deaths, all in its first 22 s, where 379c13b had 4. That is the price of [keeping sandboxes from services](bug-rehearsal-reaches-a-service.md) after kills.
