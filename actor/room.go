@@ -17,9 +17,9 @@ func makeRoom(out *app.Output, in *app.Input, binaryState bool) {
 			out.State.Data = withoutMarks(out.State.Data)
 		}
 	}
-	// A change has room for three bodies beside its output. Stamps may have what this turn's leave of that.
+	// A change has room for three bodies beside its output. Stamps may have what this turn's leave of that, and its scopes.
 	bodies := 2*len(in.Body) + len(in.Result.Data) + len(out.Reply)
-	if !in.Stamp || out.SizeWithStamps()+min(bodies, 3*limits.Body) <= limits.Output+3*limits.Body {
+	if !in.Stamp || out.SizeWithStamps()+out.SizeOfScopes()+min(bodies, 3*limits.Body) <= limits.Output+3*limits.Body {
 		return
 	}
 	for i := range out.Sends {

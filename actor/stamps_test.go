@@ -62,3 +62,24 @@ func TestStampsCountAgainstNoLimit(t *testing.T) {
 		t.Errorf("it takes %d bytes, and %d with stamps", out.Size(), out.SizeWithStamps())
 	}
 }
+
+// wordy is a message whose shape takes about as much as its scope.
+type wordy struct {
+	A int `json:"a_name_that_is_long_enough_for_the_shape_to_matter_in_a_full_turn,omitzero"`
+}
+
+func (wordy) Apply(*actor.Turn[Vault]) error { return nil }
+
+func TestStampsLeaveRoomForScopes(t *testing.T) {
+	onErrand = func(t *actor.Turn[Vault]) {
+		for i := range limits.Output / 280 {
+			actor.Send(t, actor.Key[Vault](fmt.Sprint(i)), wordy{})
+		}
+	}
+	in := input("{}", app.State{})
+	in.Stamp = true
+	out, err := compile(t, actor.Define("gauge", actor.On[errand]("errand"), actor.On[wordy]("wordy"))).Handlers["errand"].Run(in)
+	if size := out.SizeWithStamps() + out.SizeOfScopes(); err != nil || out.Size() > limits.Output || size > limits.Output+3*limits.Body {
+		t.Errorf("it takes %d bytes, and %d with stamps and scopes: %v", out.Size(), size, err)
+	}
+}

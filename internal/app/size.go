@@ -41,8 +41,11 @@ func (o *Output) sizes(measure func([]byte) int) (sends, timers, rows int) {
 // writes for the output, apart from stamps and the scopes of mail. It needs no journal, so a program's own tests meet the same limit.
 func (o *Output) Size() int { return o.total(Counted) }
 
-// SizeWithStamps adds the stamps. Scopes go in the room that [limits.Change] leaves.
+// SizeWithStamps adds the stamps.
 func (o *Output) SizeWithStamps() int { return o.total(func(value []byte) int { return len(value) }) }
+
+// SizeOfScopes is at least what scopes and their tallies add. Like stamps, they go in the room that [limits.Change] leaves.
+func (o *Output) SizeOfScopes() int { return 80*len(o.Sends) + 32*len(o.Timers) }
 
 func (o *Output) total(measure func([]byte) int) int {
 	sends, timers, rows := o.sizes(measure)
