@@ -176,6 +176,9 @@ func (c Collection[S, K, V]) write(t *Turn[S], key K, data []byte) {
 	if had {
 		t.misread(t.collections[string(c)].judge(string(c), old))
 	}
+	if had && has {
+		data = schema.Replacing(old, data, reflect.TypeFor[V]())
+	}
 	if had || has {
 		t.rows.Set(&app.Row{Name: row, Value: data})
 	}

@@ -167,7 +167,7 @@ func (cs conversions) readings(data []byte, t reflect.Type, fromClient bool) (re
 // only because it takes any name, as a map does. That may be a later release's field. misfit is the present type's error.
 func (c Conversion) swallows(data []byte, misfit error) bool {
 	unknown, ok := errors.AsType[*schema.UnknownField](misfit)
-	if !ok || !schema.TakesOnlyAsKey(c.from, unknown.Name) {
+	if !ok || schema.HasShapeOf(data, c.from) || !schema.TakesOnlyAsKey(c.from, unknown.Name) {
 		return false
 	}
 	converted := func(data []byte) any {

@@ -15,6 +15,9 @@ import (
 
 // judge fails for a stored value that this release could not read.
 func (c *collection) judge(name string, data []byte) error {
+	if schema.SurelyFits(data, c.value) {
+		return nil
+	}
 	return c.conversions.judge(data, c.value, "a value of the collection "+name, "actor.Holds")
 }
 

@@ -64,7 +64,7 @@ func (c *stateCodec[S]) load(stored app.State, state *S) (err error) {
 	return nil
 }
 
-func (c *stateCodec[S]) store(state *S, stamp bool) (app.State, error) {
+func (c *stateCodec[S]) store(state *S, old app.State, stamp bool) (app.State, error) {
 	encode := schema.EncodeState
 	if stamp {
 		encode = schema.EncodeStateStamped
@@ -72,6 +72,9 @@ func (c *stateCodec[S]) store(state *S, stamp bool) (app.State, error) {
 	data, err := encode(state)
 	if err != nil {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
+	}
+	if old.Version == c.version() {
+		data = schema.Replacing(old.Data, data, reflect.TypeFor[S]())
 	}
 	return app.State{Version: c.version(), Data: data}, nil
 }

@@ -189,7 +189,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if t.ends {
 		out, err = t.ending(), t.judgeEnd()
 	} else {
-		out.State, err = k.state.store(&t.State, in.Stamp)
+		out.State, err = k.state.store(&t.State, in.State, in.Stamp)
 	}
 	if err != nil {
 		return app.Output{}, err

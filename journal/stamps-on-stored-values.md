@@ -4,17 +4,19 @@
 Many bugs had that one cause, and each earlier fix had added a guess.
 
 **The choice.** From cluster version 7 each stored value is followed, in the same bytes, by a stamp. The JSON does not change, and `app.Unmarked`
-cuts the stamp off, so no key, id or trace does either. It has up to three parts.
+cuts the stamp off, so no key, id or trace does either. It has up to five parts.
 
 | Part | Holds | Code in `internal/schema` |
 | --- | --- | --- |
 | shape | Each field's JSON name and kind, and whether it is a pointer or omitted. No name of a type or a package. | `shape.go`; the six rules are in `rules.go`, and the choice among a `Convert`'s forms in `writers.go` |
 | originals | What it takes to get back a `json.RawMessage` that JSON has altered. | `originals.go` |
 | occupied | For a binary state: which fields without a digest are not empty, and which pointers are nil. | `occupied.go` |
+| unset | Which pointers are nil, where a marshaler or an embedding may hide that. | `unset.go`, `wirestructs.go` |
+| former zeros | Which omitted nils only stand for an earlier release's omitted zero. | `formerzeros.go` |
 
 A collection's length has a stamp too: how many of its items have each shape, for `End`.
 
-**Cost.** A shape takes the names of the fields and two or three bytes for each, and the frame nine more. Parcelwise's stamps take 11 to 128 bytes, and saving and reading one of its states 0.5 to 1.6 µs longer (one run, on a busy machine).
+**Cost.** A shape takes the names of the fields and two or three bytes for each, and the frame nine more. Parcelwise's stamps take 11 to 128 bytes, and one more for each number, list and map, and saving and reading one of its states 0.5 to 1.6 µs longer (one run, on a busy machine).
 A stamp counts against no limit, up to 128 KiB a value.
 A reader of the same shape compares those bytes, and does nothing else. One of another shape makes one more pass over the JSON.
 More values wait during an upgrade: those that an old host used to damage. Two things are newly refused, with advice: removing an unused field while adding another,

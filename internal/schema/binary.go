@@ -105,7 +105,10 @@ func DecodeState(data []byte, state any) error {
 	if err := checkForm(form, digests, b); err != nil {
 		return err
 	}
-	return cmp.Or(checkOccupied(v.Type(), st.occupied), restoreOriginals(st.originals, v, true))
+	if err := checkOccupied(v.Type(), st.occupied); err != nil {
+		return err
+	}
+	return cmp.Or(checkFilled(b, form, st.occupied), restoreOriginals(st.originals, v, true))
 }
 
 // checkForm decodes a form, and holds the state to its digests.

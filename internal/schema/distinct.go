@@ -6,8 +6,8 @@ import (
 )
 
 // Distinct reports whether the JSON of one type can be told from that of another, so that
-// [Decode] would not simply read it as that. The ranges of numbers do not count, nor does
-// null, since they tell only some values apart. A type that encodes itself is trusted.
+// [Decode] would not simply read it as that. The ranges of numbers do not count, since they tell only some
+// values apart. A pointer that is lost does, since nothing but a conversion can say what its nil becomes. A type that encodes itself is trusted.
 func Distinct(written, read reflect.Type) bool {
 	return pairs{}.distinct(schemaOf(written).root, schemaOf(read).root)
 }
@@ -25,7 +25,7 @@ func (seen pairs) distinct(written, read *node) bool {
 	case written.form == dropped || read.form == dropped || read.typ == rawType || to == reflect.Interface:
 		return false
 	case from == reflect.Pointer:
-		return seen.distinct(written.elem, read)
+		return !nullable(read.typ) || seen.distinct(written.elem, read)
 	case to == reflect.Pointer:
 		return seen.distinct(written, read.elem)
 	case written.form == opaque || read.form == opaque:

@@ -44,6 +44,9 @@ func (c *counting) add(v reflect.Value, steps int) {
 		c.held[holding{v.String(), textMark}]++
 	case kind == reflect.Slice && v.Type().Elem().Kind() == reflect.Uint8:
 		c.held[holding{base64.StdEncoding.EncodeToString(v.Bytes()), bytesMark}]++
+		if v.Type() == rawType && bytes.HasPrefix(v.Bytes(), []byte(`"`)) {
+			c.held[holding{unquote(v.Bytes()), textMark}]++
+		}
 	case kind == reflect.Slice || kind == reflect.Array:
 		for i := 0; i < v.Len() && v.Type().Elem().Kind() > reflect.Complex128; i++ { // not those of numbers
 			c.add(v.Index(i), steps-1)
@@ -101,10 +104,10 @@ func checkMarks(data []byte, v reflect.Value) error {
 		other := holding{stored.text, textMark + bytesMark - stored.mark}
 		if held[stored] > 0 {
 			held[stored]--
-		} else if held[other] > 0 && !bytes.Contains(data, append([]byte{other.mark}, data[start:end]...)) {
-			return fmt.Errorf("an unmarshaler in %v would misread what is stored, as if a part were retyped between string and []byte", v.Type())
 		} else if stored.mark == bytesMark && all[stored] == 0 && all[holding{base64.StdEncoding.EncodeToString(data[start:end]), bytesMark}] > 0 {
 			return fmt.Errorf("%v would take the base64 of stored bytes for raw JSON, as if a []byte were retyped to json.RawMessage", v.Type())
+		} else if held[other] > 0 && !bytes.Contains(data, append([]byte{other.mark}, data[start:end]...)) {
+			return fmt.Errorf("an unmarshaler in %v would misread what is stored, as if a part were retyped between string and []byte", v.Type())
 		}
 	}
 	return nil

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -32,6 +33,9 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 			f.unknown.first.because = fmt.Sprintf("does not write the stored %.64q where it is empty, and those are too many to check that it reads them: if it does, have it write them", d.at.name())
 		}
 	}
+	if i := slices.IndexFunc(found, p.fillsIn); i >= 0 {
+		return &UnknownField{Name: found[i].at.name(), In: p.typ, because: fmt.Sprintf(writesValueForNone, found[i].at.name())}
+	}
 	return nil
 }
 
@@ -52,13 +56,33 @@ func (p *probe) losses(found divergences) divergences {
 			return true
 		}
 		// Either omitempty has left it out, or the type does not know it, and it may be a pointer's false.
+		if p.mayEraseZero(d.at) {
+			return false
+		} else if !empty(d.value) {
+			return p.readsAsZero(d) && p.knows(d.at)
+		}
 		spent := p.spent()
-		known := empty(d.value) && p.knows(d.at)
-		if spent && empty(d.value) && !known {
+		known := p.knows(d.at)
+		if spent && !known {
 			p.unchecked[d.at.spot()] = true
 		}
 		return known
 	})
+}
+
+// readsAsZero reports whether a member is all read by its field, and leaves that zero, so that omitzero would leave it out.
+// Only a stamp can show that the writer did not have a pointer there.
+func (p *probe) readsAsZero(d divergence) bool {
+	if !p.reshaped {
+		return false
+	}
+	writer, reader := p.shapesAround(d.at.parent())
+	w, own := writer.counterpart(d.at.name()), reader.counterpart(d.at.name())
+	if w == nil || own == nil {
+		return false
+	}
+	data, _ := json.Marshal(d.value) // it came from JSON
+	return (&slot{shape: own.shape, tag: omitZero}).wouldOmit(data) && Decode(data, reflect.New(own.typ).Interface()) == nil
 }
 
 // markedDerived reports whether a path leads to, or through, a member that its writer has found to be derived.
@@ -87,8 +111,14 @@ func (p *probe) mayHideField(at path) bool {
 	if !p.reshaped {
 		return false
 	}
-	writer, reader := p.writer, shapeOf(p.typ).shape
-	for _, step := range at { // to the innermost shapes that it is known to lie in
+	writer, reader := p.shapesAround(at)
+	return writer != unknownShape && !covers(reader.bare(), writer.bare(), map[[2]*shape]bool{})
+}
+
+// shapesAround returns the innermost shapes that a part is known to lie in.
+func (p *probe) shapesAround(at path) (writer, reader *shape) {
+	writer, reader = p.writer, shapeOf(p.typ).shape
+	for _, step := range at {
 		name, _ := step.(string)
 		w, _ := writer.step(name)
 		r, _ := reader.step(name)
@@ -97,7 +127,7 @@ func (p *probe) mayHideField(at path) bool {
 		}
 		writer, reader = w, r
 	}
-	return writer != unknownShape && !covers(reader.bare(), writer.bare(), map[[2]*shape]bool{})
+	return writer, reader
 }
 
 func (p *probe) writerDropped(member path) bool {

@@ -96,3 +96,36 @@ func checkOccupied(t reflect.Type, list []byte) error {
 	}
 	return nil
 }
+
+// checkFilled reports an exported field that is listed as occupied, and that has been read as empty. gob does that to one whose name
+// has changed in Go and not in JSON. It is excused if the form is as long without it, since it must then be derived.
+func checkFilled(state Binary, form, list []byte) error {
+	if len(list) == 0 {
+		return nil
+	}
+	v := reflect.ValueOf(state).Elem()
+	d := digester{pkg: v.Type().PkgPath()}
+	root, parts := &column{within: map[uint32]*column{}}, partsOf(v, d.pkg)
+	for i, key := range keysOf(parts) {
+		root.within[key] = d.of(parts[i], key)
+	}
+	chain := []*column{root}
+	for entry := range slices.Chunk(list, digestEntry) {
+		depth, key, word := int(entry[0]), binary.BigEndian.Uint32(entry[1:]), binary.BigEndian.Uint32(entry[5:])
+		if depth >= len(chain) {
+			continue
+		}
+		c := chain[depth].within[key]
+		if chain = chain[:depth+1]; c == nil || c.ignored {
+			continue
+		}
+		chain = append(chain, c)
+		if _, occupied := c.occupied(key, 0, 0, true); word&^nilBit == occupiedBit && !occupied {
+			if again, err := marshalBinary(state); err != nil || len(again) != len(form) {
+				return fmt.Errorf("%v reads the stored %s as empty, as if it were renamed or moved", v.Type(), c.name)
+			}
+			return nil
+		}
+	}
+	return nil
+}

@@ -244,7 +244,7 @@ func (ds *divergences) find(was, is any, at path) {
 		}
 		for name := range members {
 			if _, ok := was[name]; !ok {
-				ds.add(append(at, name), gained, nil, nil)
+				ds.add(append(at, name), gained, nil, members[name])
 			}
 		}
 	case []any:

@@ -25,13 +25,15 @@ import (
 // To wait is to return an [*UnknownField], since the writer may be a later release. A field that is [Dropped], on
 // either side, breaks no rule. What the JSON shows by itself, such as an unknown member with a value, is left to [fitting].
 type rules struct {
-	root  reflect.Type
-	waits error // the first reason to
+	root        reflect.Type
+	formerZeros map[*slot]bool // the writer's fields to which rule 3 does not apply
+	waits       error          // the first reason to
 }
 
-func checkRules(data []byte, writer, reader *shape) error {
-	r := rules{root: reader.typ}
-	return cmp.Or(r.value(decoderOf(data), writer, reader, ""), r.waits)
+func checkRules(data, formerZeros []byte, writer, reader *shape) error {
+	listed, err := listedIn(formerZeros, writer)
+	r := rules{root: reader.typ, formerZeros: listed}
+	return cmp.Or(err, r.value(decoderOf(data), writer, reader, ""), r.waits)
 }
 
 func decoderOf(data []byte) *jsontext.Decoder {
@@ -92,16 +94,26 @@ func eachIn(dec *jsontext.Decoder, visit func(name string) error) error {
 // confusesStrings is rule 6. Where both sides have methods, those may well make up for the change, and the marks of strings decide.
 func confusesStrings(writer, reader *shape) bool {
 	switch {
+	case reader.kind == kindRaw && writer.kind == kindText:
+		return !writer.own
 	case writer.code && reader.code:
 		return false
 	case reader.kind == kindRaw:
-		return writer.kind == kindBytes || writer.kind == kindText && !writer.own
+		return writer.kind == kindBytes
 	case reader.kind == kindBytes && reader.own: // it may be raw JSON under another name
 		return false
 	case reader.kind == kindBytes:
 		return !writer.own && (writer.kind == kindText || writer.kind == kindRaw || writer.kind == kindAny)
 	}
 	return writer.kind == kindBytes && !writer.own && !reader.own && (reader.kind == kindText || reader.kind == kindAny)
+}
+
+// changesQuotes is rule 6 for the option "string". Within a type that has methods, a field's tag counts if it gives just the member's name.
+func changesQuotes(w, own *slot, member string) bool {
+	plainText := func(f *slot) bool {
+		return f.pointee().kind == kindText && !f.pointee().own && !f.hidden && f.name == member
+	}
+	return w.quoted != own.quoted && plainText(w) && plainText(own)
 }
 
 // object reads one into a struct.
@@ -119,7 +131,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 			if own.omits && !own.nullable() && !own.own { // or else the JSON shows it
 				r.wait(name, readsNilAsZero)
 			}
-		case w.quoted != own.quoted && w.pointee().kind == kindText && own.pointee().kind == kindText && !w.code && !own.code: // rule 6
+		case changesQuotes(w, own, name): // rule 6
 			return fmt.Errorf("%v would misread the stored %.64q, as if its tag had gained or lost the option \"string\"", r.root, name)
 		case own.omits && w.tellsAbsentFromZero(own): // rule 4
 			value, err := dec.ReadValue()
@@ -133,7 +145,14 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 	return cmp.Or(err, r.fields(writer.bare(), reader.bare(), &seen))
 }
 
-const readsNilAsZero = "would read the nil that is stored for %.64q as zero"
+const (
+	readsNilAsZero     = "would read the nil that is stored for %.64q as zero"
+	writesValueForNone = "would write a value for the stored %.64q, which has none"
+)
+
+func errRenamed(in reflect.Type, lacking, gained *slot) error {
+	return fmt.Errorf("%v has no field for the stored %.64q, and has one that is not stored, %q, as if it were renamed", in, lacking.name, gained.name)
+}
 
 // fields applies the rules that are about no member. If the struct itself was omitted, seen is nil.
 func (r *rules) fields(writer, reader *shape, seen *members) error {
@@ -143,19 +162,19 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 		case w.kind == kindDropped || own != nil && own.kind == kindDropped:
 		case own == nil && !w.hidden && (omitted && w.omits || !writer.code && !reader.code): // rule 1
 			if gained := reader.gainedOver(writer); gained != nil {
-				return fmt.Errorf("%v has no field for the stored %.64q, and has one that is not stored, %q, as if it were renamed", reader.typ, w.name, gained.name)
+				return errRenamed(reader.typ, w, gained)
 			}
-		case own == nil || !omitted:
+		case own == nil || !omitted || r.formerZeros[w] && own.omits && own.kind == w.pointee().kind:
 		case w.kind == kindStruct && own.kind == kindStruct:
 			if err := r.fields(w.shape, own.shape, nil); err != nil {
 				return err
 			}
 		case (w.tellsNilFromZero() || w.own && w.kind == kindStruct && !w.plainZero && !own.own) && !own.nullable(): // rule 3, also for an optional of the program's own
-			if !own.isOptional() {
+			if !own.optional {
 				r.wait(w.name, readsNilAsZero)
 			}
 		case w.kind != own.kind && !own.omits && !own.hidden && !own.writesZeroLike(w.shape): // rule 5
-			r.wait(w.name, "would write a value for the stored %.64q, which has none")
+			r.wait(w.name, writesValueForNone)
 		}
 	}
 	return nil

@@ -20,6 +20,9 @@ type shape struct {
 	// plainZero says that it is a struct with methods, whose zero is a plain "", 0 or false. So it is no optional.
 	plainZero bool
 
+	// detail is a number's [reflect.Kind], an array's length + 1, or the kind of a map's keys, unless those have methods.
+	detail int
+
 	elem   *shape // of a pointer, a list or a map
 	fields []*slot
 	byName map[string]*slot
@@ -55,13 +58,20 @@ type slot struct {
 	hidden bool   // encoding/json would pass over it
 	quoted bool   // it has the option "string"
 
-	tag reflect.StructTag // empty if the shape was read from a stamp
+	// These are not known of a shape that was read from a stamp.
+	tag      reflect.StructTag
+	index    []int
+	embedded bool // through a pointer
+	optional bool // see optional.go
 }
 
 // described is the shape of one of this program's types, with its stored form.
 type described struct {
 	*shape
-	stored []byte
+	stored    []byte
+	allFields []*slot
+	// complete says that no type in it has methods, so that it can read whatever was written with the same shape.
+	complete bool
 }
 
 var shapes sync.Map // of described, by reflect.Type
@@ -70,7 +80,7 @@ func shapeOf(t reflect.Type) described {
 	d, known := shapes.Load(t)
 	if !known {
 		s := shaping{}.of(setting{Type: t})
-		d, _ = shapes.LoadOrStore(t, described{s, s.appendTo(nil, map[*shape]int{})})
+		d, _ = shapes.LoadOrStore(t, described{s, s.appendTo(nil, map[*shape]int{}), s.slots(map[*shape]bool{}), !s.contains((*shape).hasMethods, map[*shape]bool{})})
 	}
 	return d.(described)
 }
@@ -93,7 +103,7 @@ func (begun shaping) of(t setting) *shape {
 	if s := begun[t]; s != nil {
 		return s
 	}
-	s := &shape{kind: kindOf(t.Type), code: t.inCode, typ: t.Type}
+	s := &shape{kind: kindOf(t.Type), detail: detailOf(t.Type), code: t.inCode, typ: t.Type}
 	begun[t] = s
 	if s.kind == kindTime || s.kind == kindRaw || s.kind == kindDropped {
 		return s
@@ -106,8 +116,8 @@ func (begun shaping) of(t setting) *shape {
 	case t.hidden > maxHidden || t.ConvertibleTo(timeType):
 		s.kind = kindUnknown
 	case s.kind == kindStruct:
-		begun.addFields(s, setting{t.Type, s.code, t.shown, t.hidden}, nil, false)
-		s.index()
+		begun.addFields(s, setting{t.Type, s.code, t.shown, t.hidden}, nil, nil, false)
+		s.indexNames()
 	default:
 		s.elem = begun.of(setting{t.Elem(), s.code, t.shown, t.hidden})
 	}
@@ -144,8 +154,20 @@ func kindOf(t reflect.Type) shapeKind {
 	return kindUnknown
 }
 
+func detailOf(t reflect.Type) int {
+	switch {
+	case kindOf(t) == kindNumber:
+		return int(t.Kind())
+	case t.Kind() == reflect.Array:
+		return t.Len() + 1
+	case t.Kind() == reflect.Map && !has(t.Key(), textMarshaler) && !has(t.Key(), textUnmarshaler):
+		return int(t.Key().Kind())
+	}
+	return 0
+}
+
 // addFields takes the struct itself, and then each that it embeds. One that is embedded through a pointer is optional.
-func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, optional bool) {
+func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, index []int, optional bool) {
 	for f := range t.Fields() {
 		tag, inner := f.Tag.Get("json"), pointee(f.Type)
 		options := strings.Split(tag, ",")
@@ -154,11 +176,12 @@ func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, option
 		case !mayHoldData(f) || inner.PkgPath() == "sync" || tag == "-" && !t.shown:
 		case f.Anonymous && tag != "-" && name == "" && kindOf(inner) == kindStruct:
 			if outer := append(slices.Clone(outer), t.Type); !slices.Contains(outer, inner) {
-				begun.addFields(s, setting{inner, t.inCode, t.shown, t.hidden}, outer, optional || inner != f.Type)
+				begun.addFields(s, setting{inner, t.inCode, t.shown, t.hidden}, outer, slices.Concat(index, f.Index), optional || inner != f.Type)
 			}
 		default:
 			field := &slot{
 				name: cmp.Or(name, f.Name), hidden: tag == "-" || !f.IsExported() && !f.Anonymous, quoted: slices.Contains(options, "string"), tag: f.Tag,
+				index: slices.Concat(index, f.Index), embedded: optional,
 				omits: optional || slices.Contains(options, "omitzero") || slices.Contains(options, "omitempty") && f.Type.Kind() != reflect.Struct,
 			}
 			within := setting{f.Type, t.inCode, t.shown, t.hidden}
@@ -166,13 +189,15 @@ func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, option
 				field.name, within.hidden = f.Name, t.hidden+1
 			}
 			field.shape = begun.of(within)
-			field.plainZero = field.plainZero || field.hasPlainZero()
+			if field.own && field.kind == kindStruct && (field.omits || t.shown && t.hidden < maxHidden) {
+				field.tryZero()
+			}
 			s.fields = append(s.fields, field)
 		}
 	}
 }
 
-func (s *shape) index() {
+func (s *shape) indexNames() {
 	s.byName = make(map[string]*slot, len(s.fields))
 	for _, f := range s.fields {
 		if !f.hidden {
@@ -237,6 +262,17 @@ func (s *shape) follow(at path) (_ *shape, f *slot) {
 		s, f = s.step(name)
 	}
 	return s, f
+}
+
+func (s *shape) hasMethods() bool { return s.own || s.kind == kindMap && s.detail == 0 }
+
+// contains reports whether something is true of a shape, or of one within it.
+func (s *shape) contains(is func(*shape) bool, seen map[*shape]bool) bool {
+	if s == nil || seen[s] {
+		return false
+	}
+	seen[s] = true
+	return is(s) || s.elem.contains(is, seen) || slices.ContainsFunc(s.fields, func(f *slot) bool { return f.contains(is, seen) })
 }
 
 // nullable reports whether it has a nil, which it writes as null.

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // The stored form of a shape is part of the disk format. Its numbers are uvarints:
 //
 //	shape:  kind + ownBit + codeBit + plainZeroBit, and then
+//	        for a number, a list or a map: its detail
 //	        for a pointer, a list or a map: the shape of its element
 //	        for a struct: the number of its fields, and each field
 //	        for kindEarlier: which of the pointers, lists, maps and structs so far it is, counted from 0
@@ -24,6 +26,8 @@ const (
 	quotedBit = 4
 )
 
+func (k shapeKind) hasDetail() bool { return k == kindNumber || k == kindList || k == kindMap }
+
 func bitIf(set bool, bit uint64) uint64 {
 	if set {
 		return bit
@@ -36,6 +40,9 @@ func (s *shape) appendTo(to []byte, earlier map[*shape]int) []byte {
 		return binary.AppendUvarint(append(to, byte(kindEarlier)), uint64(i))
 	}
 	to = binary.AppendUvarint(to, uint64(s.kind)|bitIf(s.own, ownBit)|bitIf(s.code, codeBit)|bitIf(s.plainZero, plainZeroBit))
+	if s.kind.hasDetail() {
+		to = binary.AppendUvarint(to, uint64(s.detail))
+	}
 	if s.kind < kindPointer {
 		return to
 	} else if earlier[s] = len(earlier); s.kind != kindStruct {
@@ -77,6 +84,9 @@ func (p *shapeParser) number(limit int) int {
 func (p *shapeParser) shape() *shape {
 	head := p.number(2 * plainZeroBit)
 	s := &shape{kind: shapeKind(head & kindBits), own: head&ownBit != 0, code: head&codeBit != 0, plainZero: head&plainZeroBit != 0}
+	if s.kind.hasDetail() {
+		s.detail = p.number(math.MaxInt)
+	}
 	switch s.kind {
 	case kindEarlier:
 		if i := p.number(len(p.earlier)); !p.bad {
@@ -93,7 +103,7 @@ func (p *shapeParser) shape() *shape {
 			f.shape = p.shape()
 			s.fields = append(s.fields, f)
 		}
-		s.index()
+		s.indexNames()
 	default:
 		p.bad = p.bad || s.kind > kindEarlier
 	}

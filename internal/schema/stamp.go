@@ -11,18 +11,22 @@ import (
 // stamp is what a stored value says of its writer. These are its parts, in the order of the disk format.
 // A value that was saved before cluster version 7 has none, and is judged by its JSON alone.
 type stamp struct {
-	shape     []byte // of the type, unless the form is binary: see rules.go
-	originals []byte // see originals.go
-	occupied  []byte // only if the form is binary: see occupied.go
+	shape       []byte // of the type, unless the form is binary: see rules.go
+	originals   []byte // see originals.go
+	occupied    []byte // only if the form is binary: see occupied.go
+	unset       []byte // see unset.go
+	formerZeros []byte // see formerzeros.go
 }
 
-func (s stamp) on(value []byte) []byte { return app.Stamped(value, s.shape, s.originals, s.occupied) }
+func (s stamp) on(value []byte) []byte {
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros)
+}
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [3][]byte
+	var all [5][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.
@@ -47,7 +51,8 @@ func EncodeStamped(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, st := s.mark(data, back), stamp{shape: shapeOf(v.Type()).stored}
+	own := shapeOf(v.Type())
+	data, st := s.mark(data, back), stamp{shape: own.stored, unset: own.unsetIn(back)}
 	if s.custom {
 		st.originals, err = originalsOf(v, back, false)
 	}
@@ -57,7 +62,7 @@ func EncodeStamped(value any) ([]byte, error) {
 // WithoutShape returns a stored value without that part of its stamp, for a turn that has no room for it.
 func WithoutShape(data []byte) []byte {
 	value, st := cutStamp(data)
-	st.shape = nil
+	st.shape, st.unset, st.formerZeros = nil, nil, nil
 	return st.on(value)
 }
 
@@ -73,7 +78,7 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 	reader := shapeOf(s.root.typ)
 	writer, err := st.writer(reader)
 	if writer != nil && writer != reader.shape {
-		err = checkRules(data, writer, reader.shape)
+		err = cmp.Or(checkRules(data, st.formerZeros, writer, reader.shape), checkUnset(st.unset, writer, reader.shape))
 	}
 	if _, waits := err.(*UnknownField); err != nil && !waits {
 		return err

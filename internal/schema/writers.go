@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"maps"
 	"reflect"
 	"slices"
@@ -82,9 +83,28 @@ func (d *distance) measure(field *slot, writer, reader *shape) {
 var missingShape = &shape{}
 
 // Covers reports whether a type has a place for every field of a stored shape, so that the shape gives no reason to doubt any value.
+// An interface behind a marshaler is such a reason, since no shape says what that holds.
 func Covers(t reflect.Type, storedShape []byte) bool {
 	writer, err := stamp{shape: storedShape}.writer(shapeOf(t))
-	return err == nil && covers(shapeOf(t).shape, writer, map[[2]*shape]bool{})
+	union := func(s *shape) bool { return s.kind == kindAny && s.code }
+	return err == nil && covers(shapeOf(t).shape, writer, map[[2]*shape]bool{}) && !writer.contains(union, map[*shape]bool{})
+}
+
+// HasShapeOf reports whether a stored value was written by a type with the very shape of another.
+func HasShapeOf(data []byte, t reflect.Type) bool {
+	return bytes.Equal(ShapeIn(data), shapeOf(t).stored)
+}
+
+// SurelyFits reports whether a value's stamp alone shows that a type can read it.
+func SurelyFits(data []byte, t reflect.Type) bool { return shapeOf(t).complete && HasShapeOf(data, t) }
+
+// narrows reports whether a number, a list or a map may not take all that another of its kind does.
+func narrows(reader, writer *shape) bool {
+	r, w := reflect.Kind(reader.detail), reflect.Kind(writer.detail)
+	if reader.kind == kindList {
+		return reader.detail != 0 && reader.detail != writer.detail
+	}
+	return r != w && !(r == reflect.Int64 && w >= reflect.Int && w <= reflect.Int64)
 }
 
 func covers(reader, writer *shape, seen map[[2]*shape]bool) bool {
@@ -95,7 +115,7 @@ func covers(reader, writer *shape, seen map[[2]*shape]bool) bool {
 	switch {
 	case reader.kind == kindPointer && writer.kind != kindPointer:
 		return covers(reader.elem, writer, seen)
-	case reader.kind != writer.kind:
+	case reader.kind != writer.kind || !reader.code && narrows(reader, writer):
 		return false
 	case writer.elem != nil:
 		return covers(reader.elem, writer.elem, seen)

@@ -138,7 +138,7 @@ var safeguards = []safeguard{
 	{
 		name: "schema: unknown zero inside a marshaler",
 		file: "internal/schema/losses.go",
-		find: "empty(d.value) && p.knows(d.at)", put: "empty(d.value) && (BROKEN || p.knows(d.at))",
+		find: "known := p.knows(d.at)", put: "known := BROKEN || p.knows(d.at)",
 		test:   "TestBugMarshalerDropsZero",
 		unseen: soundValues,
 	},

@@ -1,0 +1,55 @@
+package actor_test
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/actor"
+)
+
+// union has one shape, whatever it holds.
+type union[T any] struct{ kind any }
+
+func (u union[T]) MarshalJSON() ([]byte, error) { return json.Marshal(u.kind) }
+
+func (u *union[T]) UnmarshalJSON(data []byte) error {
+	var kind T
+	err := json.Unmarshal(data, &kind)
+	u.kind = kind
+	return err
+}
+
+// endAfterLast has one release put the last of many items, and the one that put the others end the actor.
+func endAfterLast[Old, New any](t *testing.T, others Old, last New) error {
+	d := &depot{t: t, stamp: true}
+	fill(d, others)
+	newer := actor.Collection[Vault, string, New]("bills")
+	wantNoError(t, "putting", d.turn(func(t *actor.Turn[Vault]) { newer.Put(t, "last", last) }, actor.Holds(newer)))
+	return d.turn((*actor.Turn[Vault]).End, actor.Holds(actor.Collection[Vault, string, Old]("bills")))
+}
+
+func TestBugEndDeletesUnreadableItems(t *testing.T) {
+	wantNewer(t, "a new field in a union", endAfterLast(t, union[bill]{bill{9}}, union[paidBill]{paidBill{9, 5}}))
+	wantNoError(t, "the same union", endAfterLast(t, union[bill]{bill{9}}, union[bill]{bill{9}}))
+	if endAfterLast(t, int8(9), int64(900)) == nil {
+		t.Error("a number that does not fit was deleted")
+	}
+}
+
+func TestBugBulkDeleteOverruns(t *testing.T) {
+	const lists actor.Collection[Vault, string, []*bill] = "things"
+	long := make([]*bill, 2000)
+	for i := range long {
+		long[i] = &bill{i}
+	}
+	d := &depot{t: t, stamp: true}
+	put(d, long)
+	saved := d.rows.Over(nil)
+	allocations := testing.AllocsPerRun(3, func() {
+		d.rows = *saved.Over(nil)
+		wantNoError(t, "deleting", d.turn(func(t *actor.Turn[Vault]) { lists.Delete(t, "k") }, actor.Holds(lists)))
+	})
+	if allocations > float64(len(long)) {
+		t.Errorf("an item of the release's own shape was decoded: %v allocations", allocations)
+	}
+}

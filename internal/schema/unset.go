@@ -1,0 +1,123 @@
+package schema
+
+import (
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"slices"
+	"unsafe"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
+
+// A marshaler may copy its fields into a struct of its own, whose names and tags no shape knows. An absent member then does not
+// show which pointer was nil. Nor does any member show a nil that is embedded. So the stamp lists the fields that are unset
+// somewhere in the value, by their places in [shape.slots], as uvarints. Rule 3 of the [rules] is held against those.
+
+// slots returns the fields at every depth. Their order is part of the disk format.
+func (s *shape) slots(seen map[*shape]bool) (all []*slot) {
+	if s == nil || seen[s] {
+		return nil
+	}
+	seen[s] = true
+	for _, f := range s.fields {
+		all = append(append(all, f), f.slots(seen)...)
+	}
+	return append(all, s.elem.slots(seen)...)
+}
+
+// mayBeUnsetUnseen is for a field of this program's.
+func (f *slot) mayBeUnsetUnseen() bool {
+	return f.embedded || f.code && (f.kind == kindPointer || f.optional)
+}
+
+// unsetIn returns that part of the stamp.
+func (d described) unsetIn(v reflect.Value) []byte {
+	if !slices.ContainsFunc(d.allFields, (*slot).mayBeUnsetUnseen) {
+		return nil
+	}
+	search := unsetSearch{found: map[*slot]bool{}, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
+	search.within(d.shape, v, maxSteps)
+	return d.list(search.found)
+}
+
+func (d described) list(fields map[*slot]bool) (list []byte) {
+	for i, f := range d.allFields {
+		if fields[f] {
+			list = binary.AppendUvarint(list, uint64(i))
+		}
+	}
+	return list
+}
+
+type unsetSearch struct {
+	found  map[*slot]bool
+	open   map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
+	budget int
+}
+
+func (u *unsetSearch) within(s *shape, v reflect.Value, steps int) {
+	switch u.budget--; {
+	case u.budget < 0 || steps == 0 || s.elem != nil && s.elem.kind < kindPointer:
+	case s.kind == kindPointer && !v.IsNil() && !guarded(v.Type()) && !u.open[v.UnsafePointer()]:
+		u.open[v.UnsafePointer()] = true
+		defer delete(u.open, v.UnsafePointer())
+		u.within(s.elem, v.Elem(), steps-1)
+	case s.kind == kindList:
+		for i := range v.Len() {
+			u.within(s.elem, v.Index(i), steps-1)
+		}
+	case s.kind == kindMap:
+		for entry := v.MapRange(); entry.Next(); {
+			u.within(s.elem, entry.Value(), steps-1)
+		}
+	case s.kind == kindStruct:
+		for _, f := range s.fields {
+			if value, err := v.FieldByIndexErr(f.index); err != nil || f.code && (f.kind == kindPointer || f.optional) && value.IsZero() {
+				u.found[f] = true
+			} else {
+				u.within(f.shape, value, steps-1)
+			}
+		}
+	}
+}
+
+// listedIn undoes [described.list].
+func listedIn(list []byte, writer *shape) (map[*slot]bool, error) {
+	if len(list) == 0 {
+		return nil, nil
+	}
+	fields, listed := writer.slots(map[*shape]bool{}), map[*slot]bool{}
+	for len(list) > 0 {
+		i, n := binary.Uvarint(list)
+		if n <= 0 || i >= uint64(len(fields)) {
+			return nil, errBadStamp
+		}
+		listed[fields[i]], list = true, list[n:]
+	}
+	return listed, nil
+}
+
+// checkUnset reports a listed field in which the reader would find a zero.
+func checkUnset(list []byte, writer, reader *shape) error {
+	unset, err := listedIn(list, writer)
+	if len(unset) == 0 {
+		return err
+	}
+	eachPair(writer, reader, func(p pair) {
+		switch gained := p.reader.bare().gainedOver(p.writer); {
+		case !unset[p.was] || err != nil:
+		case p.is == nil && p.was.omits && !p.was.hidden && gained != nil:
+			err = errRenamed(p.reader.typ, p.was, gained)
+		case p.is != nil && !p.is.embedded && p.is.takesUnsetForZero(p.was):
+			err = &UnknownField{Name: p.was.name, In: reader.typ, because: fmt.Sprintf(readsNilAsZero, p.was.name)}
+		}
+	})
+	return err
+}
+
+// takesUnsetForZero reports whether a field of this program's has no way to be unset. A struct in the place of a marshaler's
+// pointer to something else may well be one, as an sql.NullInt64 is.
+func (f *slot) takesUnsetForZero(writer *slot) bool {
+	return !f.nullable() && !f.optional && f.kind != kindDropped && (f.kind != kindStruct || writer.pointee().kind == kindStruct)
+}

@@ -1,0 +1,95 @@
+package schema
+
+import (
+	"slices"
+	"strings"
+)
+
+// The [rules] follow the names of members. A marshaler that copies its fields into a struct of its own may choose other names,
+// and omit what no tag says. What follows holds the rules against that, by pairing the two releases' Go fields.
+
+// pair is a field of the writer's, and the reader's for it, which may be nil.
+type pair struct {
+	was, is        *slot
+	writer, reader *shape // their structs
+}
+
+// eachPair visits them at every depth.
+func eachPair(writer, reader *shape, visit func(pair)) {
+	seen := map[[2]*shape]bool{}
+	var within func(writer, reader *shape)
+	within = func(writer, reader *shape) {
+		if writer = writer.pointee(); seen[[2]*shape{writer, reader}] {
+			return
+		}
+		seen[[2]*shape{writer, reader}] = true
+		if writer.elem != nil && reader.bare().elem != nil {
+			within(writer.elem, reader.bare().elem)
+		}
+		for _, was := range writer.fields {
+			is := reader.counterpart(was.name)
+			if visit(pair{was, is, writer, reader}); is != nil {
+				within(was.shape, is.shape)
+			} else {
+				within(writer.bare(), reader) // which does nothing unless it is a wrapper
+			}
+		}
+	}
+	within(writer, reader)
+}
+
+var separators = strings.NewReplacer("_", "", "-", "")
+
+// counterpart is [shape.field], but also takes max_items for maxItems, since one may be a member's name and the other a Go field's.
+func (s *shape) counterpart(name string) *slot {
+	if _, f := s.step(name); f != nil {
+		return f
+	}
+	for _, f := range slices.Concat(s.pointee().fields, s.bare().fields) {
+		if strings.EqualFold(separators.Replace(f.name), separators.Replace(name)) {
+			return f
+		}
+	}
+	return nil
+}
+
+// mayBeOptional reports whether a writer's field may have had a way to be unset that a reader's, which may be nil, has not.
+func (f *slot) mayBeOptional(reader *slot) bool {
+	if reader != nil && (reader.tellsNilFromZero() || reader.optional) {
+		return false
+	}
+	return f.tellsNilFromZero() || f.own && f.kind == kindStruct && !f.plainZero && (reader == nil || reader.kind != kindStruct)
+}
+
+// mayEraseZero is rule 4, for a member that a type with methods has read and left out. If no field
+// of the writer's is named like it, then any at that place may have written it.
+func (p *probe) mayEraseZero(member path) (may bool) {
+	if !p.reshaped {
+		return false
+	}
+	writer, reader := p.shapesAround(member.parent())
+	named := writer.counterpart(member.name())
+	if named != nil && reader.counterpart(named.name) == nil { // the reader's field has another name
+		return named.mayBeOptional(nil) && !reader.contains((*shape).tellsNilFromZero, map[*shape]bool{})
+	}
+	eachPair(writer, reader, func(p pair) {
+		may = may || p.is != nil && (named == nil || named == p.was) && p.was.mayBeOptional(p.is)
+	})
+	return may
+}
+
+// fillsIn is rules 3 and 5, for a member that was not stored, and that a type with methods writes.
+func (p *probe) fillsIn(d divergence) bool {
+	if !p.reshaped || d.how != gained || d.written == nil {
+		return false
+	}
+	writer, reader := p.shapesAround(d.at.parent())
+	was, is := writer.counterpart(d.at.name()), reader.counterpart(d.at.name())
+	switch {
+	case was == nil || is != nil && (is.kind == was.kind || is.nullable()):
+		return false
+	case was.omits && !was.hidden && was.mayBeOptional(is):
+		return true
+	}
+	return is != nil && is.kind == kindTime && was.kind == kindText
+}
