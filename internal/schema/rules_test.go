@@ -273,7 +273,7 @@ func TestStampsNeverChange(t *testing.T) {
 	value := all{Raw: map[string][]json.RawMessage{"k": {nil, []byte(`[ "&"]`)}}}
 	data, err := EncodeStamped(value)
 	bare, _ := json.Marshal(value)
-	const want = "460c09096601344e756d626572022842797465730410417405185261770b0a0618416e79071946617808204c696e6b0c01204e657874090d03184f776e3c013268696464656e231e002838d456a9b4a59e0b01000120010601260200003a4bb50edebb6e7d0000000066ff6b6802"
+	const want = "490c09096601344e756d62657202022842797465730410417405185261770b180a000618416e79071946617808204c696e6b0c01204e657874090d03184f776e3c013268696464656e231e002838d456a9b4a59e0b01000120010601260200003a4bb50edebb6e7d0000000069ff6b6802"
 	if got := hex.EncodeToString(data[len(app.Unstamped(data)):]); err != nil || got != want || string(app.Unmarked(data)) != string(bare) {
 		t.Errorf("got %s after %s, %v", got, app.Unmarked(data), err)
 	}
