@@ -8,9 +8,9 @@
 
 **The cause.** The [check for fields that are not read](bug-body-field-behind-unmarshaler-is-applied-as-zero.md) changes the member, and saw no difference.
 
-**The fix.** A value that is written again in another case, or as another kind of JSON, is not asked about. Nor is an empty text.
+**The fix.** A value that is written again in another case, or as another kind of JSON and not as zero, is not asked about. Nor is an empty text.
 
-**What is left.** Another name for the default, decoded through an `any` by an unmarshaler that objects to nothing, looks just like a member that is not read, and gets 400. A field that is not read passes if the client gives it as another kind of JSON than the type writes.
+**What is left.** Another name for the default, decoded through an `any` by an unmarshaler that objects to nothing, looks just like a member that is not read, and gets 400. That is open, as `unmarshaler_hides_what_it_reads`.
 
 **Test.** `TestBugLenientUnmarshalerTakesItsDefault`.
 

@@ -51,6 +51,7 @@ func TestBugFieldBehindAnUnmarshalerIsNotIgnored(t *testing.T) {
 		`{"Code":"vat","Cents":100}`:          "",
 		`{"Code":"vat","Cents":100,"Duty":0}`: "",
 		`{"Cents":100,"Duty":800}`:            `"Duty"`,
+		`{"Cents":100,"Duty":"800"}`:          `"Duty"`,
 		`{"Cents":100,"Parts":[1]}`:           `"Parts"`,
 		`{"Cents":100,"Size":[0,1]}`:          `"Size"`,
 	} {

@@ -43,12 +43,12 @@ func (c *changedFields) ignores(d divergence) bool {
 	return !c.read[field]
 }
 
-// respells reports whether a value is written in another case or as another kind of JSON, or is an empty text. A client that sends it so
+// respells reports whether a value is written in another case, or as something of another kind of JSON that is not zero, or is an empty text. A client that sends it so
 // means a form that the unmarshaler takes. If that is of the default, and any other value gives the default too, no probe could tell.
 func respells(d divergence) bool {
 	given, text := d.value.(string)
 	written, _ := d.written.(string)
-	return text && (given == "" || strings.EqualFold(strings.TrimSpace(given), written)) || d.written != nil && reflect.TypeOf(d.value) != reflect.TypeOf(d.written)
+	return text && (given == "" || strings.EqualFold(strings.TrimSpace(given), written)) || !empty(d.written) && reflect.TypeOf(d.value) != reflect.TypeOf(d.written)
 }
 
 // member is the path as far as its last name.
