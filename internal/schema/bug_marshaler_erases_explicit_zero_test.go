@@ -2,6 +2,7 @@ package schema
 
 import (
 	"encoding/json"
+	"net/netip"
 	"testing"
 	"time"
 )
@@ -33,7 +34,7 @@ func TestBugMarshalerErasesExplicitZero(t *testing.T) {
 	type ints = wired[int, int]
 	for _, value := range []any{
 		wired[*int, int]{new(0), 1}, wired[int, *int]{1, new(0)}, wired[int, maybe]{1, maybe{true, new(0)}}, // would be erased
-		wired[*int, int]{nil, 1}, wired[int, *int]{1, nil}, wired[int, maybe]{1, maybe{}}, // would be read as 0
+		wired[*int, int]{nil, 1}, wired[int, *int]{1, nil}, wired[int, maybe]{1, maybe{}}, wired[int, any]{1, nil}, // would be read as 0
 	} {
 		wantFate(t, added, value, new(ints))
 	}
@@ -87,4 +88,10 @@ func TestMarshalerFillsInNoUnsetField(t *testing.T) {
 	wantFate(t, lost, wired[int, zeroless[*bool]]{}, new(wired[int, struct {
 		Allowed bool `json:",omitzero"`
 	}]))
+}
+
+// Behind one more marshaler, the pointer within an address lies too deep to have a shape.
+func TestLibrarysNilIsNoUnsetField(t *testing.T) {
+	everywhere[zeroless[netip.Addr]](t, fits, zeroless[netip.Addr]{})
+	everywhere[of[[]netip.Addr]](t, fits, of[[]netip.Addr]{make([]netip.Addr, 1)})
 }

@@ -28,7 +28,11 @@ func (s *shape) slots(seen map[*shape]bool) (all []*slot) {
 
 // mayBeUnsetUnseen is for a field of this program's.
 func (f *slot) mayBeUnsetUnseen() bool {
-	return f.embedded || f.code && (f.kind == kindPointer || f.optional)
+	return f.embedded || f.zeroIsUnset()
+}
+
+func (f *slot) zeroIsUnset() bool {
+	return f.code && (f.kind == kindPointer || f.kind == kindAny || f.optional)
 }
 
 // unsetIn returns that part of the stamp.
@@ -73,7 +77,7 @@ func (u *unsetSearch) within(s *shape, v reflect.Value, steps int) {
 		}
 	case s.kind == kindStruct:
 		for _, f := range s.fields {
-			if value, err := v.FieldByIndexErr(f.index); err != nil || f.code && (f.kind == kindPointer || f.optional) && value.IsZero() {
+			if value, err := v.FieldByIndexErr(f.index); err != nil || f.zeroIsUnset() && value.IsZero() {
 				u.found[f] = true
 			} else {
 				u.within(f.shape, value, steps-1)
@@ -117,7 +121,7 @@ func checkUnset(list []byte, writer, reader *shape) error {
 }
 
 // takesUnsetForZero reports whether a field of this program's has no way to be unset. A struct in the place of a marshaler's
-// pointer to something else may well be one, as an sql.NullInt64 is.
+// pointer to something else may well be one, as an sql.NullInt64 is, and so may what lies too deep to have a shape.
 func (f *slot) takesUnsetForZero(writer *slot) bool {
-	return !f.nullable() && !f.optional && f.kind != kindDropped && (f.kind != kindStruct || writer.pointee().kind == kindStruct)
+	return !f.nullable() && !f.optional && f.kind != kindDropped && f.kind != kindUnknown && (f.kind != kindStruct || writer.pointee().kind == kindStruct)
 }
