@@ -1,6 +1,8 @@
 package host
 
 import (
+	"slices"
+
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -38,6 +40,17 @@ func (a *activation) scopeOf(j *job, cause app.Cause) (*pb.Scope, error) {
 		return a.journal.ScopeOf(j.piece())
 	}
 	return j.scope, nil
+}
+
+// lacksKeys reports whether a turn may lead to a call, and is of mail that is [journal.Actor.BehindGap].
+// One that only changes the actor's state is right whether or not it was taken before, since that was lost.
+func (a *activation) lacksKeys(j *job, out *app.Output) (bool, error) {
+	if j.from == "" || len(out.Sends) == 0 && !slices.ContainsFunc(out.Timers, func(t app.Timer) bool { return t.Message != "" }) {
+		return false, nil
+	}
+	piece := j.piece()
+	piece.News = j.parked.GetDoubtful()
+	return a.journal.BehindGap(piece)
 }
 
 func (a *activation) firstCause(name string) app.Cause {

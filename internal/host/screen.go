@@ -145,7 +145,7 @@ func (a *activation) screenResent(j *job) (owed bool, err error) {
 	case likeness == journal.Same:
 		return false, a.aside(j, journal.Drop(j.piece(), false), func() { a.shard.answer(j, api.Ack{}, nil) })
 	case likeness == journal.Doubtful:
-		return false, a.parkDoubtful(j)
+		return false, a.parkDoubtful(j, lostBySender)
 	}
 	return true, nil
 }

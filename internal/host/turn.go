@@ -71,6 +71,7 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	t := &journal.Turn{
 		Record: j.record(now), Cause: a.causeOf(j, handler, &out),
 		Output: out, Fingerprint: j.fingerprint(), Request: j.request, KeepID: !handler.ForgetID, Number: j.number, MailCause: j.cause, MailScope: j.scope, Parked: j.parked != nil,
+		News: j.parked.GetDoubtful(),
 	}
 	if refusal, ok := errors.AsType[*app.Refusal](err); ok {
 		t.Record.Outcome, t.Record.Reason = pb.Outcome_REFUSED, refusal.Reason
@@ -79,6 +80,11 @@ func (w *worker) turn(a *activation, j *job, now time.Time) error {
 	}
 	if err := a.checkRoom(j, &own, t.Record.Outcome == pb.Outcome_REFUSED); err != nil {
 		return err
+	}
+	if doubt, err := a.lacksKeys(j, &t.Output); err != nil {
+		return err
+	} else if doubt {
+		return a.parkDoubtful(j, lostByReceiver)
 	}
 	if t.Scope, err = a.scopeOf(j, t.Cause); err != nil {
 		return err

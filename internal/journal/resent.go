@@ -36,6 +36,7 @@ type Piece struct {
 	Cause  app.Cause // nil in an answer, and in mail that cluster version 2 saved
 	*pb.Record
 	Scope *pb.Scope // nil in mail that goes back to a cluster version before [ScopesVersion]
+	News  bool      // it was parked in doubt, and an operator has retried it
 }
 
 func (d Digest) bytes() []byte { return binary.BigEndian.AppendUint64(be64(d[0]), d[1]) }

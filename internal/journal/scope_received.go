@@ -11,7 +11,7 @@ import (
 // agree, and each piece is the next. So a piece that is not shows exactly which end has lost turns:
 //
 //   - If it is behind the tally, the sender has, or an actor before it. The piece may have come before.
-//   - If it is ahead, the receiver has, and will not be sent their mail again.
+//   - If it is ahead, the receiver has. It is sent again only the last of their mail, which the sender still has.
 
 // opensScope reports whether a piece is mail that the tallies count.
 func (a *Actor) opensScope(p Piece) bool {
@@ -40,7 +40,7 @@ func (d *Draft) tallyReceived(p Piece) error {
 	} else {
 		tallies.change(p.alikeName()).Pieces = 1
 	}
-	all.Gap = p.gap(all)
+	all.Gap, all.InDoubt = p.gap(all), p.inDoubt(all) && !p.News
 	all.WentBack = all.WentBack || p.Scope.Earlier < all.Pieces
 	all.Pieces = max(all.Pieces, p.Scope.Earlier+1)
 	tallies.save(d)
@@ -54,8 +54,23 @@ func (p Piece) gap(all *pb.Tally) uint64 {
 	return all.Gap
 }
 
+func (p Piece) inDoubt(all *pb.Tally) bool { return p.Scope.Earlier > all.Pieces || all.InDoubt }
+
+// BehindGap reports whether the calls that come of a piece can be given no keys, since it follows pieces whose turns
+// the actor has lost. If its own turn was lost too, they need the keys that they had, which went by counts that are gone.
+// If not, they need new ones. Nothing that is left says which, so that holds until an operator calls a piece news.
+// Mail is applied in order, and so all that follows that piece is news too.
+func (a *Actor) BehindGap(p Piece) (bool, error) {
+	if !a.s.KeysByScope || !a.opensScope(p) || p.News || p.Scope.Earlier == 0 {
+		return false, nil
+	}
+	tallies := &tallies{actor: a}
+	all := tallies.get(p.tallyName())
+	return tallies.err == nil && p.inDoubt(all), tallies.err
+}
+
 // ScopeOf is the scope of a piece's turn. After a gap that is a new one: the turns that the actor has lost may
-// have made calls and sent mail, whose counts it has lost too, and the mail that comes now is other mail.
+// have made calls and sent mail, whose counts it has lost too, and other mail must not get their keys. See [Actor.BehindGap].
 func (a *Actor) ScopeOf(p Piece) (*pb.Scope, error) {
 	if !a.opensScope(p) || p.Scope.Earlier == 0 {
 		return p.Scope, nil

@@ -33,6 +33,7 @@ type Turn struct {
 	MailCause app.Cause // as it came
 	MailScope *pb.Scope // likewise
 	Parked    bool      // this is the copy that was set aside
+	News      bool      // as in [Piece]
 
 	// Prepare sets these, for the host to release after the commit.
 	Position ident.Position
@@ -74,7 +75,7 @@ func (d *Draft) consume(t *Turn) error {
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":
-		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope}, t.Parked); err != nil {
+		if err := d.receive(Piece{t.Number, t.MailCause, r, t.MailScope, t.News}, t.Parked); err != nil {
 			return err
 		}
 		if r.Exchange != "" && r.Result == nil {

@@ -1654,6 +1654,7 @@ type Tally struct {
 	// At the receiver.
 	Gap           uint64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`                           // the Scope.earlier of the last piece that came before its predecessor had
 	WentBack      bool   `protobuf:"varint,5,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a piece has come whose Scope.earlier had been passed
+	InDoubt       bool   `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`    // no operator has said of a piece since the gap that it is news
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1719,6 +1720,13 @@ func (x *Tally) GetGap() uint64 {
 func (x *Tally) GetWentBack() bool {
 	if x != nil {
 		return x.WentBack
+	}
+	return false
+}
+
+func (x *Tally) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
 	}
 	return false
 }
@@ -2124,13 +2132,14 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06forked\x18\x02 \x01(\bR\x06forked\x12\x18\n" +
 	"\aearlier\x18\x03 \x01(\x04R\aearlier\x12#\n" +
-	"\rearlier_alike\x18\x04 \x01(\x04R\fearlierAlike\"x\n" +
+	"\rearlier_alike\x18\x04 \x01(\x04R\fearlierAlike\"\x93\x01\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\x04R\x06pieces\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\fR\x04peer\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\fR\x05first\x12\x10\n" +
 	"\x03gap\x18\x04 \x01(\x04R\x03gap\x12\x1b\n" +
-	"\twent_back\x18\x05 \x01(\bR\bwentBack\"\xaf\x03\n" +
+	"\twent_back\x18\x05 \x01(\bR\bwentBack\x12\x19\n" +
+	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\"\xaf\x03\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
