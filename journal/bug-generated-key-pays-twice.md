@@ -28,3 +28,4 @@ The runtime cannot know whether a key was made up. In each of these a call gets 
    After a recovery no gap would show that one's turn was lost, and the next one's equal call would have its key.
 
 To avoid them, make an actor's key from the message, poll with a question or a timer, or call from the actor that got the client's message. `TestBugRestoreChangesReceivers` and `TestBugRestoreLeavesOneReceiverOfTwo` show the first two.
+One of our testers found that the documents called a single made-up key safe even after a fork (`one_made_up_key_pays_twice_beside_a_timer`). `TestBugRestoreChangesOneReceiverBesideATimer` shows that it is not.

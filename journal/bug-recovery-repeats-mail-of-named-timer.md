@@ -27,4 +27,5 @@ Each takes up to three more look-ups at the receiver. The time is not measured. 
 These rows do not count against a turn's 8 MiB, and go in the room beside it. The fullest turn fits with 2 MiB of bodies (`TestFullestTurnHasRoomForItsScopes`). With a third MiB, an answer of that size, it may fail as too large.
 
 **What is left.** Mail behind [receivers whose scopes change](bug-generated-key-pays-twice.md#what-is-left) is known only by its cause, so behind several made-up keys it is still applied twice.
-So is a piece whose path and body have both changed, if another has overtaken it. That other one is parked.
+That is open as `recovery_repeats_mail_behind_made_up_keys` (`TestBugRecoveryRepeatsMailBehindMadeUpKeys`).
+A piece is also applied twice whose path and body have both changed, if another has overtaken it. That other one is parked.

@@ -14,7 +14,7 @@ None of those need come out the same. [Polling](bug-polling-before-a-call-pays-t
 All mail of one name from a scope to another actor opens one scope there. A key is made from the scope, the service, the request, and the number of equal calls that the scope has made.
 A scope belongs to one actor, which keeps that count in a row, so two calls never have one key. A restore takes the row back with the turns.
 
-A receiver that a forced recovery has set back would count again from too low, and give a new piece's call the key of a lost piece's. So mail is numbered within its scope, and a receiver that sees a gap goes on in a new scope.
+A receiver that a forced recovery has set back would count again from too low, and give a new piece's call the key of a lost piece's. So mail is numbered within its scope, and a receiver that sees a gap goes on in a new scope, [once an operator has said where the new mail begins](bug-redelivered-mail-pays-twice-after-recovery.md).
 
 **Not taken.** *One count for the whole message,* kept by one actor that every caller asks. That alone would serve any path. But each call would wait for another shard, and after a recovery of that shard two living actors could be given one number.
 
@@ -32,3 +32,5 @@ The choice is therefore made when a cluster is founded, and is written in its li
 `TestBugOldLineageKeysFollowThePath` shows it.
 
 **A call that a recovery has lost counts as its scope's next equal call,** whichever turn makes that. It is the same message and the same request, and the actor's books then agree with the service's, as for [beats](bug-restore-repeats-beats.md).
+But they are two calls with one key, if the first is not made again, and a restore does the same. To tell them apart takes the timer's name or the number of steps, which is this bug.
+It is open as `lost_call_passes_its_key_on`, which `TestBugLostCallPassesItsKeyOn` shows.

@@ -42,3 +42,8 @@ func (dunBoth) Apply(t *actor.Turn[landlord]) error {
 	actor.Send(t, actor.Key[landlord]("second agent"), rent{Cents: 20})
 	return nil
 }
+
+// Only one actor has a key that is made up, but a turn before it has left two timers.
+func TestBugRestoreChangesOneReceiverBesideATimer(t *testing.T) {
+	restoredAndSentAgain(t, flow{Next: []hop{{By: byTimer, Rest: chain("ledger")}, {By: byTimer, Rest: chain("ledger", byNewActor)}}})
+}
