@@ -77,9 +77,13 @@ func (d *Draft) leaveStubs(p Piece) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		} else if kin == nil {
-			kin = &pb.Receipt{Token: p.Number / epochNumbers, Fingerprint: p.Cause.Shape()}
-		} else if kin.Fingerprint != p.Cause.Shape() {
+			kin = &pb.Receipt{Token: p.Number / epochNumbers, Fingerprint: p.Cause.Shape(), FingerprintRest: p.scopeDigest()}
+		}
+		if kin.Fingerprint != p.Cause.Shape() {
 			kin.Fingerprint = severalShapes
+		}
+		if kin.FingerprintRest != p.scopeDigest() {
+			kin.FingerprintRest = 0
 		}
 		put(kinStub(p.Cause), kin)
 	}
@@ -92,8 +96,17 @@ func (d *Draft) leaveStubs(p Piece) ([]byte, error) {
 
 const severalShapes = math.MaxUint64
 
+// scopeDigest is 0 only for a piece with no scope.
+func (p Piece) scopeDigest() uint64 {
+	if p.Scope == nil {
+		return 0
+	}
+	return digest(nil, p.Scope.Id)[0] | 1
+}
+
 // kinOf says in which block of numbers the first of a piece's kin came, as Token, and which shape they
-// all had, as Fingerprint. It is nil if none has come. One that had no siblings then has left only its own stub.
+// all had, as Fingerprint. FingerprintRest is the digest of their scope, if they all had the same one.
+// It is nil if none has come. One that had no siblings then has left only its own stub.
 func (a *Actor) kinOf(p Piece) (*pb.Receipt, error) {
 	kin, err := a.searchReceipt(kinStub(p.Cause))
 	if kin != nil || err != nil || !p.Cause.HasSiblings() {
@@ -132,8 +145,8 @@ const (
 	Doubtful
 )
 
-// resentByCause is the half of [Actor.Resent] that needs no scope. unbroken says that the
-// sender remembers all that it has sent of the piece's kin, which may then differ in shape as they like.
+// resentByCause is the half of [Actor.Resent] that needs no scope. unbroken says that the sender remembers
+// all that it has sent in the piece's scope. If its kin all came in that scope, they may then differ in shape as they like.
 func (a *Actor) resentByCause(p Piece, unbroken bool) (Likeness, error) {
 	var count pb.Count
 	if _, err := a.lookup(kindReceived, p.From, &count); err != nil || len(p.Cause) == 0 {
@@ -158,10 +171,11 @@ func (a *Actor) resentByCause(p Piece, unbroken bool) (Likeness, error) {
 		return Same, nil
 	case said != nil || count.Rewound && p.Cause.Random():
 		return Doubtful, nil
-	case unbroken && !count.Rewound && !p.Cause.Random():
-		return Fresh, nil
 	}
 	kin, err := a.kinOf(p)
+	if unbroken && !count.Rewound && !p.Cause.Random() && kin.GetFingerprintRest() == p.scopeDigest() {
+		return Fresh, err
+	}
 	if earlier(kin) && kin.Fingerprint != p.Cause.Shape() && !p.onlyRestoredSince(kin, &count) {
 		return Doubtful, nil
 	}
