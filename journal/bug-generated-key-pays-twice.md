@@ -29,3 +29,6 @@ The runtime cannot know whether a key was made up. In each of these a call gets 
 
 To avoid them, make an actor's key from the message, poll with a question or a timer, or call from the actor that got the client's message. `TestBugRestoreChangesReceivers` and `TestBugRestoreLeavesOneReceiverOfTwo` show the first two.
 One of our testers found that the documents called a single made-up key safe even after a fork (`one_made_up_key_pays_twice_beside_a_timer`). `TestBugRestoreChangesOneReceiverBesideATimer` shows that it is not.
+
+The fix also has a price the other way. If a turn that is taken again picks another *fixed* key, that receiver has the first one's scope, and their equal calls have one key.
+After a forced recovery both may live on. It cannot be told from a key that is made up, and is open as `sole_receivers_share_a_scope` (`TestBugSoleReceiversShareAScope`).
