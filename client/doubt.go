@@ -1,8 +1,6 @@
 package client
 
 import (
-	"time"
-
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
@@ -20,12 +18,9 @@ import (
 // nothing is sent until the actor's next message has it tried once more.
 
 // reject handles an answer that ends a call without taking the actor's turn.
-//
-// Whatever was sent behind that call waits out its time at the host, and bad messages seldom come
-// singly. So the line then sends one at a time, for about as long as another such wait would take.
 func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 	l := k.line
-	l.aloneUntil = time.Now().Add(c.mostPatience())
+	l.caution.noteRejection()
 	k.answer(Ack{}, k.failure(rejection), out)
 	switch {
 	case k.droppable():

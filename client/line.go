@@ -89,13 +89,14 @@ type line struct {
 	shard   *shard // for which it was last queued
 	counted *shard // among whose actors it counts, while something is in flight
 
-	queued     bool // it waits for its shard's turn, or among the retries
-	resting    bool // it waits for a back-off to end
-	restUntil  time.Time
-	failures   int       // since it last settled a call
-	stalled    bool      // its bytes count in Client.stalled
-	aloneUntil time.Time // unless zero, its calls go one at a time; see [Client.reject]
-	blocked    bool      // its head is in doubt and rejected, and no caller waits
+	queued    bool // it waits for its shard's turn, or among the retries
+	resting   bool // it waits for a back-off to end
+	restUntil time.Time
+	failures  int  // since it last settled a call
+	stalled   bool // its bytes count in Client.stalled
+	blocked   bool // its head is in doubt and rejected, and no caller waits
+
+	caution caution
 }
 
 // sendable returns the next call that may be sent now, or nil.
@@ -111,7 +112,7 @@ func (l *line) sendable() *call {
 		return k
 	case l.failures > 0: // what follows a failing head would only sit at the host
 		return nil
-	case !l.aloneUntil.IsZero():
+	case l.caution.alone:
 		return nil
 	case l.inFlight >= lineWindow || k.prev.ID == k.ID:
 		return nil
@@ -262,6 +263,7 @@ type outcome struct {
 	uncertain  bool // it may have been applied despite err
 	cutOffs    int  // of its batch, in a row
 	retryAfter time.Duration
+	took       time.Duration // by its request
 }
 
 // land takes in the outcome of a call's attempt. The caller wakes the line.
@@ -279,9 +281,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	case o.err == nil, problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeIDReused):
 		// The journal has spoken for this id, and so for every earlier attempt too.
 		l.failures = 0
-		if !l.aloneUntil.IsZero() && time.Now().After(l.aloneUntil) {
-			l.aloneUntil = time.Time{}
-		}
+		l.caution.noteTurn(k, o.took, c.attemptTimeout)
 		c.setStalled(l, false)
 		c.settle(k, o.ack, o.err, out)
 	case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):

@@ -8,10 +8,10 @@
 
 **The cause.** Messages that were sent behind a rejected one wait out their time at the host. They then all left again, behind the next bad one.
 
-**The fix.** After a rejection a line sends one message at a time, until 4.2 s have passed without another.
+**The fix.** After a rejection a line sends one message at a time, until 4.2 s have passed without another. That [starved far clients](bug-rare-rejections-starve-a-far-go-client.md), so now it does so only where rejections come close together.
 
 **Test.** `TestBugRejectedMessagesStallTheirLine`.
 
-**Cost.** For those seconds that actor takes one message a round trip from this client.
+**Cost.** Meanwhile that actor takes one message a round trip from this client.
 
 **What is left.** The first rejection still costs its successors one wait, of up to a few seconds.
