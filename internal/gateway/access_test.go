@@ -46,17 +46,33 @@ func TestWhoMayDoWhat(t *testing.T) {
 	testWhoMayDoWhat(t, g, "113333333")
 }
 
+// hostSays is a host that fails every look for a first answer in one way.
+type hostSays api.Code
+
+func (code hostSays) FirstAnswer(_ *api.Send, _ time.Time, done func(api.Result)) {
+	done(api.Result{Err: api.Errorf(api.Code(code), "scripted")})
+}
+
+// A real node asks the actor's host before it refuses an internal message.
+func TestWhoMayDoWhatOnceTheHostIsAsked(t *testing.T) {
+	for code, internalMessage := range map[api.Code]string{api.CodeNotFound: "113333333", api.CodeUnavailable: "113339399"} {
+		c := config(t, new(fake))
+		c.Keys, c.Receipts = grants{}, hostSays(code)
+		testWhoMayDoWhat(t, gateway.New(c), internalMessage)
+	}
+}
+
 func TestWhoMayDoWhatWhileTheNodeOpens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g, _ := guarded(t)
 		// Without its disk it cannot tell whether an earlier release took that id from a client, and says 503.
-		testWhoMayDoWhat(t, gateway.NewFront(g.Types, g.Keys), "11333.3..")
+		testWhoMayDoWhat(t, gateway.NewFront(g.Types, g.Keys), "113335355")
 	})
 }
 
 func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 	tokens := []string{"", "wrong", "read", "read/shipment", "read/account", "send", "send/shipment", "send/account", "admin"}
-	for line, verdicts := range map[string]string{ // for each token: 401, 403, or let through
+	for line, verdicts := range map[string]string{ // for each token: 401, 403, 429, 503, or let through
 		"GET /healthz":                        ".........",
 		"GET /readyz":                         ".........",
 		"GET /v1/cluster":                     "11.......",
@@ -87,8 +103,12 @@ func testWhoMayDoWhat(t *testing.T, g http.Handler, internalMessage string) {
 				expectProblem(t, w.Result(), 401, api.CodeUnauthenticated)
 			case '3':
 				expectProblem(t, w.Result(), 403, api.CodeForbidden)
+			case '9':
+				expectProblem(t, w.Result(), 429, api.CodeOverloaded)
+			case '5':
+				expectProblem(t, w.Result(), 503, api.CodeUnavailable)
 			}
-			if denied := w.Code == 401 || w.Code == 403; denied != (verdicts[i] != '.') {
+			if denied := w.Code == 401 || w.Code == 403; denied != (verdicts[i] == '1' || verdicts[i] == '3') {
 				t.Errorf("%s with %q got %d", line, token, w.Code)
 			}
 		}
