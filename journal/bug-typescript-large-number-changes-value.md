@@ -8,8 +8,8 @@
 
 **The cause.** `JSON.stringify` writes a number's shortest digits and pads them with zeros. A node reads those as an exact integer.
 
-**The fix.** A `number` between 2^53 and 10^21 is written with all its digits. From there on JSON has an exponent, which an integer field refuses.
+**The fix.** Such a `number` is written with an exponent, which an integer field refuses. At first it was written with all its digits, which [an `any` refused](bug-typescript-large-number-is-refused-for-any.md).
 
-**Test.** "a number beyond 2^53 is written as the integer that it is".
+**Test.** "a number beyond 2^53 is never written as another integer".
 
 **Cost.** A retry of such a body from an earlier version of the client has other bytes, and gets `id_reused`.

@@ -13,20 +13,23 @@ export function stringify(document: unknown): string {
   const text = JSON.stringify(document, function (this: Record<string, unknown>, key, value: unknown) {
     if (typeof value === "bigint" || padded(value)) {
       marked = true;
-      return mark() + BigInt(value as bigint | number);
+      return mark() + (typeof value === "bigint" ? value : Number(value).toExponential());
     }
     if (value === undefined && key !== "" && !Array.isArray(this)) return undefined; // an optional field
     const unfit = value === null ? invalidDate(this[key]) : unfitness(value);
     if (unfit) throw new TypeError(`the body has ${unfit}${key && ` at "${key}"`}, which JSON cannot carry`);
     return value;
   });
-  return marked ? text.replace(new RegExp(`"${mark()}(-?\\d+)"`, "g"), "$1") : text;
+  return marked ? text.replace(new RegExp(`"${mark()}([-+.e\\d]+)"`, "g"), "$1") : text;
 }
 
-/** Says whether JSON would write a number's shortest digits and then zeros, which a node reads as another integer. */
+/**
+ * Says whether JSON would write a number's shortest digits and then zeros that make it another integer. Such a number
+ * gets an exponent, so a float or an `any` takes it as the float that it is, and an integer field refuses it.
+ */
 function padded(value: unknown): boolean {
   const size = typeof value === "number" || value instanceof Number ? Math.abs(+value) : 0;
-  return size > Number.MAX_SAFE_INTEGER && size < 1e21;
+  return size > Number.MAX_SAFE_INTEGER && size < 1e21 && BigInt(size) !== BigInt(String(size));
 }
 
 function invalidDate(original: unknown): string | undefined {
