@@ -358,10 +358,11 @@ test("a message over a limit is refused before it can be in doubt", async () => 
   await actor.send("m", "x".repeat(2 ** 20 - 2), { id: "x".repeat(128) });
 });
 
-test("a number beyond 2^53 is written as the integer that it is", async () => {
+test("a number beyond 2^53 is never written as another integer", async () => {
   const { actor, bodies } = echo();
-  await actor.send("m", [2 ** 60, -(2 ** 60), new Number(2 ** 60), 1e21]);
-  assert.deepEqual(bodies, ["[1152921504606846976,-1152921504606846976,1152921504606846976,1e+21]"]);
+  await actor.send("m", [2 ** 60, -(2 ** 60), new Number(2 ** 60), 1e18, 1e21]);
+  const float = "1.152921504606847e+18"; // all its digits would be refused by an `any`, which writes it back with fewer
+  assert.deepEqual(bodies, [`[${float},-${float},${float},1000000000000000000,1e+21]`]);
 });
 
 test("the handshakes of a far node are not silence, and still end at the call's time-out", async (t) => {
