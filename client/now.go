@@ -26,19 +26,14 @@ func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (next uint64, err
 	defer cancel(nil) // which ends the attempts that have lost
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 
-	for began := time.Now(); ; {
-		if next, err = c.askSeveral(ctx, of); err == nil || isVerdict(err) || err == ErrClosed {
-			return next, err
-		}
-		if ctx.Err() != nil {
-			return 0, fmt.Errorf("watching %v: %w", of, context.Cause(ctx))
-		}
-		if time.Since(began) > askAgainWithin {
-			return 0, api.Errorf(api.CodeUnavailable, "no node said where %v is as the watch began, and to begin later could skip turns; "+
-				"read the actor, and watch from its position plus one (the last error: %v)", of, err)
-		}
-		wake.After(ctx, askAgainAfter)
+	if next, err = c.askSeveral(ctx, of); err == nil || isVerdict(err) || err == ErrClosed {
+		return next, err
 	}
+	if ctx.Err() != nil {
+		return 0, fmt.Errorf("watching %v: %w", of, context.Cause(ctx))
+	}
+	return 0, api.Errorf(api.CodeUnavailable, "no node said where %v is as the watch began, and to begin later could skip turns; "+
+		"read the actor, and watch from its position plus one (the last error: %v)", of, err)
 }
 
 // askSeveral returns the first answer or verdict, or else the last failure.
@@ -55,10 +50,13 @@ func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next uint64, e
 	}
 	nodes := c.several(c.route(of.Slice()))
 	for _, n := range nodes {
+		trusted := n.up || n.seed
 		c.workers.Go(func() {
-			w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
-			_, err := w.follow(ctx, n, false)
-			answers <- answer{w.next, err}
+			next, err := c.ask(ctx, n, of)
+			if isVerdict(err) && !trusted { // from here, its address may lead to some other cluster
+				err = fmt.Errorf("%s said: %v", n.url, err)
+			}
+			answers <- answer{next, err}
 		})
 	}
 	c.mu.Unlock()
@@ -72,10 +70,21 @@ func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next uint64, e
 	return next, err
 }
 
-// several returns the nodes that are likeliest to answer for a shard, and at least one.
+// ask has one node say where an actor is. It repeats its own attempts, so that a silent node holds up no other's.
+func (c *Client) ask(ctx context.Context, n *node, of ident.Actor) (next uint64, err error) {
+	for began := time.Now(); ; wake.After(ctx, askAgainAfter) {
+		w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
+		if _, err := w.follow(ctx, n, false); err == nil || isVerdict(err) || ctx.Err() != nil || time.Since(began) > askAgainWithin {
+			return w.next, err
+		}
+	}
+}
+
+// several returns the nodes that are likeliest to answer for a shard, and at least one. Those that are
+// not up come last. They may never have been needed, and there is no time for a probe.
 func (c *Client) several(sh *shard) (nodes []*node) {
 	up := slices.DeleteFunc(slices.Concat(sh.nodes, c.seeds, c.routing.nodes), func(n *node) bool { return !n.up })
-	for _, n := range slices.Concat(up, c.seeds) {
+	for _, n := range slices.Concat(up, c.seeds, sh.nodes, c.routing.nodes) {
 		if len(nodes) < askedAtOnce && !slices.Contains(nodes, n) {
 			nodes = append(nodes, n)
 		}

@@ -12,7 +12,7 @@ from typing import Any
 from unittest import mock
 
 import keelhaul
-from keelhaul._exchange import Node
+from keelhaul._exchange import Node, Rejected
 from keelhaul._hash import slice_of
 from keelhaul._routes import Routes
 
@@ -127,6 +127,26 @@ class HostsTest(unittest.TestCase):
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):
             self.assertEqual(slice_of(vector["type"], vector["key"]), vector["slice"], vector)
         self.assertTrue(slice_of("t", LOW) < 2**13 <= slice_of("t", HIGH))
+
+    def test_a_watch_asks_nodes_that_it_has_never_needed(self) -> None:
+        seed = self.node()
+        seed.table = table(seed.url, "http://stranger", "http://other")
+        actor = keelhaul.Client(seed.url).actor("t", LOW)
+        nodes = actor._process.get().nodes
+        stranger_asked = threading.Event()
+
+        def stream(node: Node, *_: object) -> mock.Mock:
+            if node.url.geturl() == seed.url:
+                raise ConnectionRefusedError
+            if node.url.hostname == "stranger":
+                stranger_asked.set()
+                raise Rejected(401, keelhaul.Problem(401, "unauthenticated", ""), 0)
+            stranger_asked.wait()
+            return mock.Mock(next=7)
+
+        with mock.patch.object(Routes, "_probe"), mock.patch("keelhaul._nodes.Stream", stream):
+            until(lambda: actor.read() and len(nodes._routes._nodes) == 3)
+            self.assertEqual(nodes.next_turn(actor._get("/watch?peek=true")), 7)
 
     def test_calls_find_the_host_and_follow_it(self) -> None:
         seed, other = self.node(), self.node()

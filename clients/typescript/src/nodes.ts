@@ -99,34 +99,35 @@ export class Nodes {
   async nextTurn(request: ActorRequest, signal?: AbortSignal): Promise<number> {
     const over = new AbortController(); // for the attempts that have lost
     const end = () => over.abort();
+    // Each node's attempts are repeated on their own, so that a silent node holds up no other's.
     const ask = async (node: Node): Promise<number | Problem> => {
-      try {
-        const stream = await Stream.open(node, request, this.#heartbeat(over.signal));
-        await stream.close();
-        return stream.next;
-      } catch (error) {
-        const failure = error instanceof Rejected ? error.failure : error;
-        if (failure instanceof Problem && !retryable(failure)) return failure;
-        throw failure;
-      }
-    };
-    signal?.addEventListener("abort", end);
-    try {
-      for (const began = performance.now(); ; await sleep(2 * firstPauseMs, signal)) {
-        signal?.throwIfAborted();
-        const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
-        const answer = await Promise.any(nodes.map(ask)).catch((all: AggregateError) => all);
-        if (typeof answer === "number") return answer;
-        if (answer instanceof Problem) throw answer;
-        signal?.throwIfAborted();
-        if (performance.now() > began + askAgainWithinMs) {
-          throw new Unavailable(
-            "no node said where the actor is as the watch began, and to begin later could skip turns; " +
-              `read it, and watch from its position plus one: ${answer.errors[0]}`,
-            { cause: answer.errors[0] },
-          );
+      for (const began = performance.now(); ; ) {
+        try {
+          const stream = await Stream.open(node, request, this.#heartbeat(over.signal));
+          await stream.close();
+          return stream.next;
+        } catch (error) {
+          const failure = error instanceof Rejected ? error.failure : error;
+          if (failure instanceof Problem && !retryable(failure) && this.routes.trusts(node)) return failure;
+          if (over.signal.aborted || performance.now() > began + askAgainWithinMs) throw failure;
+          await sleep(2 * firstPauseMs, over.signal);
+          over.signal.throwIfAborted();
         }
       }
+    };
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", end);
+    try {
+      const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
+      const answer = await Promise.any(nodes.map(ask)).catch((all: AggregateError) => all);
+      if (typeof answer === "number") return answer;
+      if (answer instanceof Problem) throw answer;
+      signal?.throwIfAborted();
+      throw new Unavailable(
+        "no node said where the actor is as the watch began, and to begin later could skip turns; " +
+          `read it, and watch from its position plus one: ${answer.errors[0]}`,
+        { cause: answer.errors[0] },
+      );
     } finally {
       signal?.removeEventListener("abort", end);
       end();

@@ -83,9 +83,17 @@ export class Routes {
     return this.choose(host, tried);
   }
 
-  /** Returns the nodes that are likeliest to answer, and at least one. */
+  /**
+   * Returns the nodes that are likeliest to answer, and at least one. Those that are down come last. They may never
+   * have been needed, and there is no time for a probe.
+   */
   several(host: Host, most: number): Node[] {
-    return [...new Set([...this.#candidates(host.node), ...this.#seeds])].slice(0, most);
+    return [...new Set([...this.#candidates(host.node), ...this.#seeds, ...this.#nodes.values()])].slice(0, most);
+  }
+
+  /** Says whether a node's verdict counts. From here, an advertised address may lead to some other cluster. */
+  trusts(node: Node): boolean {
+    return !this.#down.has(node) || this.#seeds.includes(node);
   }
 
   answered(node: Node): void {

@@ -196,3 +196,34 @@ test("an error of a socket that its request has let go ends no process", async (
   // Node takes its own listener off, and puts on another only a moment later.
   assert.ok(socket.listeners("error").some((listener) => heard.includes(listener)));
 });
+
+test("a watch asks nodes that it has never needed, and takes no verdict from a stranger", async () => {
+  let [routed, stopped] = [false, false];
+  const fetch: Fetch = async (url) => {
+    const { origin, pathname, search } = new URL(url);
+    if (origin === "https://seed" ? stopped : pathname === "/v1/cluster") throw new Error("no answer");
+    if (origin === "https://stranger") return Response.json(problem(401, "unauthenticated"), { status: 401 });
+    if (pathname === "/v1/cluster") return Response.json({ id: "a", in_majority: true });
+    if (pathname === "/v1/cluster/routes") {
+      routed = true;
+      const urls = { stranger: "https://stranger", other: "https://other", seed: "https://seed" };
+      return Response.json({ urls, shards: Object.keys(urls).map((host, i) => ({ start: i, host })) });
+    }
+    if (!pathname.endsWith("/watch")) return Response.json({ position: 6, state: {} });
+    await setTimeout(10); // so that the stranger is first
+    return new Response(search === "?peek=true" ? "id: 6\n\n" : "", { status: search === "?peek=true" ? 200 : 502 });
+  };
+  const asked: string[] = [];
+  const client = new Client({ urls: ["https://seed"], fetch: (url, init) => (asked.push(url), fetch(url, init)) });
+  const actor = client.actor("t", "k");
+  await until(async () => (await actor.read()) && routed);
+  await setTimeout(10); // for the table to be taken in
+  stopped = true;
+  const over = new AbortController();
+  let failed = false;
+  const watch = actor.watch({ signal: over.signal }).next().catch(() => (failed = true));
+  await until(async () => failed || asked.some((url) => url.endsWith("/watch?from=7")));
+  assert.ok(!failed);
+  over.abort();
+  await watch;
+});

@@ -104,35 +104,42 @@ class Nodes:
 
         Any turn before the answer is left out, and nothing shows it. So this is not retried at leisure.
         """
-        answers: SimpleQueue[int | Exception] = SimpleQueue()
+        answers: SimpleQueue[tuple[int | Exception, bool]] = SimpleQueue()  # each with whether it is final
+        over = threading.Event()
 
-        def ask(node: Node) -> None:
-            try:
-                with closing(Stream(node, request, self._beat, None)) as stream:
-                    answers.put(stream.next)
-            except Exception as error:
-                if isinstance(error, BROKEN):
-                    self._routes.lost(node)
-                answers.put(error)
+        def ask(node: Node) -> tuple[int | Exception, bool]:
+            """Repeat one node's attempts on their own, so that a silent node holds up no other's."""
+            began, trusted = time.monotonic(), self._routes.trusts(node)
+            while True:
+                try:
+                    with closing(Stream(node, request, self._beat, None)) as stream:
+                        return stream.next, True
+                except Exception as error:
+                    failure = error.failure if isinstance(error, Rejected) else error
+                    if isinstance(error, BROKEN):
+                        self._routes.lost(node)
+                if trusted and not isinstance(failure, BROKEN) and getattr(failure, "code", "") not in RETRYABLE:
+                    return failure, True
+                if time.monotonic() > began + ASK_AGAIN_WITHIN or over.wait(2 * FIRST_PAUSE):
+                    return failure, False
 
-        began = time.monotonic()
-        while True:
-            nodes = self._routes.several(self._routes.host(request.slice), ASKED_AT_ONCE)
-            for node in nodes:
-                threading.Thread(target=ask, args=(node,), name="keelhaul-watch", daemon=True).start()
+        nodes = self._routes.several(self._routes.host(request.slice), ASKED_AT_ONCE)
+        for node in nodes:
+            threading.Thread(target=lambda n=node: answers.put(ask(n)), name="keelhaul-watch", daemon=True).start()
+        try:
             for _ in nodes:
-                answer = answers.get()
+                answer, final = answers.get()
                 if isinstance(answer, int):
                     return answer
-                failure = answer.failure if isinstance(answer, Rejected) else answer
-                if not isinstance(failure, BROKEN) and getattr(failure, "code", "") not in RETRYABLE:
-                    raise failure
-            if time.monotonic() > began + ASK_AGAIN_WITHIN:
-                raise Unavailable(
-                    "no node said where the actor is as the watch began, and to begin later could skip turns; "
-                    f"read it, and watch from its position plus one: {failure}"
-                ) from failure
-            time.sleep(2 * FIRST_PAUSE)
+                if final:
+                    raise answer
+                last = answer
+        finally:
+            over.set()
+        raise Unavailable(
+            "no node said where the actor is as the watch began, and to begin later could skip turns; "
+            f"read it, and watch from its position plus one: {last}"
+        ) from last
 
     def _batcher(self, host: Host, node: Node, retry: bool) -> Batcher:
         """Retries have batches of their own, with all the time there is: they may well be slow again."""

@@ -82,8 +82,15 @@ class Routes:
         return next(self._candidates(host.node))
 
     def several(self, host: Host, most: int) -> list[Node]:
-        """Return the nodes that are likeliest to answer, and at least one."""
-        return list(dict.fromkeys([*self._candidates(host.node), *self._seeds.values()]))[:most]
+        """Return the nodes that are likeliest to answer, and at least one.
+
+        Those that are down come last. They may never have been needed, and there is no time for a probe.
+        """
+        return list(dict.fromkeys([*self._candidates(host.node), *self._seeds.values(), *self._nodes.values()]))[:most]
+
+    def trusts(self, node: Node) -> bool:
+        """Say whether a node's verdict counts. From here, an advertised address may lead to some other cluster."""
+        return node not in self._down or node in self._seeds.values()
 
     def answered(self, node: Node) -> None:
         self._down.pop(node, None)
