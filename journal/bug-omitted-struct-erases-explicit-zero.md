@@ -1,0 +1,15 @@
+# An omitted struct erases a pointer to zero
+
+**Who found it.** A test: the [generated pairs of releases](pairs-of-releases.md).
+
+**How it showed.** A `*bool` that points to false is all that an `omitzero` struct holds (seed 8941, where that struct has JSON methods). The other release has a `bool` there, reads the value and saves it. The pointer comes back nil.
+
+**The cause.** The reader writes that field always, so the rule for a pointer to zero does not object. But the struct around it is then zero, and is left out whole.
+
+**The fix.** None has been tried yet.
+
+**Test.** `TestBugOmittedStructErasesExplicitZero` in `test/pairs`, which is expected to fail.
+
+**Cost.** None.
+
+**What is left.** The cases above are open.

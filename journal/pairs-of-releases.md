@@ -1,0 +1,31 @@
+# Generated pairs of releases
+
+**The problem.** Handwritten cases show only the changes to a type that somebody has thought of, and the code had been tuned on them.
+
+**The choice.** `test/pairs` draws a type, makes one or two of 16 ordinary edits, and in some pairs declares a `Migrate` or a `Convert`, one way or both.
+Structs are plain, or have JSON methods (which pass through, add a member, read the clock, or copy unexported fields to a second struct), or are a state in gob.
+Their fields are of 22 types, many from the standard library, behind pointers and in slices and maps. Methods cannot be made by reflection, so it writes Go and compiles it.
+
+Each pair keeps its values in one place: a state, an item, mail, a timer, a sequel, a reply, or a call's request or result. Each release writes ten values, with zeros, nils and empties.
+A value is read by its writer, then by the other release, which saves it, and then by its writer again. Each of those readings is a *passage*. An item is also deleted, and its actor ended, unread.
+
+The oracle, in `test/pairs/play`, knows from a tag which field became which, and never asks the runtime.
+A **silent loss** is a value that is accepted and differs. A **false refusal** is one that [the documents](../docs/actors.md#changing-a-type) promise to read. Any other refusal is allowed.
+
+| Code | Seeds | Passages | Silent losses (pairs) | False refusals (pairs) | Allowed refusals |
+| --- | --- | --- | --- | --- | --- |
+| 379c13b | 0 to 2,999 | 161,000 | 6,507 (751) | 48 (10) | 23,780 |
+| The same, without spaces in raw JSON and without `Delete` and `End` | 0 to 2,999 | 159,000 | 1,551 (244) | 48 (10) | 24,273 |
+| With stamps, at c5a9c6d | 0 to 4,499 | 234,000 | 315 (65) | 65 (16) | 43,221 |
+| With the fixes that this led to, at 6a94733 | 0 to 2,999 | 156,000 | 13 (3) | 6 (2) | 29,047 |
+
+The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
+
+**What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct. Three bugs are open:
+[a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), and [an omitted struct](bug-omitted-struct-erases-explicit-zero.md).
+`open_test.go` leaves them out by name: in CI by seed, and in longer runs by what they look like, which could hide another bug of the same look.
+
+**Cost.** CI plays 300 pairs, and 17 that once failed, in 50 s of CPU, most of it compiling: 19 s on four cores.
+
+**What it does not cover.** It runs handlers through the registry as a host does, and not on real nodes. Every value has a stamp.
+There are no handwritten binary forms, arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.

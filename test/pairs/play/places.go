@@ -1,0 +1,205 @@
+package play
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"time"
+
+	"github.com/keelhaul/keelhaul/actor"
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// Release is a program that keeps values of one type in one place. It is declared through package actor, and run as a host runs it.
+type Release struct {
+	typ      reflect.Type
+	err      error // it would not start
+	migrated bool  // its state is of a later version, which the other must refuse
+	save     func(value any) (stored, error)
+	read     func(stored) error // leaves the value in got
+	// replace, if not nil, has the ways to overwrite or delete the value without reading it.
+	replace map[string]func(stored) error
+}
+
+// stored is what a cluster keeps between two releases.
+type stored struct {
+	state  app.State
+	rows   []*app.Row
+	body   []byte
+	result app.Result
+}
+
+// Handlers are plain data, so they get their work and leave their findings here. One turn runs at a time.
+var (
+	onErrand func(*actor.Turn[Desk])
+	given    any // for a handler to save
+	got      any // what a handler has read
+)
+
+// Got is the body of a generated type's handler.
+func Got(value any) error { got = value; return nil }
+
+// Desk is the state of the actor, where that is not the type under test.
+type Desk struct{}
+
+type (
+	errand          struct{}
+	visit[S any]    struct{}
+	question[R any] struct{}
+	answered[R any] struct{}
+)
+
+func (errand) Apply(t *actor.Turn[Desk]) error { onErrand(t); return nil }
+
+func (visit[S]) Apply(t *actor.Turn[S]) error {
+	if got = t.State; given != nil {
+		t.State = given.(S)
+	}
+	return nil
+}
+
+func (question[R]) Answer(*actor.Turn[Desk]) (R, error) { return given.(R), nil }
+
+func (answered[R]) Resume(_ *actor.Turn[Desk], reply R, err error) error {
+	return errors.Join(err, Got(reply))
+}
+
+// program is one actor type. Its handler "read" is given what was stored.
+type program struct{ typ *app.Type }
+
+func start(typ reflect.Type, d actor.Definition) (program, Release) {
+	registry, err := actor.Registry(d)
+	p := program{registry["desk"]}
+	return p, Release{typ: typ, err: err, read: func(s stored) error { _, err := p.turn("read", s); return err }}
+}
+
+func startDesk(typ reflect.Type, parts ...actor.Part[Desk]) (program, Release) {
+	return start(typ, actor.Define("desk", append(parts, actor.On[errand]("errand"))...))
+}
+
+func (p program) turn(message string, s stored) (app.Output, error) {
+	in := app.Input{
+		Actor: ident.Actor{Type: "desk", Key: "a"}, Position: 1, Now: noon, Rand: rand.New(rand.NewPCG(0, 0)),
+		Body: s.body, Stored: s.body != nil, State: s.state, Result: s.result,
+		Stamp: true,
+	}
+	if s.body == nil {
+		in.Body = []byte("{}")
+	}
+	rows := &app.Overlay{}
+	for _, r := range s.rows {
+		rows.Set(r)
+	}
+	in.Rows = rows
+	return p.typ.Handlers[message].Run(in)
+}
+
+func (p program) errand(s stored, do func(*actor.Turn[Desk])) (app.Output, error) {
+	onErrand = do
+	return p.turn("errand", s)
+}
+
+// saving makes a [Release.save] of an errand, and of where its output has the value.
+func (p program) saving(do func(*actor.Turn[Desk], any), keep func(app.Output) stored) func(any) (stored, error) {
+	return func(value any) (stored, error) {
+		out, err := p.errand(stored{}, func(t *actor.Turn[Desk]) { do(t, value) })
+		if err != nil {
+			return stored{}, err
+		}
+		return keep(out), nil
+	}
+}
+
+// State keeps an S as an actor's state.
+func State[S any](migrations ...actor.Part[S]) Release {
+	p, r := start(reflect.TypeFor[S](), actor.Define("desk", append(migrations, actor.On[visit[S]]("read"))...))
+	r.migrated = len(migrations) > 0
+	r.save = func(value any) (stored, error) {
+		given = value
+		out, err := p.turn("read", stored{})
+		return stored{state: out.State}, err
+	}
+	return r
+}
+
+// Item keeps a V in a collection.
+func Item[V any](earlier ...actor.Conversion) Release {
+	items := actor.Collection[Desk, string, V]("items")
+	p, r := startDesk(reflect.TypeFor[V](), actor.Holds(items, earlier...))
+	r.save = p.saving(func(t *actor.Turn[Desk], v any) { items.Put(t, "k", v.(V)) }, func(out app.Output) stored { return stored{rows: out.Rows} })
+	r.read = p.doing(func(t *actor.Turn[Desk]) { got, _ = items.Get(t, "k") })
+	r.replace = map[string]func(stored) error{
+		"Delete": p.doing(func(t *actor.Turn[Desk]) { items.Delete(t, "k") }),
+		"End":    p.doing((*actor.Turn[Desk]).End),
+	}
+	return r
+}
+
+func (p program) doing(do func(*actor.Turn[Desk])) func(stored) error {
+	return func(s stored) error { _, err := p.errand(s, do); return err }
+}
+
+// Mail keeps an M as a message between actors.
+func Mail[M actor.Message[Desk]](options ...actor.Option) Release {
+	p, r := startDesk(reflect.TypeFor[M](), actor.On[M]("read", options...))
+	r.save = p.saving(func(t *actor.Turn[Desk], v any) { actor.Send(t, actor.Key[Desk]("b"), v.(actor.Message[Desk])) },
+		func(out app.Output) stored { return stored{body: out.Sends[0].Body} })
+	return r
+}
+
+// Timer keeps an M as a timer's message.
+func Timer[M actor.Message[Desk]](options ...actor.Option) Release {
+	p, r := startDesk(reflect.TypeFor[M](), actor.On[M]("read", options...))
+	r.save = p.saving(func(t *actor.Turn[Desk], v any) { t.SetTimer("due", time.Hour, v.(actor.Message[Desk])) },
+		func(out app.Output) stored { return stored{body: out.Timers[0].Body} })
+	return r
+}
+
+// Sequel keeps an M as the sequel of a call.
+func Sequel[M actor.Sequel[Desk, int]](earlier ...actor.Conversion) Release {
+	p, r := startDesk(reflect.TypeFor[M](), actor.OnAnswer[M]("read", earlier...))
+	r.save = p.saving(func(t *actor.Turn[Desk], v any) {
+		actor.Call(t, actor.Service[int, int]("bank"), 1, v.(actor.Sequel[Desk, int]))
+	}, func(out app.Output) stored {
+		return stored{body: out.Timers[0].Body, result: app.Result{Ending: app.Replied, Data: []byte("1")}}
+	})
+	return r
+}
+
+// Reply keeps an R as the answer to a question.
+func Reply[R any](earlier ...actor.Conversion) Release {
+	p, r := startDesk(reflect.TypeFor[R](), actor.OnQuestion[question[R]]("ask"), actor.OnAnswer[answered[R]]("read", earlier...))
+	r.save = func(value any) (stored, error) {
+		given = value
+		out, err := p.turn("ask", stored{body: []byte("{}")})
+		return stored{body: []byte("{}"), result: app.Result{Ending: app.Replied, Data: out.Reply}}, err
+	}
+	return r
+}
+
+// Request keeps a Q as the request of a call.
+func Request[Q any](earlier ...actor.Conversion) Release {
+	bank := actor.Service[Q, int]("bank")
+	p, r := startDesk(reflect.TypeFor[Q](), actor.OnAnswer[answered[int]]("answered"))
+	services, err := actor.Services(bank.Provide(func(_ context.Context, _ string, q Q) (int, error) { return 1, Got(q) }, actor.Limits{}, earlier...))
+	r.err = errors.Join(r.err, err)
+	r.save = p.saving(func(t *actor.Turn[Desk], v any) { actor.Call(t, bank, v.(Q), answered[int]{}) },
+		func(out app.Output) stored { return stored{body: out.Timers[0].Call.Request} })
+	r.read = func(s stored) error { _, err := services["bank"].Try(context.Background(), "key", s.body); return err }
+	return r
+}
+
+// Result keeps an R as the result of a call.
+func Result[R any](earlier ...actor.Conversion) Release {
+	_, r := startDesk(reflect.TypeFor[R](), actor.OnAnswer[answered[R]]("read", earlier...))
+	services, err := actor.Services(actor.Service[int, R]("bank").Provide(func(context.Context, string, int) (R, error) { return given.(R), nil }, actor.Limits{}))
+	r.err = errors.Join(r.err, err)
+	r.save = func(value any) (stored, error) {
+		given = value
+		result, err := services["bank"].Try(context.Background(), "key", []byte("1"))
+		return stored{body: []byte("{}"), result: result}, err
+	}
+	return r
+}

@@ -1,0 +1,22 @@
+package pairs
+
+import "testing"
+
+// replay fails for every fault of some pairs, whether or not it is known.
+func replay(t *testing.T, seeds ...uint64) {
+	t.Helper()
+	var pairs []Pair
+	for _, seed := range seeds {
+		pairs = append(pairs, Generate(seed))
+	}
+	for i, report := range run(t, pairs) {
+		for fault, example := range report.Faults {
+			t.Errorf("%s\n%s", describe(pairs[i], fault, example), pairs[i].Source())
+		}
+	}
+}
+
+// These pairs showed a fault that has been mended since, and lie beyond those that CI plays.
+func TestPairsThatOnceFailed(t *testing.T) {
+	replay(t, 394, 666, 771, 812, 858, 1110, 1395, 1643, 2011, 2131, 2183, 2582, 2755, 2991, 3359, 3477, 4019)
+}
