@@ -78,7 +78,7 @@ func (p *probe) readsAsZero(d divergence) bool {
 	}
 	writer, reader := p.shapesAround(d.at.parent())
 	w, own := writer.counterpart(d.at.name()), reader.counterpart(d.at.name())
-	if w == nil || own == nil {
+	if w == nil || own == nil || losesPointer(w.shape, own.shape) {
 		return false
 	}
 	data, _ := json.Marshal(d.value) // it came from JSON

@@ -133,7 +133,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 			}
 		case changesQuotes(w, own, name): // rule 6
 			return fmt.Errorf("%v would misread the stored %.64q, as if its tag had gained or lost the option \"string\"", r.root, name)
-		case own.omits && w.tellsAbsentFromZero(own): // rule 4
+		case own.omits && (w.tellsAbsentFromZero(own) || losesPointer(w.shape, own.shape)): // rule 4
 			value, err := dec.ReadValue()
 			if err == nil && own.wouldOmit(value) {
 				r.wait(name, "would leave out the stored %.64q, which its writer tells from no value")
@@ -221,6 +221,14 @@ func (f *slot) isPlainNil() bool {
 // tellsAbsentFromZero reports whether a field may have been written with a value that another's omitempty or omitzero leaves out.
 func (f *slot) tellsAbsentFromZero(other *slot) bool {
 	return f.kind != other.kind && (f.tellsNilFromZero() || f.own && f.omits) || f.own && f.omits && !other.own
+}
+
+// losesPointer reports whether a struct that is zero to its reader may have held a pointer to zero.
+func losesPointer(writer, reader *shape) bool {
+	return reader.kind == kindStruct && slices.ContainsFunc(writer.fields, func(w *slot) bool {
+		own := reader.counterpart(w.name)
+		return own != nil && (w.mayBeOptional(own) || w.kind == kindStruct && slices.Contains(reader.fields, own) && losesPointer(w.shape, own.shape))
+	})
 }
 
 // wouldOmit asks encoding/json.
