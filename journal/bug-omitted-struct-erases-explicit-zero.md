@@ -6,10 +6,8 @@
 
 **The cause.** The reader writes that field always, so the rule for a pointer to zero does not object. But the struct around it is then zero, and is left out whole.
 
-**The fix.** None has been tried yet.
+**The fix.** The rule also holds for a struct that the reader would omit, if a field within it has lost a pointer. The reader waits.
 
-**Test.** `TestBugOmittedStructErasesExplicitZero` in `test/pairs`, which is expected to fail.
+**Test.** `TestBugOmittedStructErasesExplicitZero`, and that seed in `TestPairsThatOnceFailed`.
 
-**Cost.** None.
-
-**What is left.** The cases above are open.
+**Cost.** Such a value waits on the other release, even as a message, which would not be saved again.

@@ -21,11 +21,11 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
-**What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct. Three bugs are open:
-[a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), and [an omitted struct](bug-omitted-struct-erases-explicit-zero.md).
+**What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct. Two bugs are open:
+[a marshaler's second struct](bug-wire-struct-hides-a-retype.md), and [a struct that reads as zero](bug-zero-struct-is-refused.md). A third, [an omitted struct](bug-omitted-struct-erases-explicit-zero.md), is fixed.
 `open_test.go` leaves them out by name: in CI by seed, and in longer runs by what they look like, which could hide another bug of the same look.
 
-**Cost.** CI plays 300 pairs, and 17 that once failed, in 50 s of CPU, most of it compiling: 19 s on four cores.
+**Cost.** CI plays 300 pairs, and 18 that once failed, in 50 s of CPU, most of it compiling: 19 s on four cores.
 
 **What it does not cover.** It runs handlers through the registry as a host does, and not on real nodes. Every value has a stamp.
 There are no handwritten binary forms, arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.

@@ -19,12 +19,6 @@ var openBugs = []openBug{
 	{"wire_struct_hides_a_retype", play.SilentLoss, []uint64{259}, func(p Pair, _ string) bool {
 		return p.has(hidden) && p.edited("pointer", "retype", "quote")
 	}},
-	{"omitted_struct_erases_explicit_zero", play.SilentLoss, nil, func(p Pair, example string) bool {
-		omitsStruct := func(t *typ) bool {
-			return slices.ContainsFunc(t.fields, func(f *field) bool { return f.omit == "omitzero" && f.typ.fields != nil })
-		}
-		return p.edited("pointer", "retype") && strings.HasSuffix(example, "(nil)") && slices.ContainsFunc(append(p.old.structs(), p.new.structs()...), omitsStruct)
-	}},
 	{"zero_struct_is_refused", play.FalseRefusal, nil, func(p Pair, example string) bool {
 		return p.has(aliased, derived, clocked, hidden) && strings.Contains(example, "has no field for the stored") &&
 			(strings.Contains(example, "read back from its own JSON") || p.edited("omit", "drop"))

@@ -182,9 +182,25 @@ func promisedFields(wrote, reader fields) bool {
 			return true
 		case optional(w.value) && !optional(r.value) && r.omit != "" && !absent(w.value) && empty(reflect.Indirect(w.value)):
 			return true // a pointer to zero, which the reader would omit
+		case r.omit == "omitzero" && becomesZero(w.value, r.value.Type()):
+			return true // the same, within a struct that it would omit
 		default:
 			return !promised(w.value, r.value.Type())
 		}
+	})
+}
+
+// becomesZero reports whether a struct is not empty, and yet holds nothing but pointers to zero where a reader has no pointers.
+func becomesZero(wrote reflect.Value, reader reflect.Type) bool {
+	if kindOf(wrote.Type()) != reflect.Struct || kindOf(reader) != reflect.Struct || empty(wrote) {
+		return false
+	}
+	return !slices.ContainsFunc(fieldsOf(wrote), func(w field) bool {
+		if empty(w.value) {
+			return false
+		}
+		r, ok := fieldsOf(reflect.New(reader).Elem()).find(w.id)
+		return !ok || !(optional(w.value) && !optional(r.value) && empty(reflect.Indirect(w.value)) || becomesZero(w.value, r.value.Type()))
 	})
 }
 
