@@ -1,6 +1,6 @@
 # One member from the clock excused every loss in its list
 
-**Who found it.** The outside tester (finding 6 of issue 30). It was reproduced at 379c13b, on real processes.
+**Who found it.** The outside tester, as finding 6. It was reproduced at 379c13b, on real processes.
 
 **How it showed.** A state's marshaler showed each fee in a list with its age. An old host erased a field that the new release had added to the fees.
 

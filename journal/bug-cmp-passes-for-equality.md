@@ -1,6 +1,6 @@
 # A method `Cmp` passed for equality
 
-**Who found it.** The outside tester (finding 7 of issue 30). It was reproduced at 379c13b, on real processes.
+**Who found it.** The outside tester, as finding 7. It was reproduced at 379c13b, on real processes.
 
 **How it showed.** A bid whose marshaler left out the bidder was acknowledged. So was a `big.Float` of 256 bits, which came back with 64 and rounded later deposits away.
 

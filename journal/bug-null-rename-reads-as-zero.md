@@ -1,6 +1,6 @@
 # An old host read a renamed field that was null as zero
 
-**Who found it.** The outside tester (finding 1 of issue 30). It was reproduced at 379c13b, on real processes.
+**Who found it.** The outside tester, as finding 1. It was reproduced at 379c13b, on real processes.
 
 **How it showed.** Mail `SetLimit{Cents int64}` became `SetLimit{Max *int64}`, with a `Convert`. Old hosts applied `{"Max":null}`, "no limit", as a limit of 0.
 

@@ -1,6 +1,6 @@
 # An old map form swallowed a new field
 
-**Who found it.** The outside tester (finding 8 of issue 30). It was reproduced at 379c13b, on real processes.
+**Who found it.** The outside tester, as finding 8. It was reproduced at 379c13b, on real processes.
 
 **How it showed.** Mail kept a `Convert` from when its address was a map. A release added `Flat` to the address. Old hosts read that as the map, and applied it without the flat.
 

@@ -1,6 +1,6 @@
 # An old host overwrote an item that it could not read
 
-**Who found it.** The outside tester (finding 2 of issue 30). It was reproduced at 379c13b, on real processes.
+**Who found it.** The outside tester, as finding 2. It was reproduced at 379c13b, on real processes.
 
 **How it showed.** A release added `PaidCents` to an invoice. An old host corrected the amount with a `Put` and no `Get`, and the payment was gone.
 

@@ -1,6 +1,6 @@
 # A `json.RawMessage` came back as other bytes
 
-**Who found it.** The outside tester (finding 5 of issue 30). It was reproduced at 379c13b, on real processes.
+**Who found it.** The outside tester, as finding 5. It was reproduced at 379c13b, on real processes.
 
 **How it showed.** A nil one came back as `null`, an `&` as `\u0026`, and a space not at all, so a checksum failed.
 

@@ -1,6 +1,6 @@
 # A `json.RawMessage` switched off its neighbours' digests
 
-**Who found it.** The outside tester (finding 3 of issue 30). It was reproduced at 379c13b, on real processes.
+**Who found it.** The outside tester, as finding 3. It was reproduced at 379c13b, on real processes.
 
 **How it showed.** A gob state had a list of lines, each with a `json.RawMessage`. An old host erased a field that had been added to the lines.
 
