@@ -11,11 +11,13 @@ By then the others had killed the node, and the sandbox with it.
 
 **The fix.** In `internal/quarantine/providers.go`:
 
-- Each provider has its own sandboxes, so the first crash of one names it. That is told to the peers at once: for 3 minutes every node rehearses all its calls in full, and within that time comes the proof. The crash is ahead of the node's however slow the service is.
+- The first crash of a sandbox that ran only one provider names it. The first two providers on a node that get a full rehearsal have sandboxes of their own. ([At first all had](bug-each-provider-starts-a-sandbox-after-a-kill.md).) That is told to the peers at once: for 3 minutes every node rehearses all its calls in full, and within that time comes the proof. The crash is ahead of the node's however slow the service is.
 - The other calls wait for as long as a full rehearsal is under way on their node, up to the end of the probation.
 
 **Test.** `TestBugFatalProviderOfSlowServiceKillsForEver`, and `TestASoundProviderWaitsForItsRehearsalNoLongerThanItsProbation` for the other side.
 
-**Cost.** If one call of a sound provider has met two kills, its other calls on that node wait for the service's answer, at most 10 s and no longer 3. There may be a child process for each suspect provider. No format has changed.
+**Cost.** If one call of a sound provider has met two kills, its other calls on that node wait for the service's answer, at most 10 s and no longer 3. There may be two more child processes. No format has changed.
 
 **What is left.** A call must still die twice before any rehearsal reaches the service, and every node that has a call under way by then dies of it. So such a provider can kill each node two or three times: the case above now has 6 or 7 deaths, all in its first 22 s, where 379c13b had 4. That is the price of [keeping sandboxes from services](bug-rehearsal-reaches-a-service.md) after kills.
+
+A fatal provider that comes after those two, and shares its sandbox with another, is not named by the first crash. If its service is slow it may go on killing, as it did before this fix.

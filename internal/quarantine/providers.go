@@ -1,6 +1,7 @@
 package quarantine
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -17,7 +18,21 @@ const (
 	headStart = 3 * time.Second
 	// inFullPoll is how often the others then look whether those have ended.
 	inFullPoll = 100 * time.Millisecond
+	// maxProvidersApart may have sandboxes of their own on suspicion alone. Each repeats the program's
+	// set-up, with all the memory that it takes, and kills make suspects of all busy providers at once.
+	maxProvidersApart = 2
 )
+
+// providerPool says where a provider is rehearsed. Providers share a sandbox, other than that of the handlers, so that
+// no turn waits for a slow service. The first few that get a full rehearsal are set apart, so that a crash names them.
+// The caller holds q.mu.
+func (q *Quarantine) providerPool(c sandbox.Code, inFull bool) *sandbox.Pool {
+	if inFull && q.pool != nil && q.apart[c] == nil && q.providersApart < maxProvidersApart && q.life.Err() == nil {
+		q.apart[c] = q.newPool()
+		q.providersApart++
+	}
+	return cmp.Or(q.apart[c], q.providers)
+}
 
 // giveHeadStart waits for that, and then for the provider's full rehearsals, but no longer than its
 // probation, since the service may be sound and slow. It reports false if ctx ends first.
@@ -44,7 +59,7 @@ func (q *Quarantine) countInFull(code uint64, delta int) int {
 	return q.inFull[code]
 }
 
-// blameProvider has all of a provider's calls rehearsed in full, on every node, once its sandbox has crashed.
+// blameProvider has all of a provider's calls rehearsed in full, on every node, once a sandbox that ran nothing else has crashed.
 // That cannot wait for the proof against one call, which takes a further answer for each round of repeats.
 // Like a remand, it is a proof that is dated back, and so lapses in minutes unless the real one follows.
 func (q *Quarantine) blameProvider(c sandbox.Code, end *sandbox.Failure) {

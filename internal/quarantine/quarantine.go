@@ -118,6 +118,7 @@ type Quarantine struct {
 	proved   chan struct{} // there is proof that peers may lack
 	hung     chan struct{} // a call has been abandoned, or has returned after all
 
+	providers *sandbox.Pool // in place of pool; see [Quarantine.providerPool]
 	launch    sandbox.Launch
 	inquiring chan struct{}   // held by the inquest that is under way
 	comparing chan struct{}   // held while an idle child is watched after a stray crash
@@ -137,8 +138,10 @@ type Quarantine struct {
 	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
 	inquests inquests
 	inFull   map[uint64]int                 // by provider, the rehearsals under way that may reach its service
-	apart    map[sandbox.Code]*sandbox.Pool // for each provider, and for code that has shared a crash which no call explains
+	apart    map[sandbox.Code]*sandbox.Pool // for a few providers, and for code that has shared a crash which no call explains
 	fickle   bool                           // this program's sandboxes end by themselves, so such a crash says nothing
+
+	providersApart int // how many have been set apart on suspicion alone
 }
 
 // crash is a call that has ended a sandbox of its own.
@@ -162,7 +165,7 @@ func Open(c Config) *Quarantine {
 	}
 	q.life, q.end = context.WithCancel(context.Background())
 	if c.Launch != nil {
-		q.pool = q.newPool()
+		q.pool, q.providers = q.newPool(), q.newPool()
 	}
 	q.recorder = newRecorder(mapFile(c))
 	q.archive = archive{env: c.Env, file: c.File, busy: make(chan struct{}, 1)}
@@ -212,6 +215,7 @@ func (q *Quarantine) Close() {
 	q.mu.Unlock()
 	if q.pool != nil {
 		q.pool.Close()
+		q.providers.Close()
 	}
 }
 

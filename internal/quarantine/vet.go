@@ -125,11 +125,11 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 	f.grave = grave && s.onProbation(id.code)
 	f.rehearsesProvider = singledOut || f.reachesService || f.grave
 
-	// Each provider has sandboxes of its own, so that no turn waits for a slow service, and a crash there names the provider.
-	if c.Role == sandbox.Provider && q.pool != nil && q.apart[c.Code] == nil && q.life.Err() == nil {
-		q.apart[c.Code] = q.newPool()
+	if c.Role == sandbox.Provider {
+		f.pool = q.providerPool(c.Code, f.reachesService)
+	} else {
+		f.pool = cmp.Or(q.apart[c.Code], q.pool)
 	}
-	f.pool = cmp.Or(q.apart[c.Code], q.pool)
 	return f
 }
 
@@ -166,7 +166,9 @@ func (q *Quarantine) newPool() *sandbox.Pool {
 	pool := sandbox.NewPool(q.launch)
 	pool.Crashed = func(ran []sandbox.Code, end *sandbox.Failure) {
 		q.sandboxCrashed(ran, end)
-		q.blameProvider(ran[0], end)
+		if len(ran) == 1 {
+			q.blameProvider(ran[0], end)
+		}
 	}
 	pool.Unexplained = func(ran []sandbox.Code, age time.Duration) { q.strayCrash(pool, ran, age) }
 	return pool
