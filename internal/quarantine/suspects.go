@@ -47,6 +47,7 @@ type suspects struct {
 	explained map[*pb.Death]bool     // a rehearsal has found its culprit
 	repeated  map[uint64]*pb.Death   // by code, the older of two deaths that one of its calls was running at
 	onTrial   map[uint64]time.Time   // code on probation, and since when; zero before its first call
+	postponed map[uint64]time.Time   // when that was first put off, for want of a sandbox
 	killed    map[uint64]bool        // code whose sandbox has been killed during that
 	abandoned map[uint64]int         // by code
 	breakers  map[uint64]*breaker    // of code that has too many of those
@@ -55,7 +56,10 @@ type suspects struct {
 }
 
 func newSuspects() *suspects {
-	return &suspects{history: new(pb.History), onTrial: map[uint64]time.Time{}, killed: map[uint64]bool{}, abandoned: map[uint64]int{}, breakers: map[uint64]*breaker{}}
+	return &suspects{
+		history: new(pb.History), onTrial: map[uint64]time.Time{}, postponed: map[uint64]time.Time{},
+		killed: map[uint64]bool{}, abandoned: map[uint64]int{}, breakers: map[uint64]*breaker{},
+	}
 }
 
 // learn adds to the history, and drops its oldest deaths if there are then too many.
@@ -113,7 +117,24 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 }
 
 // retry begins a new probation with the code's next call.
-func (s *suspects) retry(code uint64) { s.onTrial[code] = time.Time{} }
+func (s *suspects) retry(code uint64) {
+	s.onTrial[code] = time.Time{}
+	delete(s.postponed, code)
+}
+
+// postpone lets a probation begin again with the code's next call, but only during one start of a sandbox.
+// Each of a trickle of calls finds the last one's sandbox gone, and would otherwise renew the probation for ever.
+func (s *suspects) postpone(code uint64) {
+	if !s.onProbation(code) {
+		return
+	}
+	if s.postponed[code].IsZero() {
+		s.postponed[code] = time.Now()
+	}
+	if time.Since(s.postponed[code]) < sandbox.StartTimeout {
+		s.onTrial[code] = time.Time{}
+	}
+}
 
 // serving reports whether the term that some deaths have earned still lasts. It begins
 // with the newest, is the probation if there are least of them, and grows with each further one.
@@ -210,6 +231,7 @@ func (s *suspects) onProbation(code uint64) bool {
 		s.onTrial[code] = time.Now()
 	case ok && time.Since(since) > probation:
 		delete(s.onTrial, code)
+		delete(s.postponed, code)
 		delete(s.killed, code)
 		return false
 	}

@@ -189,9 +189,7 @@ func (q *Quarantine) sandboxCrashed(ran []sandbox.Code, end *sandbox.Failure) {
 func (q *Quarantine) postponeProbation(code uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.suspects.onProbation(code) {
-		q.suspects.retry(code)
-	}
+	q.suspects.postpone(code)
 }
 
 // strayCrash deals with a sandbox's crash that none of its calls repeats. If only one piece of code ran

@@ -28,8 +28,8 @@ type Process interface {
 // ErrUnavailable means that no child could be started, or that it lacks the code, so the call was not made.
 var ErrUnavailable = errors.New("no sandbox can run it")
 
-// startTimeout covers the application's own set-up, which the child repeats.
-const startTimeout = 20 * time.Second
+// StartTimeout covers the application's own set-up, which the child repeats.
+const StartTimeout = 20 * time.Second
 
 // dyingTimeout is how long a child that answers nothing is given to end by itself.
 const dyingTimeout = 10 * time.Second
@@ -69,7 +69,7 @@ func start(launch Launch) (*child, error) {
 
 func (c *child) receive() {
 	decoder := gob.NewDecoder(c.process)
-	slowStart := time.AfterFunc(startTimeout, c.process.Kill)
+	slowStart := time.AfterFunc(StartTimeout, c.process.Kill)
 	err := decoder.Decode(new(response))
 	if slowStart.Stop(); err == nil {
 		close(c.ready)

@@ -267,18 +267,22 @@ func (p *Pool) join() (*sharedChild, error) {
 			return nil, err
 		}
 		s := &sharedChild{child: c, ran: map[Code]bool{}, born: time.Now(), settled: make(chan struct{}, 1), judged: make(chan struct{})}
-		s.idle = time.AfterFunc(keepIdle, func() { p.retire(s) })
+		s.idle = time.AfterFunc(keepIdle, func() { p.retireIfIdle(s) })
 		p.shared = s
 		go p.watch(s)
 	}
 	p.shared.users++
-	p.shared.idle.Reset(keepIdle)
 	return p.shared, nil
 }
 
 // watch reports a shared child's crash, unless children end with no call in them too.
 func (p *Pool) watch(s *sharedChild) {
 	defer close(s.judged)
+	select {
+	case <-s.ready:
+		s.idle.Reset(keepIdle)
+	case <-s.ended:
+	}
 	<-s.ended
 	age := time.Since(s.born)
 	p.mu.Lock()
@@ -310,9 +314,20 @@ func (p *Pool) explains(s *sharedChild) bool {
 func (p *Pool) leave(s *sharedChild, stillRunning bool) {
 	p.mu.Lock()
 	s.users--
+	s.idle.Reset(keepIdle)
 	retired := p.shared != s
 	p.mu.Unlock()
 	if retired || stillRunning {
+		p.retire(s)
+	}
+}
+
+// retireIfIdle spares a child that is in use, or is still starting. The end of either sets its timer again.
+func (p *Pool) retireIfIdle(s *sharedChild) {
+	p.mu.Lock()
+	idle := s.users == 0 && closed(s.ready)
+	p.mu.Unlock()
+	if idle {
 		p.retire(s)
 	}
 }
