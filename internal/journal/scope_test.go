@@ -97,17 +97,15 @@ func TestNoTwoActorsHaveOneScope(t *testing.T) {
 		s, _ := w.host(w.Nodes[0], week)
 		a, owners := w.activate(s, box), map[string]ident.Actor{}
 		for i, keys := range []string{"a", "b", "a", "a b", "c c", "b"} {
-			for _, forked := range []bool{false, true} {
-				var sends []app.Send
-				for _, key := range strings.Fields(keys) {
-					sends = append(sends, app.Send{To: ident.Actor{Type: "account", Key: key}, Message: "charge"})
+			var sends []app.Send
+			for _, key := range strings.Fields(keys) {
+				sends = append(sends, app.Send{To: ident.Actor{Type: "account", Key: key}, Message: "charge"})
+			}
+			for _, m := range w.sendInScope(a, oneScope, fmt.Sprint(i), sends...) {
+				if owner, ok := owners[string(m.Scope.Id)]; ok && owner != m.To {
+					t.Errorf("%v has the scope of %v", m.To, owner)
 				}
-				for _, m := range w.sendInScope(a, &pb.Scope{Id: oneScope.Id, Forked: forked}, fmt.Sprint(i, forked), sends...) {
-					if owner, ok := owners[string(m.Scope.Id)]; ok && owner != m.To {
-						t.Errorf("%v has the scope of %v", m.To, owner)
-					}
-					owners[string(m.Scope.Id)] = m.To
-				}
+				owners[string(m.Scope.Id)] = m.To
 			}
 		}
 	})

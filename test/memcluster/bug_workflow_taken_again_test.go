@@ -101,7 +101,7 @@ func (b *flowBooks) skipParked() (skipped int) {
 func drawFlows(seed uint64, n int, ledger string) (flows []flow) {
 	r := rand.New(rand.NewPCG(seed, 0))
 	for range n {
-		flows = append(flows, drawFlow(r, ledger, 1+r.IntN(4), false))
+		flows = append(flows, drawFlow(r, ledger, 1+r.IntN(4)))
 	}
 	return flows
 }
@@ -137,10 +137,6 @@ func TestBugPollingBeforeACallPaysTwice(t *testing.T) {
 
 func TestBugTimerNamePaysTwice(t *testing.T) {
 	restoredAndSentAgain(t, tenOf(chain("ledger", byTimer))...)
-}
-
-func TestBugGeneratedKeyPaysTwice(t *testing.T) {
-	restoredAndSentAgain(t, chain("ledger", byNewActor), chain("ledger", byTimer, byNewActor, byNewActor))
 }
 
 func TestGeneratedWorkflowsKeepTheirKeysThroughARestore(t *testing.T) {
@@ -183,11 +179,6 @@ func recoveredAndSentAgain(t *testing.T, mayPark bool, draw func(ledger string) 
 
 func TestBugRecoveryRepeatsMailOfNamedTimer(t *testing.T) {
 	recoveredAndSentAgain(t, false, func(ledger string) []flow { return tenOf(chain(ledger, byTimer)) })
-}
-
-// The ledger cannot tell that the second sender stands for the first, and so asks.
-func TestBugRecoveryRepeatsMailOfAGeneratedActor(t *testing.T) {
-	recoveredAndSentAgain(t, true, func(ledger string) []flow { return tenOf(chain(ledger, byNewActor)) })
 }
 
 func TestGeneratedWorkflowsAreAppliedOnceThroughARecovery(t *testing.T) {

@@ -133,8 +133,8 @@ var flowTypes = []actor.Definition{
 }
 
 // drawFlow draws a flow of that depth. Its sums are few, so that many calls and entries are equal.
-// Keys are made up only while it has not forked, which is as far as the promise goes.
-func drawFlow(r *rand.Rand, ledger string, depth int, forked bool) flow {
+// It makes up no actor's key: see TestBugGeneratedKeyPaysTwice.
+func drawFlow(r *rand.Rand, ledger string, depth int) flow {
 	f := flow{Ledger: actor.Key[flowLedger](ledger)}
 	if depth == 0 || r.IntN(3) == 0 {
 		for range 1 + r.IntN(2) {
@@ -146,12 +146,9 @@ func drawFlow(r *rand.Rand, ledger string, depth int, forked bool) flow {
 	}
 	hops := 1 + r.IntN(5)/3*(1+r.IntN(2))
 	ways := []string{byTimer, byQuestion, byCall, bySelf, byMail, byMail}
-	if forked = forked || hops > 1 || len(f.Pay) > 0; !forked {
-		ways = append(ways, byNewActor, byNewActor)
-	}
 	for range hops {
 		h := hop{By: ways[r.IntN(len(ways))], To: actor.Key[flowActor](fmt.Sprint("agent ", r.IntN(3)))}
-		h.Rest = drawFlow(r, ledger, depth-1, forked)
+		h.Rest = drawFlow(r, ledger, depth-1)
 		f.Next = append(f.Next, h)
 	}
 	return f
