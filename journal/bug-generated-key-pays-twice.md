@@ -1,34 +1,32 @@
-# After a restore, a call from an actor with a made-up key was paid twice
+# After a restore, a call from an actor with a made-up key is paid twice
 
-`generated_key_pays_twice`. It is fixed for one such actor at a time, and **open** for several, as `restore_changes_receivers`.
+`generated_key_pays_twice`. **Open.** A fix was [undone](bug-sole-receivers-share-a-scope.md), since it let two different calls share a key. Any fix would.
 
 **Who found it.** One of our testers.
 
-**How it showed.** An account started a payment for each invoice, as an actor with a random key, which called the bank. After a restore the bills came again, and ten requests had 20 keys.
+**How it shows.** An account started a payment for each invoice, as an actor with a random key, which called the bank. After a restore the bills came again, and ten requests had 20 keys.
 
-**The cause.** The receiver's key went into the mail's cause, and so into the call's key.
+**The cause.** A call's key is made from its [scope](bug-timer-name-pays-twice.md), and that has in it the key of every actor on the way.
 
-**The fix.** Keys are made from [scopes](bug-timer-name-pays-twice.md). Two actors must have different scopes, since they may make equal calls and cannot ask each other. But one of them needs no name.
-The first receiver of a type and message from a scope gets a scope without its key, if it is the only one in its turn. That holds only while the scope's turns follow one another in a single line.
-Once a turn has left two timers, sequels or calls, timing may decide who is first, and all receivers go by their keys, which is right for fixed ones.
+**Why it stays.** There are two aims. A message that is sent again, and leads to the same request, should lead to the same key. And two different calls must never share a key. Where they conflict the second wins:
+a payment that is made twice shows in the service's books, while one that is taken for a repeat leaves an actor believing that it has paid.
 
-**Test.** `TestBugGeneratedKeyPaysTwice`, `TestNoTwoActorsHaveOneScope`, and the generated workflows.
+They conflict here. Let a turn mail the actor `a`, which makes a call. The turn is lost. Taken again it mails `b`, which makes an equal call.
 
-**Cost.** That of scopes. And one case that was right is now wrong: see the second below. It cannot be told from the bug, which charged every customer twice with no change of state, and so was the worse.
+1. If a restore lost it, `a` is gone too. The first aim wants `b` to use the key that `a` used. Nothing is left of `a`, so that key cannot depend on which of them is mailed.
+2. If a forced recovery lost it, `a` may be in another shard, and live on with its call. The second aim wants `b` to use another key.
+
+The sender could know that it has been recovered, and let keys depend on the receiver from then on. But it cannot know whom the lost turn mailed. If it mails `a` again, and the recovery has lost `a`'s turn as well,
+then that call gets a new key. So programs whose keys are fixed would pay twice, to spare those that make them up. A third actor that records who has each scope would be lost to a recovery in the same way.
+
+**Test.** `TestBugGeneratedKeyPaysTwice`, which is expected to fail.
+
+**Meanwhile.** Make an actor's key from the message, or call from the actor that got the client's message.
 
 ## What is left
 
-The runtime cannot know whether a key was made up. In each of these a call gets a new key when its message is sent again, because the other choice lets two calls share one.
+Besides the above, a call gets a new key in these cases, which are open as `restore_changes_receivers`.
 
-1. **Several made-up keys** in one turn, or one after the scope has forked. Receivers could be known by rank. But let a lost turn have sent to `a` and `b`, of which only `b` got its mail and paid, and let it now send to `b` and `c`.
-   Then `c` has the rank that `b` had, and its equal call is never paid. It would also break fixed keys whose bodies sort otherwise.
-2. **A receiver that was the only one and now is not,** or the reverse; likewise if its scope forks in one play and not in the other. For the fix, the only receiver must have one scope whether it is `a` or `b`.
-   Together they must have two. So for one of them it changes.
-3. **Mail that goes to and fro** another number of times, since each piece opens a scope. If mail could return into its sender's earlier scope, that would get mail from many actors.
-   After a recovery no gap would show that one's turn was lost, and the next one's equal call would have its key.
-
-To avoid them, make an actor's key from the message, poll with a question or a timer, or call from the actor that got the client's message. `TestBugRestoreChangesReceivers` and `TestBugRestoreLeavesOneReceiverOfTwo` show the first two.
-One of our testers found that the documents called a single made-up key safe even after a fork (`one_made_up_key_pays_twice_beside_a_timer`). `TestBugRestoreChangesOneReceiverBesideATimer` shows that it is not.
-
-The fix also has a price the other way. If a turn that is taken again picks another *fixed* key, that receiver has the first one's scope, and their equal calls have one key.
-After a forced recovery both may live on. It cannot be told from a key that is made up, and is open as `sole_receivers_share_a_scope` (`TestBugSoleReceiversShareAScope`).
+1. **Several made-up keys,** or one beside a timer (`one_made_up_key_pays_twice_beside_a_timer`). The same argument holds. `TestBugRestoreChangesReceivers` and `TestBugRestoreChangesOneReceiverBesideATimer` show them.
+2. **Mail that goes to and fro** another number of times, since each piece opens a scope. If mail could return into its sender's earlier scope, that would get mail from many actors.
+   After a recovery no gap would show that one's turn was lost, and the next one's equal call would have its key. Poll with a question or a timer instead.

@@ -19,8 +19,7 @@ A receiver that a forced recovery has set back would count again from too low, a
 **Not taken.** *One count for the whole message,* kept by one actor that every caller asks. That alone would serve any path. But each call would wait for another shard, and after a recovery of that shard two living actors could be given one number.
 
 **Test.** `TestBugTimerNamePaysTwice`, `TestReceiverThatHasLostMailGoesOnInANewScope`, `TestNoTwoActorsHaveOneScope`, `TestTurnsFromBeforeScopesKeepTheirKeys`.
-`TestGeneratedWorkflowsKeepTheirKeysThroughARestore` and `TestGeneratedWorkflowsGoOnFromABackup` each draw 60 workflows of timers, polls, questions, calls, fan-out and made-up names, with many equal requests, and play them again at another pace.
-Without scopes their 519 and 619 calls had 821 and 917 keys. They also passed with 25 other seeds.
+`TestGeneratedWorkflowsKeepTheirKeysThroughARestore` and `TestGeneratedWorkflowsGoOnFromABackup` each draw 60 workflows of timers, polls, questions, calls, fan-out and made-up names of timers, with many equal requests, and play them again at another pace.
 
 **Cost.** Cluster version 7. A timer or a piece of mail takes about 22 bytes more while it waits. Each different request of a scope leaves a row for the actor's life, of about 25 bytes and its address, and takes a look-up. The time is not measured.
 
@@ -32,5 +31,18 @@ The choice is therefore made when a cluster is founded, and is written in its li
 `TestBugOldLineageKeysFollowThePath` shows it.
 
 **A call that a recovery has lost counts as its scope's next equal call,** whichever turn makes that. It is the same message and the same request, and the actor's books then agree with the service's, as for [beats](bug-restore-repeats-beats.md).
-But they are two calls with one key, if the first is not made again, and a restore does the same. To tell them apart takes the timer's name or the number of steps, which is this bug.
-It is open as `lost_call_passes_its_key_on`, which `TestBugLostCallPassesItsKeyOn` shows.
+But if the first is not made again, the program may have meant two calls, and they have one key. A restore does the same.
+It is open as `lost_call_passes_its_key_on`, which `TestBugLostCallPassesItsKeyOn` shows: a timer `deposit` asks for 10 cents, its turn is lost, and in the second play only a timer `rent` asks for 10 cents.
+
+No key that outlasts a restore can avoid that. After the restore nothing is left of the first play, so a key can depend only on the play that makes it. Now take two programs:
+
+| | First play | Second play | The keys must |
+| --- | --- | --- | --- |
+| One payment, behind a timer whose name varies | timer `x` asks for 10 | timer `y` asks for 10 | be equal |
+| A deposit or a rent, as the state has it | timer `x` asks for 10 | timer `y` asks for 10 | differ |
+
+The runtime sees the same of both. Putting the name back into the key pays twice in the first row, and does not close the second: that program may call both timers `x`, or choose in the client's own turn, and then
+has one key under [the old keys](bug-restore-pays-twice.md) too. Only a random key closes it, and then every call that is made again pays twice.
+
+So the runtime has to say what one call is. It is the nth equal request that one actor makes for one client's message. Two calls that the cluster's history has side by side never have one key, and
+[where that is at stake it comes first](bug-generated-key-pays-twice.md). Here the history has one call, the service has carried out one, and the requests are equal to the byte. A request that says what it is for is safe.

@@ -7,7 +7,7 @@ import (
 
 // An [app.Cause] is a digest of the whole path from a client's message: every timer's name, every
 // receiver's key, and so the number of steps. A turn that is lost and taken again need not
-// take the same path. It may poll less often, or make up other names. A scope says less,
+// take the same path. It may poll less often, or give its timers other names. A scope says less,
 // and so comes out the same:
 //
 //   - A client's message opens a scope at its actor.
@@ -20,15 +20,15 @@ import (
 // back along with the turns that they count.
 //
 // Two actors must never have one scope, or their equal calls would share a key. So a scope's id has its actor's
-// key in it, with one exception for keys that are made up: see [outgoing.isSole].
+// key in it, even if that key is made up: nothing tells such an actor from another that was chosen in its place.
 
 // outgoing gives scopes to the timers and the mail of one turn.
 type outgoing struct {
 	d     *Draft
 	scope *pb.Scope // the turn's; nil if it goes back to a cluster version before [ScopesVersion]
 	sends []app.Send
-	// staying counts the turn's effects that stay in its scope.
-	staying int
+	// continues says that the turn has an effect that stays in its scope.
+	continues bool
 	// opens says that the scope has had no turn before this one, and so has no tallies.
 	opens bool
 }
@@ -37,12 +37,12 @@ func (d *Draft) outgoingOf(t *Turn) *outgoing {
 	o := &outgoing{d: d, scope: t.Scope, sends: t.Output.Sends, opens: t.Record.Id != "" && !t.Cause.Random()}
 	for _, timer := range t.Output.Timers {
 		if timer.Message != "" {
-			o.staying++
+			o.continues = true
 		}
 	}
 	for _, m := range o.sends {
 		if m.Ending == 0 && m.To.String() == d.actor.address {
-			o.staying++
+			o.continues = true
 		}
 	}
 	return o
@@ -53,28 +53,14 @@ func (o *outgoing) stays() *pb.Scope {
 	if o.scope == nil {
 		return nil
 	}
-	return &pb.Scope{Id: o.scope.Id, Forked: o.scope.Forked || o.staying > 1}
+	return &pb.Scope{Id: o.scope.Id}
 }
-
-// mailKind is mail that differs at most in its receiver's key and its body.
-type mailKind struct{ actorType, message string }
-
-func kindOfMail(m *app.Send) mailKind { return mailKind{m.To.Type, m.Message} }
 
 // mail has a scope for each of the turn's messages. An answer needs none, since its sequel has one.
 func (o *outgoing) mail() ([]*pb.Scope, error) {
 	scopes := make([]*pb.Scope, len(o.sends))
 	if o.scope == nil {
 		return scopes, nil
-	}
-	receivers := map[mailKind]map[string]int{} // how many pieces each key gets
-	for i := range o.sends {
-		if m := &o.sends[i]; m.Ending == 0 && m.To.String() != o.d.actor.address {
-			if receivers[kindOfMail(m)] == nil {
-				receivers[kindOfMail(m)] = map[string]int{}
-			}
-			receivers[kindOfMail(m)][m.To.Key]++
-		}
 	}
 	tallies := &tallies{actor: o.d.actor, none: o.opens}
 	for i := range o.sends {
@@ -85,31 +71,13 @@ func (o *outgoing) mail() ([]*pb.Scope, error) {
 			scopes[i] = o.stays()
 			continue
 		}
-		pieces := receivers[kindOfMail(m)]
-		id := app.Cause(o.scope.Id).Then(0, "scope", m.To.Type, m.Message)
-		if len(pieces) > 1 || !o.isSole(tallies, id, m) {
-			id = id.Then(0, m.To.Key)
-		}
+		id := app.Cause(o.scope.Id).Then(0, "scope", m.To.Type, m.Message).Then(0, m.To.Key)
 		scopes[i] = tallies.countSent(id, m)
-		scopes[i].Forked = o.scope.Forked || scopes[i].Earlier > 0 || pieces[m.To.Key] > 1
 	}
-	if !o.opens || o.staying > 0 { // or else no turn will read them
+	if !o.opens || o.continues { // or else no turn will read them
 		tallies.save(o.d)
 	}
 	return scopes, tallies.err
-}
-
-// isSole reports whether a turn's only receiver of some kind of mail may have the scope of that id, which leaves
-// its key out. That goes to the first such receiver, and only where being the first is no matter of timing.
-//
-// Several receivers keep their keys. Were they known by rank, then a turn that is taken again with
-// one more could give it the scope of another, which lives on and may have made an equal call.
-func (o *outgoing) isSole(tallies *tallies, id app.Cause, m *app.Send) bool {
-	if o.scope.Forked {
-		return false
-	}
-	sent := tallies.get(tallyName(sentMark, id, nil))
-	return sent.Pieces == 0 || string(sent.Peer) == string(peerDigest(id, m.To.String()))
 }
 
 // countSent counts a piece of mail for the scope of that id.
@@ -118,7 +86,7 @@ func (ts *tallies) countSent(id app.Cause, m *app.Send) *pb.Scope {
 	all := ts.change(tallyName(sentMark, id, nil))
 	scope := &pb.Scope{Id: id, Earlier: all.Pieces}
 	if all.Pieces++; scope.Earlier == 0 {
-		all.Peer, all.First = peerDigest(id, m.To.String()), body
+		all.First = body
 		return scope
 	}
 	alike := ts.change(tallyName(sentMark, id, body))

@@ -32,9 +32,6 @@ func (d *Draft) tallyReceived(p Piece) error {
 	}
 	tallies := &tallies{actor: d.actor}
 	all := tallies.change(p.tallyName())
-	if all.Pieces == 0 {
-		all.Peer = peerDigest(p.Scope.Id, p.From)
-	}
 	if all.Pieces == 0 && p.Scope.EarlierAlike == 0 {
 		all.First = bodyDigest(p.Body)
 	} else {
@@ -76,14 +73,13 @@ func (a *Actor) ScopeOf(p Piece) (*pb.Scope, error) {
 		return p.Scope, nil
 	}
 	tallies := &tallies{actor: a}
-	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(p.gap(tallies.get(p.tallyName()))), Forked: p.Scope.Forked}, tallies.err
+	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(p.gap(tallies.get(p.tallyName())))}, tallies.err
 }
 
 // arrival is how a piece stands with the tally of its scope. It is zero for one that has no scope.
 type arrival struct {
-	behind      bool // as many pieces have come as it says went before it, and more
-	alikeCame   bool // so have as many with its body
-	otherSender bool // they came from another actor, whose key was perhaps made up
+	behind    bool // as many pieces have come as it says went before it, and more
+	alikeCame bool // so have as many with its body
 	// unbroken says that pieces have come, and that the sender remembers them all.
 	unbroken bool
 }
@@ -97,7 +93,7 @@ func (a *Actor) arrivalOf(p Piece) (arrival, error) {
 	if all.Pieces == 0 {
 		return arrival{}, tallies.err
 	}
-	r := arrival{behind: p.Scope.Earlier < all.Pieces, otherSender: !bytes.Equal(all.Peer, peerDigest(p.Scope.Id, p.From))}
+	r := arrival{behind: p.Scope.Earlier < all.Pieces}
 	if r.unbroken = !r.behind && !all.WentBack; !r.unbroken {
 		r.alikeCame = p.Scope.EarlierAlike == 0 && bytes.Equal(all.First, bodyDigest(p.Body)) || tallies.get(p.alikeName()).Pieces > 0
 	}
@@ -122,7 +118,7 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 	switch {
 	case byCause == Same && (arrived.alikeCame || p.Scope.EarlierAlike == 0):
 		return Same, err
-	case arrived.alikeCame && recovered && !arrived.otherSender && !p.Cause.Random():
+	case arrived.alikeCame && recovered && !p.Cause.Random():
 		return Same, err
 	case byCause == Same || arrived.alikeCame || arrived.behind:
 		return Doubtful, err

@@ -20,9 +20,6 @@ func tallyName(mark string, id app.Cause, detail []byte) string {
 	return mark + string(id)
 }
 
-// peerDigest is only ever compared with others of the same scope, and so 64 bits are enough.
-func peerDigest(id app.Cause, address string) []byte { return id.Then(0, address)[:8] }
-
 func bodyDigest(body []byte) []byte { return digest(nil, app.Unmarked(body)).bytes() }
 
 // tallies are those that one draft reads and changes. They are kept for the actor's life, as stubs are,

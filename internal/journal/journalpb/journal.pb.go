@@ -1577,12 +1577,11 @@ func (x *Mail) GetScope() *Scope {
 
 // Scope is the work that one actor does for one client's message. See scope.go.
 type Scope struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Id     []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Forked bool                   `protobuf:"varint,2,opt,name=forked,proto3" json:"forked,omitempty"` // other turns of the scope may come before this one, or after it
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// In mail: how many pieces the scope was sent before this one, and how many of those had the same body.
-	Earlier       uint64 `protobuf:"varint,3,opt,name=earlier,proto3" json:"earlier,omitempty"`
-	EarlierAlike  uint64 `protobuf:"varint,4,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
+	Earlier       uint64 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"`
+	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1624,13 +1623,6 @@ func (x *Scope) GetId() []byte {
 	return nil
 }
 
-func (x *Scope) GetForked() bool {
-	if x != nil {
-		return x.Forked
-	}
-	return false
-}
-
 func (x *Scope) GetEarlier() uint64 {
 	if x != nil {
 		return x.Earlier
@@ -1649,12 +1641,11 @@ func (x *Scope) GetEarlierAlike() uint64 {
 type Tally struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Pieces uint64                 `protobuf:"varint,1,opt,name=pieces,proto3" json:"pieces,omitempty"` // that were sent, or one more than the highest Scope.earlier that has come
-	Peer   []byte                 `protobuf:"bytes,2,opt,name=peer,proto3" json:"peer,omitempty"`      // a digest of the actor at the other end
-	First  []byte                 `protobuf:"bytes,3,opt,name=first,proto3" json:"first,omitempty"`    // a digest of the first piece's body
+	First  []byte                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`    // a digest of the first piece's body
 	// At the receiver.
-	Gap           uint64 `protobuf:"varint,4,opt,name=gap,proto3" json:"gap,omitempty"`                           // the Scope.earlier of the last piece that came before its predecessor had
-	WentBack      bool   `protobuf:"varint,5,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a piece has come whose Scope.earlier had been passed
-	InDoubt       bool   `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`    // no operator has said of a piece since the gap that it is news
+	Gap           uint64 `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`                           // the Scope.earlier of the last piece that came before its predecessor had
+	WentBack      bool   `protobuf:"varint,4,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a piece has come whose Scope.earlier had been passed
+	InDoubt       bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`    // no operator has said of a piece since the gap that it is news
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,13 +1685,6 @@ func (x *Tally) GetPieces() uint64 {
 		return x.Pieces
 	}
 	return 0
-}
-
-func (x *Tally) GetPeer() []byte {
-	if x != nil {
-		return x.Peer
-	}
-	return nil
 }
 
 func (x *Tally) GetFirst() []byte {
@@ -2127,19 +2111,17 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
 	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
 	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"n\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"V\n" +
 	"\x05Scope\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
-	"\x06forked\x18\x02 \x01(\bR\x06forked\x12\x18\n" +
-	"\aearlier\x18\x03 \x01(\x04R\aearlier\x12#\n" +
-	"\rearlier_alike\x18\x04 \x01(\x04R\fearlierAlike\"\x93\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
+	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12#\n" +
+	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\"\x7f\n" +
 	"\x05Tally\x12\x16\n" +
-	"\x06pieces\x18\x01 \x01(\x04R\x06pieces\x12\x12\n" +
-	"\x04peer\x18\x02 \x01(\fR\x04peer\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\fR\x05first\x12\x10\n" +
-	"\x03gap\x18\x04 \x01(\x04R\x03gap\x12\x1b\n" +
-	"\twent_back\x18\x05 \x01(\bR\bwentBack\x12\x19\n" +
-	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\"\xaf\x03\n" +
+	"\x06pieces\x18\x01 \x01(\x04R\x06pieces\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\fR\x05first\x12\x10\n" +
+	"\x03gap\x18\x03 \x01(\x04R\x03gap\x12\x1b\n" +
+	"\twent_back\x18\x04 \x01(\bR\bwentBack\x12\x19\n" +
+	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\"\xaf\x03\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +

@@ -1338,20 +1338,10 @@ func (m *Scope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.EarlierAlike != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierAlike))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x18
 	}
 	if m.Earlier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Earlier))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.Forked {
-		i--
-		if m.Forked {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1403,7 +1393,7 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x28
 	}
 	if m.WentBack {
 		i--
@@ -1413,24 +1403,17 @@ func (m *Tally) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0
 		}
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x20
 	}
 	if m.Gap != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Gap))
 		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x18
 	}
 	if len(m.First) > 0 {
 		i -= len(m.First)
 		copy(dAtA[i:], m.First)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.First)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.Peer) > 0 {
-		i -= len(m.Peer)
-		copy(dAtA[i:], m.Peer)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Peer)))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -2214,9 +2197,6 @@ func (m *Scope) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Forked {
-		n += 2
-	}
 	if m.Earlier != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Earlier))
 	}
@@ -2235,10 +2215,6 @@ func (m *Tally) SizeVT() (n int) {
 	_ = l
 	if m.Pieces != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pieces))
-	}
-	l = len(m.Peer)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.First)
 	if l > 0 {
@@ -5855,26 +5831,6 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Forked = bool(v != 0)
-		case 3:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
 			}
 			m.Earlier = 0
@@ -5892,7 +5848,7 @@ func (m *Scope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierAlike", wireType)
 			}
@@ -5983,40 +5939,6 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Peer", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Peer = append(m.Peer[:0], dAtA[iNdEx:postIndex]...)
-			if m.Peer == nil {
-				m.Peer = []byte{}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field First", wireType)
 			}
 			var byteLen int
@@ -6049,7 +5971,7 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				m.First = []byte{}
 			}
 			iNdEx = postIndex
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
 			}
@@ -6068,7 +5990,7 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WentBack", wireType)
 			}
@@ -6088,7 +6010,7 @@ func (m *Tally) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WentBack = bool(v != 0)
-		case 6:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
 			}
@@ -10371,26 +10293,6 @@ func (m *Scope) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Forked = bool(v != 0)
-		case 3:
-			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Earlier", wireType)
 			}
 			m.Earlier = 0
@@ -10408,7 +10310,7 @@ func (m *Scope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierAlike", wireType)
 			}
@@ -10499,37 +10401,6 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Peer", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Peer = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field First", wireType)
 			}
 			var byteLen int
@@ -10559,7 +10430,7 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.First = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
-		case 4:
+		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Gap", wireType)
 			}
@@ -10578,7 +10449,7 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WentBack", wireType)
 			}
@@ -10598,7 +10469,7 @@ func (m *Tally) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WentBack = bool(v != 0)
-		case 6:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InDoubt", wireType)
 			}
