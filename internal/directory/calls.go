@@ -81,6 +81,8 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	default:
 		if g := d.governor.Load(); g != nil && d.members.InMajority() {
 			err = g.serve(ctx, from, &request)
+		} else if t := d.Table(); request.Relay && relayable(&request) && t != nil {
+			err = d.relay(ctx, t, &request)
 		} else {
 			err = api.Errorf(api.CodeUnavailable, "%s does not lead the directory", d.Self.Name)
 		}
@@ -102,7 +104,7 @@ func transient(err error) bool { return err != nil && asProblem(err).Code == api
 // call returns a node's answer, with all the pages of its update.
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	return inPages(request.Page, func(from *pb.Cursor) (*pb.Answer, error) {
-		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from})
+		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from, Relay: request.Relay})
 	})
 }
 
@@ -154,21 +156,61 @@ func (d *Directory) callAll(ctx context.Context, nodes []ident.Node, request *pb
 	return outcomes
 }
 
-// callLeader tries the directory's replicas once each, the likeliest first, and
-// returns the one that answered as its leader.
+// callLeader has the directory's leader serve a request, and returns a node that has the resulting table.
+//
+// The link to the leader may be cut while gossip shows both ends alive. So if some
+// replica could not be called, those that could are asked to pass the request on.
 func (d *Directory) callLeader(ctx context.Context, t *placement.Table, request *pb.Request) (ident.Node, error) {
-	view := d.members.View()
+	leader, relays, err := d.tryReplicas(ctx, t, request)
+	if !relayable(request) || t.ClusterVersion < d.RelayVersion {
+		return leader, err
+	}
+	for _, n := range relays {
+		if _, err := d.call(ctx, n, &pb.Request{Kind: request.Kind, Relay: true}); !transient(err) {
+			return n, err
+		}
+	}
+	return leader, err
+}
+
+// tryReplicas calls the directory's replicas once each, the likeliest first, and returns the one that answered
+// as its leader. If none did, and some gave no answer at all, relays are the other nodes that gave one.
+func (d *Directory) tryReplicas(ctx context.Context, t *placement.Table, request *pb.Request) (leader ident.Node, relays []ident.Node, _ error) {
+	view, missed := d.members.View(), false
 	candidates := slices.Concat([]ident.Node{ident.Node(d.leader.Load())}, t.Directory.Replicas, t.Directory.Target)
 	for i, n := range candidates {
 		if !view.Alive(n) || slices.Contains(candidates[:i], n) {
 			continue
 		}
-		if _, err := d.call(ctx, n, request); !transient(err) {
+		_, err := d.call(ctx, n, request)
+		if !transient(err) {
 			d.leader.Store(uint64(n))
-			return n, err
+			return n, nil, err
+		}
+		if _, answered := errors.AsType[*api.Error](err); !answered {
+			missed = true
+		} else if n != d.Self.ID {
+			relays = append(relays, n)
 		}
 	}
-	return 0, api.Errorf(api.CodeUnavailable, "the directory, kept by %s, has no leader that can act now", nameList(t, t.Directory.Replicas))
+	if !missed {
+		relays = nil
+	}
+	return 0, relays, api.Errorf(api.CodeUnavailable, "the directory, kept by %s, has no leader that can act now", nameList(t, t.Directory.Replicas))
+}
+
+// relayable reports whether a request is one of a move or a drain, which mean the same whoever makes them.
+func relayable(request *pb.Request) bool {
+	return request.GetReport() != nil || request.GetSetState() != nil
+}
+
+// relay makes another node's request of the leader. It goes only directly, so none can loop.
+func (d *Directory) relay(ctx context.Context, t *placement.Table, request *pb.Request) error {
+	leader, _, err := d.tryReplicas(ctx, t, &pb.Request{Kind: request.Kind})
+	if err != nil {
+		return err
+	}
+	return d.pull(ctx, leader)
 }
 
 // order has the leader change the table, and then pulls the result, so that this

@@ -57,6 +57,8 @@ type Config struct {
 	SumsVersion uint32
 	// ScopesVersion is the cluster version from which one that is founded has a [ident.Cluster.ScopedLineage].
 	ScopesVersion uint32
+	// RelayVersion is the cluster version from which the directory's replicas pass requests on to its leader.
+	RelayVersion uint32
 }
 
 // Load is the work that a node does as a host.

@@ -49,6 +49,9 @@ const (
 	// ScopesVersion has mail and timers carry a scope. A cluster that is founded with it makes the keys of calls from scopes.
 	ScopesVersion = 7
 
+	// RelayVersion has nodes pass on notes, and requests to the directory's leader, for peers whose link is cut.
+	RelayVersion = 7
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 7
 )

@@ -183,6 +183,11 @@ func (m *Membership) receive(packet []byte) {
 		m.log.refused(from.String(), b.Addr, theirs, ours)
 		return
 	}
+	if len(b.Relay) > 0 {
+		m.mu.Unlock()
+		m.relay(&b)
+		return
+	}
 	now := m.clock.now()
 	sender := process{from, ident.PlaceOf(addr)}
 	if b.AskLeft != 0 || b.Left != nil {
@@ -224,7 +229,7 @@ func (m *Membership) receive(packet []byte) {
 		m.send(answer, addr)
 	}
 	if len(b.Note) > 0 {
-		m.noted(from, addr, b.Note)
+		m.noted(&b, addr)
 	}
 	if m.cfg.Heard != nil {
 		m.cfg.Heard(from, Stamp{Table: b.Table, Syncs: b.Syncs})
@@ -246,13 +251,17 @@ func (m *Membership) send(b *membershippb.Beat, to ...netip.AddrPort) {
 	if len(to) == 0 {
 		return
 	}
-	if m.cfg.Stamp != nil {
-		s := m.cfg.Stamp()
-		b.Table, b.Syncs = s.Table, s.Syncs
-	}
+	m.stamp(b)
 	packet := codec.Encode(b)
 	for _, addr := range to {
 		// A failed send is one more lost packet.
 		_ = m.list.SendToAddress(memberlist.Address{Addr: addr.String()}, packet)
+	}
+}
+
+func (m *Membership) stamp(b *membershippb.Beat) {
+	if m.cfg.Stamp != nil {
+		s := m.cfg.Stamp()
+		b.Table, b.Syncs = s.Table, s.Syncs
 	}
 }

@@ -248,7 +248,7 @@ func (m *Membership) receiveFromTwin(b *membershippb.Beat, addr netip.AddrPort) 
 		answer.Refusal = why
 		m.send(answer, addr)
 	case suspect && b.Syncs == 0 && len(b.Note) > 0:
-		m.noted(at.id, addr, b.Note)
+		m.noted(b, addr)
 	case !shunned: // we need its profile to judge it, or it needs our list
 		select {
 		case m.reconcile <- addr:

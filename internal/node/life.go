@@ -92,6 +92,7 @@ func begin(cfg Config) (*life, error) {
 	}
 	l.directory, err = directory.New(directory.Config{
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, SumsVersion: journal.SumsVersion, ScopesVersion: journal.ScopesVersion,
+		RelayVersion: journal.RelayVersion,
 	})
 	if err != nil {
 		l.transport.Close()
@@ -113,7 +114,7 @@ func begin(cfg Config) (*life, error) {
 	l.queue = admission.NewQueue(admission.Config{Env: e, Memory: waiting, Debt: d.Debt})
 	d.PaceBy(l.queue)
 	l.witness = witness.New(witness.Config{
-		Env: e, Disk: d, Send: l.members.Note, Table: l.directory.Table, Alive: l.alive,
+		Env: e, Disk: d, Send: l.members.Note, SendVia: l.noteVia, Table: l.directory.Table, Alive: l.alive,
 		Seeks: slices.ContainsFunc(cfg.Join, func(addr string) bool { return addr != cfg.Listen && addr != cfg.Advertise }),
 	})
 	l.backups = newBackups(l)
@@ -356,6 +357,12 @@ func (l *life) heard(from ident.Node, s membership.Stamp) {
 		l.disk.Glimpse(from, s.Syncs)
 		l.directory.Checked(from, s.Syncs != 0)
 		l.directory.Heard(from, s.Table)
+	}
+}
+
+func (l *life) noteVia(via, to ident.Node, note []byte) {
+	if l.directory.Table().ClusterVersion >= journal.RelayVersion {
+		l.members.NoteVia(via, to, note)
 	}
 }
 

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -43,6 +44,33 @@ func (w *Witness) ask(t *placement.Table, alive map[ident.Node]string) {
 	question := codec.Encode(note)
 	for _, id := range w.nextRound(t, alive) {
 		w.cfg.Send(id, question)
+	}
+	w.askIndirectly(alive, question)
+}
+
+// askIndirectly repeats a question through a third node, another in each round, for the peers that are alive and
+// have been asked for long. Gossip keeps a peer alive whose link to this node is cut, and the check would wait for the heal.
+// To give such a peer up would be simpler, but it may be the only one to know that the disk is old.
+func (w *Witness) askIndirectly(alive map[ident.Node]string, question []byte) {
+	var silent, heard []ident.Node
+	w.mu.Lock()
+	for _, id := range slices.Sorted(maps.Keys(alive)) {
+		p := w.evidence.peers[id]
+		if p != nil && p.owes && p.asked > patience { // even if it has answered once: its claim may be pending
+			silent = append(silent, id)
+		}
+		if p != nil && p.said != nil {
+			heard = append(heard, id)
+		}
+	}
+	w.mu.Unlock()
+	if len(heard) == 0 || w.cfg.SendVia == nil {
+		return
+	}
+	for _, id := range silent {
+		if via := heard[w.cfg.Env.Rand.IntN(len(heard))]; via != id {
+			w.cfg.SendVia(via, id, question)
+		}
 	}
 }
 

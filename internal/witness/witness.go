@@ -53,6 +53,8 @@ type Config struct {
 	// Send passes a note to a peer's [Witness.Noted], and the reply to this one's.
 	// Either may be lost, late or repeated.
 	Send func(to ident.Node, note []byte)
+	// SendVia, unless nil, is Send by way of a third node.
+	SendVia func(via, to ident.Node, note []byte)
 	// Table is this node's copy, which keeps catching up during the check.
 	Table func() *placement.Table
 	// Alive names the nodes that gossip believes to be alive.

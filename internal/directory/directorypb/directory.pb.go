@@ -642,8 +642,10 @@ type Request struct {
 	//	*Request_SetState
 	//	*Request_Amend
 	//	*Request_FinishRestore
-	Kind          isRequest_Kind `protobuf_oneof:"kind"`
-	Page          *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
+	Kind isRequest_Kind `protobuf_oneof:"kind"`
+	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
+	// From cluster version 7 on, for report and set_state: the caller cannot reach the leader, so call it in its stead.
+	Relay         bool `protobuf:"varint,31,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *Request) GetPage() *Cursor {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *Request) GetRelay() bool {
+	if x != nil {
+		return x.Relay
+	}
+	return false
 }
 
 type isRequest_Kind interface {
@@ -1599,7 +1608,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x01(\bR\blearners\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xc6\x04\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xdc\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1615,7 +1624,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05amend\x18\t \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\x05amend\x12'\n" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12.\n" +
-	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04pageB\x06\n" +
+	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
+	"\x05relay\x18\x1f \x01(\bR\x05relayB\x06\n" +
 	"\x04kind\">\n" +
 	"\aEntries\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.keelhaul.directory.EntryR\aentries\"I\n" +

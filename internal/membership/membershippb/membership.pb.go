@@ -291,7 +291,12 @@ type Beat struct {
 	// A question, on a beat of its own: when did the receiver's disk last leave this place?
 	AskLeft uint32 `protobuf:"fixed32,21,opt,name=ask_left,json=askLeft,proto3" json:"ask_left,omitempty"`
 	// The answer, likewise. Its number is zero if the disk never was there.
-	Left          *Move `protobuf:"bytes,22,opt,name=left,proto3" json:"left,omitempty"`
+	Left *Move `protobuf:"bytes,22,opt,name=left,proto3" json:"left,omitempty"`
+	// From cluster version 7 on, on a beat of its own: send this other beat, as it is, to that address.
+	Relay   []byte `protobuf:"bytes,23,opt,name=relay,proto3" json:"relay,omitempty"`
+	RelayTo string `protobuf:"bytes,24,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
+	// With a note that was relayed: the address of the node that did so, by which the reply goes back.
+	Via           string `protobuf:"bytes,25,opt,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +443,27 @@ func (x *Beat) GetLeft() *Move {
 	return nil
 }
 
+func (x *Beat) GetRelay() []byte {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+func (x *Beat) GetRelayTo() string {
+	if x != nil {
+		return x.RelayTo
+	}
+	return ""
+}
+
+func (x *Beat) GetVia() string {
+	if x != nil {
+		return x.Via
+	}
+	return ""
+}
+
 var File_internal_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
@@ -464,7 +490,7 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x0evoteless_exact\x18\x11 \x01(\fR\rvotelessExact\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\x82\x03\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xc5\x03\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -482,7 +508,10 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x04note\x18\v \x01(\fR\x04note\x12\x18\n" +
 	"\arefusal\x18\x14 \x01(\tR\arefusal\x12\x19\n" +
 	"\bask_left\x18\x15 \x01(\aR\aaskLeft\x12-\n" +
-	"\x04left\x18\x16 \x01(\v2\x19.keelhaul.membership.MoveR\x04leftB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
+	"\x04left\x18\x16 \x01(\v2\x19.keelhaul.membership.MoveR\x04left\x12\x14\n" +
+	"\x05relay\x18\x17 \x01(\fR\x05relay\x12\x19\n" +
+	"\brelay_to\x18\x18 \x01(\tR\arelayTo\x12\x10\n" +
+	"\x03via\x18\x19 \x01(\tR\x03viaB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_membership_membershippb_membership_proto_rawDescOnce sync.Once
