@@ -30,6 +30,7 @@ func (d *Directory) tidy() {
 		changed, wait := d.Changed(), tidyEvery
 		if t := d.Table(); t != nil && d.Disk.Trusted() && t.Seated(d.Self.ID) {
 			d.disband(t)
+			d.vacate(t)
 			if d.dropLeftovers(t) {
 				retry = tidyRetry
 			} else {
@@ -63,6 +64,22 @@ func (d *Directory) disband(t *placement.Table) {
 			if err := d.store.Disband(r.Shard); err != nil {
 				d.Env.Log.Warn("could not take apart a replica from before a recovery", "shard", r.Shard, "error", err)
 			}
+		}
+	}
+}
+
+// vacate makes remnants of the dismissed replicas that missed a split, and so cover a shard that this node is to have.
+// No leader will bring them to that split. Their deletion waits for all of the lower half's voters, and the other
+// shard may need this node's vote because one of those is down. The rows stay, so the table's word is enough.
+func (d *Directory) vacate(t *placement.Table) {
+	for _, r := range d.store.Replicas() {
+		row := t.Shard(r.Shard)
+		wantedHere := func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Involves(d.Self.ID) }
+		if row == nil || row.Range.Start != r.Range.Start || !d.dismissed(t, row, reportOf(r.Descriptor)) || !slices.ContainsFunc(t.Shards, wantedHere) {
+			continue
+		}
+		if err := d.store.Vacate(row.ID, row.Range, row.Generation); err != nil {
+			d.Env.Log.Warn("could not take apart a replica that missed a split", "shard", r.Shard, "error", err)
 		}
 	}
 }

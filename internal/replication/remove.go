@@ -40,6 +40,18 @@ func (s *Store) Disband(shard ident.Shard) error {
 	})
 }
 
+// Vacate makes a remnant of all of a replica that missed a split, given that the shard's descriptor of that
+// range and generation has none here. It deletes no row of the machine's, and frees the slices for the other half.
+func (s *Store) Vacate(shard ident.Shard, r ident.Range, generation uint64) error {
+	return s.rebuild(func() error {
+		g := s.group(shard)
+		if g == nil || g.status().Generation >= generation || g.status().Range.End <= r.End {
+			return nil
+		}
+		return s.drop(g, r.Start)
+	})
+}
+
 // drop deletes a replica, and leaves its slices from end onwards as a remnant.
 func (s *Store) drop(g *group, end ident.Slice) error {
 	s.shut(g)
