@@ -78,6 +78,9 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	switch {
 	case leader != raft.None:
 		g.ballots, g.lost, g.gait.backUntil = 0, 0, 0
+		if p := g.peers[leader]; p != nil {
+			p.offer = offer{}
+		}
 	case role == raft.StateCandidate:
 		g.awaitBallot(now)
 	case g.role == raft.StateLeader && g.gait.commits >= limpAt/2:
@@ -241,7 +244,13 @@ func (g *group) tickLeader(now tick) {
 		g.stepAside(now, g.candidates())
 	case g.replaying(now):
 		g.yieldToApplied(now)
-	case now%beat == 0:
+	case now%beat != 0:
+	case g.store.reach.isolated(now, g.store.slack()):
+		g.yieldToBetterLinked(now)
+	case g.missesLearner(now):
+		g.gait.decline.renew(now) // or the shard would come straight back
+		g.yieldToBetterLinked(now)
+	default:
 		g.yieldToPreferred(now)
 	}
 	g.reviewLead()
@@ -301,7 +310,7 @@ func (g *group) yieldToPreferred(now tick) {
 	if g.heirReady++; !g.keepsUp(heir, now) || g.peers[heir.ID].lateness > 0 || g.peers[heir.ID].starved || g.store.reach.lacks(heir.Node) {
 		g.heirReady = 0
 	}
-	if g.heirReady >= 2 && g.majoritySinceElected(now) {
+	if g.heirReady >= 2 && !g.peers[heir.ID].offer.putsOff(now) && g.majoritySinceElected(now) {
 		g.handOver(heir)
 	}
 }
@@ -335,7 +344,7 @@ func (g *group) yieldToApplied(now tick) {
 func (g *group) resign(nodes []ident.Node) {
 	now := g.store.now()
 	var fallback *Replica
-	for _, n := range nodes {
+	for _, n := range g.putOffLast(nodes, now) {
 		switch r, _ := g.desc.on(n); {
 		case r.ID == g.id:
 		case g.keepsUp(r, now):
@@ -370,5 +379,6 @@ func (g *group) handOver(to Replica) {
 	g.log.Debug("handing over", "to", to.Node)
 	g.endLead()
 	g.heirReady = 0
+	g.peers[to.ID].offer.note(g.store.now())
 	g.raft.TransferLeader(to.ID)
 }

@@ -68,6 +68,7 @@ type group struct {
 type peer struct {
 	node    ident.Node
 	heard   tick    // when it last spoke
+	reached tick    // likewise, even if only to say that it has no replica yet; at first, when this record was made
 	applied uint64  // as it last said
 	copying bool    // a snapshot is on its way to it
 	copyAt  tick    // the earliest time for another
@@ -75,6 +76,7 @@ type peer struct {
 	feed    feed    // of entries, while this replica leads it
 	change  entryID // the last that this replica proposed to its place in the group
 	ballot  ballot
+	offer   offer
 
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
@@ -186,7 +188,7 @@ func (g *group) describe(d Descriptor) {
 func (g *group) peer(id uint64, node ident.Node) *peer {
 	p := g.peers[id]
 	if p == nil {
-		p = &peer{node: node}
+		p = &peer{node: node, reached: g.store.now()}
 		g.peers[id] = p
 	}
 	return p
@@ -369,7 +371,7 @@ func (g *group) send(m *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		w.Applied, w.Beat, w.FollowerBeat = g.applied.Index, int64(p.beat), int64(g.store.now())
 		w.Window, w.Starved = uint32(g.window()), g.store.wouldLeadBadly()
-		w.Limping, w.FailedTrials = g.store.now() < g.gait.decline.until, g.store.reach.failed(p.node)
+		w.Limping, w.FailedTrials = g.store.now() < g.gait.decline.until || g.store.reach.failing(), g.store.reach.failed(p.node)
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		w.Decided = g.lastDecided()
 	case raftpb.MsgVoteResp:
@@ -390,6 +392,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	if p.node != from {
 		return
 	}
+	p.reached = g.store.now()
 	switch {
 	case w.Missing:
 		g.copyTo(w.From)

@@ -1,6 +1,10 @@
 package replication
 
-import "go.etcd.io/raft/v3"
+import (
+	"go.etcd.io/raft/v3"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
 
 // Raft gives a hand-over up after 1.5 s. But an heir asks for votes only once its new term is synced, which on a slow
 // disk is later than that. A leader that had gone on meanwhile would be deposed by the request, and refuse it for the
@@ -34,4 +38,34 @@ func (g *group) reviewOrder(now tick) {
 	if !silent || gone || now >= g.order.at+maxStanding+s.slack() {
 		g.order = order{}
 	}
+}
+
+// That an heir keeps up with this leader does not show that the other voters can hear it. If they cannot, it deposes
+// the leader and loses the election. Nothing short of trying tells, and each try ends the work that is under way. So an
+// heir that was not seen to lead is put off, for twice as long each time, which lets work of any length end.
+const minPutOff, maxPutOff tick = 50, maxDecline
+
+// offer is the latest hand-over to a peer. It is zero if the peer has led since.
+type offer struct{ until, length tick }
+
+func (o *offer) note(now tick) {
+	if !o.putsOff(now) {
+		o.length = min(max(2*o.length, minPutOff), maxPutOff)
+		o.until = now + o.length
+	}
+}
+
+func (o offer) putsOff(now tick) bool { return now < o.until }
+
+// putOffLast moves those of the voters that are put off to the end of the list.
+func (g *group) putOffLast(nodes []ident.Node, now tick) []ident.Node {
+	var first, last []ident.Node
+	for _, n := range nodes {
+		if r, _ := g.desc.on(n); r.ID != g.id && g.peers[r.ID].offer.putsOff(now) {
+			last = append(last, n)
+		} else {
+			first = append(first, n)
+		}
+	}
+	return append(first, last...)
 }

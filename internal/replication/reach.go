@@ -21,6 +21,10 @@ import (
 // A failure counts only if another peer passed at the same time, so a fault of this node, or of the whole
 // network, moves no shard. A follower tells its leader of each failure to call it. The leader then has all
 // its followers try it, and hands over if no quorum is left without those that keep failing.
+//
+// A node that can call nobody may still lead, since its posts ride on connections that others have dialled. But its
+// actors' mail cannot leave. So a node whose trials all fail declines shards, and if that lasts it hands its own to
+// followers that do not decline them. If the whole network is at fault all do, and again no shard moves.
 
 const (
 	// trialBytes fill a jumbo frame.
@@ -29,6 +33,11 @@ const (
 	trialTimeout = 1500 * time.Millisecond
 	// failedTrials in a row put a peer out of reach.
 	failedTrials = 3
+
+	// isolatedAfter leaves the followers time for two rounds of their own, and to say how those went.
+	isolatedAfter tick = 60
+	// learnerPatience is the silence after which a learner is out of reach. Gossip gives up on a dead one sooner.
+	learnerPatience tick = 80
 )
 
 // reach is what a node has found out about its peers.
@@ -37,6 +46,39 @@ type reach struct {
 
 	mu       sync.Mutex
 	failures map[ident.Node]uint32 // of the suspects, which are tried in every round
+
+	lastPassed ident.Node // the peer that passed most lately
+	vain       int        // rounds in a row in which none passed
+	vainSince  tick       // the end of the first of those
+}
+
+// failing reports whether the node seems unable to call anyone.
+func (r *reach) failing() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.vain >= 2
+}
+
+// isolated reports whether that has lasted.
+func (r *reach) isolated(now, slack tick) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.vain >= failedTrials && now-r.vainSince >= isolatedAfter+6*slack
+}
+
+// noteRound counts the rounds in which no peer passed, and reports whether this was the first.
+// One in which none was tried ends the count, since nothing is known then.
+func (r *reach) noteRound(tried []ident.Node, passed []bool, now tick) (first bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if i := slices.Index(passed, true); i >= 0 {
+		r.lastPassed, r.vain = tried[i], 0
+	} else if len(tried) == 0 {
+		r.vain = 0
+	} else if r.vain++; r.vain == 1 {
+		r.vainSince = now
+	}
+	return r.vain == 1
 }
 
 func (r *reach) failed(n ident.Node) uint32 {
@@ -57,12 +99,16 @@ func (r *reach) suspect(n ident.Node) {
 	}
 }
 
-// choose returns the suspects, and one other of the peers to compare them with.
+// choose returns the suspects, and one other of the peers to compare them with. After a round in vain
+// it adds the last that passed, or a node that reaches only some of its peers might take itself for isolated.
 func (r *reach) choose(peers []ident.Node, round int) []ident.Node {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.failures, func(n ident.Node, _ uint32) bool { return !slices.Contains(peers, n) })
 	chosen := slices.Sorted(maps.Keys(r.failures))
+	if r.vain > 0 && slices.Contains(peers, r.lastPassed) && !slices.Contains(chosen, r.lastPassed) {
+		chosen = append(chosen, r.lastPassed)
+	}
 	if others := slices.DeleteFunc(peers, func(n ident.Node) bool { return slices.Contains(chosen, n) }); len(others) > 0 {
 		chosen = append(chosen, others[round%len(others)])
 	}
@@ -109,9 +155,11 @@ func (s *Store) reachLoop() {
 				trials.Go(func() { passed[i] = s.try(n) })
 			}
 			trials.Wait()
-			if s.reach.note(tried, passed) {
+			if firstInVain := s.reach.noteRound(tried, passed, s.now()); s.reach.note(tried, passed) || firstInVain {
 				pause = tickEvery
 			}
+		} else {
+			s.reach.noteRound(nil, nil, s.now())
 		}
 	}
 }
@@ -183,4 +231,26 @@ func (g *group) outOfReach(now tick) bool {
 	return len(g.complainers(now)) > 0 && !g.store.starved.Load() && !g.desc.hasQuorum(func(id uint64) bool {
 		return id == g.id || g.responsive(id, now) && !g.complains(id, now)
 	})
+}
+
+// missesLearner reports whether a learner that gossip shows alive has long said nothing to this leader. Only
+// a leader feeds a learner, so if their link is cut, the move can end only under another.
+func (g *group) missesLearner(now tick) bool {
+	s := g.store
+	return !s.starved.Load() && slices.ContainsFunc(g.desc.Replicas, func(r Replica) bool {
+		return r.Learner && r.ID != g.id && now-max(g.peers[r.ID].reached, g.roleSince) > learnerPatience+s.slack() &&
+			s.Advisor.Willing(r.Node) && !s.Transport.Refused(r.Node)
+	})
+}
+
+// yieldToBetterLinked hands the shard to a voter that could serve at once, and has not
+// lately declined it, as one with the same trouble does. If there is none, it stays.
+func (g *group) yieldToBetterLinked(now tick) {
+	for _, n := range g.candidates() {
+		r, _ := g.desc.on(n)
+		if p := g.peers[r.ID]; r.ID != g.id && g.keepsUp(r, now) && p.lateness < limpAt && !p.starved && !p.offer.putsOff(now) {
+			g.handOver(r)
+			return
+		}
+	}
 }
