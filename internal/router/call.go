@@ -112,18 +112,19 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 	}
 	request.TimeoutMs = timeoutMs(deadline)
 	payload := codec.Encode(request)
-	probe := request.GetProbe() != nil
-	if via, ok := r.detours.Load(to); ok && !probe {
-		r.checkDirect(to)
-		r.detour(via.(ident.Node), to, payload, probe, deadline, done)
+	if d := r.detourTo(to); d != nil {
+		r.take(d, payload, deadline, done)
 		return
 	}
+	probe, began := request.GetProbe() != nil, time.Now()
+	held := probe || request.GetAwait() != nil // and so late on purpose
 	r.Transport.Go(to, transport.KindActor, payload, deadline.Add(answerGrace), func(data []byte, err error) {
-		if errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrBusy) {
-			if via := r.goBetween(to, probe); via != 0 {
-				r.detour(via, to, payload, probe, deadline, done)
-				return
-			}
+		cut := errors.Is(err, transport.ErrNotSent) && !errors.Is(err, transport.ErrBusy)
+		switch {
+		case cut && probe: // a search follows any other request
+			r.scoutFor(to, r.roundCut)
+		case !cut && (errors.Is(err, context.DeadlineExceeded) || !held && time.Since(began) > slowAfter):
+			r.scoutFor(to, r.roundSlowLink)
 		}
 		done(answerFrom(data, err))
 	})

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -15,61 +16,77 @@ import (
 // and nothing moves. Requests must find their way round too, or mail between
 // the two would wait for the heal.
 //
-// A detour is looked for only after the direct way has failed, whether by silence or
-// by a refusal, which may be a firewall's. Once one is known, requests take it at
+// A detour is looked for (scout.go) only after the direct way has failed, whether by silence
+// or by a refusal, which may be a firewall's, or has proved slow. Once one is known, requests take it at
 // once, since a dial can take longer to fail than their callers allow. Beside them
 // the direct way is checked, and the detour ends when that works.
 
-// goBetween picks a node that may reach one that this node cannot, or zero.
-// Probes try nodes at random. Other requests follow only where one got through,
-// so that a host that is simply dead does not hold them up a second time.
-func (r *Router) goBetween(to ident.Node, probe bool) ident.Node {
-	if !r.Willing(to) {
-		return 0
-	}
-	if proven, ok := r.detours.Load(to); ok {
-		return proven.(ident.Node)
-	}
-	if !probe {
-		return 0
-	}
-	members := r.Table().Members
-	for i, first := 0, r.Env.Rand.IntN(len(members)); i < len(members); i++ {
-		if id := members[(first+i)%len(members)].ID; id != to && id != r.Self && r.Willing(id) {
-			return id
-		}
-	}
-	return 0
+// detour is a way to a node through another.
+type detour struct {
+	to, via ident.Node
+	// keepUntil is set if the direct way works, but slowly. A check of that would pass once nothing else used it.
+	keepUntil time.Time
+
+	checkingDirect, checkingItself atomic.Bool // one of each is under way at a time
 }
 
-// detour has one node put an encoded request to another.
-func (r *Router) detour(via, to ident.Node, request []byte, probe bool, deadline time.Time, done func(*pb.Answer)) {
-	payload := codec.Encode(&pb.Detour{To: uint64(to), Request: request, TimeoutMs: timeoutMs(deadline)})
-	r.Transport.Go(via, transport.KindDetour, payload, deadline.Add(answerGrace), func(data []byte, err error) {
-		a := answerFrom(data, err)
+// detourTo returns nil if requests to the node go directly.
+func (r *Router) detourTo(to ident.Node) *detour {
+	if d, ok := r.detours.Load(to); ok {
+		return d.(*detour)
+	}
+	return nil
+}
+
+// take puts an encoded request to a node by a detour.
+func (r *Router) take(d *detour, request []byte, deadline time.Time, done func(*pb.Answer)) {
+	r.checkDirect(d)
+	r.askVia(d.via, d.to, request, deadline, func(a *pb.Answer) {
 		if a.Outcome != pb.Outcome_DONE {
-			r.detours.CompareAndDelete(to, via)
-		} else if probe {
-			r.detours.Store(to, via)
+			r.checkDetour(d)
 		}
 		done(a)
 	})
 }
 
-// checkDirect ends the detour to a node if that answers directly. One check is under way at a time.
-func (r *Router) checkDirect(to ident.Node) {
-	if _, checking := r.checks.LoadOrStore(to, nil); checking {
+func (r *Router) askVia(via, to ident.Node, request []byte, deadline time.Time, done func(*pb.Answer)) {
+	payload := codec.Encode(&pb.Detour{To: uint64(to), Request: request, TimeoutMs: timeoutMs(deadline)})
+	r.Transport.Go(via, transport.KindDetour, payload, deadline.Add(answerGrace), func(data []byte, err error) { done(answerFrom(data, err)) })
+}
+
+// checkDirect ends a detour if its node answers directly.
+func (r *Router) checkDirect(d *detour) {
+	if time.Now().Before(d.keepUntil) || d.checkingDirect.Swap(true) {
 		return
 	}
-	request := atSlice(0)
-	request.Work = &pb.Request_Probe{Probe: &pb.Probe{}}
-	r.Transport.Go(to, transport.KindActor, codec.Encode(request), time.Now().Add(openAfter), func(_ []byte, err error) {
+	r.Transport.Go(d.to, transport.KindActor, ping, time.Now().Add(openAfter), func(_ []byte, err error) {
 		if err == nil {
-			r.detours.Delete(to)
+			r.detours.CompareAndDelete(d.to, d)
 		}
-		r.checks.Delete(to)
+		d.checkingDirect.Store(false)
 	})
 }
+
+// checkDetour ends a detour if it no longer gets through. A request that has failed does
+// not show that: the node may have been slow over it, or have ceased to host its shard.
+func (r *Router) checkDetour(d *detour) {
+	if d.checkingItself.Swap(true) {
+		return
+	}
+	r.askVia(d.via, d.to, ping, time.Now().Add(r.scoutTimeout()), func(a *pb.Answer) {
+		if a.Hosted == nil {
+			r.detours.CompareAndDelete(d.to, d)
+		}
+		d.checkingItself.Store(false)
+	})
+}
+
+// ping is a probe that is answered at once, and waits in no admission queue.
+var ping = func() []byte {
+	request := atSlice(0)
+	request.Work = &pb.Request_Probe{Probe: &pb.Probe{}}
+	return codec.Encode(request)
+}()
 
 // passOn is the go-between's part. It takes no detour itself, so none can loop.
 func (r *Router) passOn(_ ident.Node, payload []byte, answer func([]byte)) {

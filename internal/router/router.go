@@ -16,6 +16,7 @@ import (
 	"encoding/json"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
@@ -49,10 +50,12 @@ type Config struct {
 type Router struct {
 	Config
 	routes  sync.Map // ident.Shard to *route
-	detours sync.Map // ident.Node to the ident.Node that last got through to it
-	checks  sync.Map // the ident.Nodes to which the direct way is being checked
+	detours sync.Map // ident.Node to *detour
+	scouts  sync.Map // ident.Node to *scout
 	windows windows
 	finder  *finder
+
+	extraPings atomic.Int32 // see [maxExtraPings]
 
 	ctx    context.Context
 	cancel context.CancelFunc
