@@ -12,4 +12,4 @@
 
 **Cost.** A byte for each such field, and a walk of the value at each save if its type has one.
 
-**What is left.** A Go field that is renamed in the release that takes its pointer away cannot be paired, and nor can what lies in an interface.
+**What is left.** What lies in an interface cannot be paired. A renamed Go field [now is](bug-wire-struct-hides-a-retype.md).

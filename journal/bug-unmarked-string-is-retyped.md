@@ -13,3 +13,6 @@ a release that rightly made it a `[]byte` was refused, where it reads it today, 
 Nothing outside a marshaler shows which of the two it means, so this was dropped.
 
 **Meanwhile.** Give a field a new name, or a `Migrate`, when it changes between text and bytes.
+
+**Tried again, with [stamps](stamps-on-stored-values.md): fixed for a marshaler's word.** The shape says that the writer's field was a number, a flag or a text, and a `[]byte` that takes its string for base64 now fails (`TestMarshalersWordIsNotReadAsBytes`).
+A list or a struct may rightly be written as base64, so a word that is made from one of those is still misread. So are the values without a stamp, which the open tests have.

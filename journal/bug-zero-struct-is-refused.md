@@ -1,15 +1,16 @@
-# A struct that reads as zero is refused beneath JSON methods
+# A struct that reads as zero was refused beneath JSON methods
 
 **Who found it.** A test: the [generated pairs of releases](pairs-of-releases.md).
 
-**How it showed.** Beneath JSON methods, a field tagged `omitzero` is a struct whose only content is an empty slice under `omitempty`. The turn that saves it fails with "has no field for the stored" (seed 2985), though an empty slice may come back as nil. A stored zero struct is refused likewise once a marshaler's second struct has gained `omitzero` for it (2267).
+**How it showed.** Beneath JSON methods, a field tagged `omitzero` is a struct whose only content is an empty slice under `omitempty`. The turn that saved it failed with "has no field for the stored" (seed 2985), though an empty slice may come back as nil. A stored zero was refused likewise once a marshaler's second struct had gained `omitzero` for it (2267), or once its only pointer was `Dropped` (24506).
 
 **The cause.** The struct is written, is read back as zero, and so is left out when the check writes it again. That looks like a member that the type has dropped.
 
-**The fix.** In part. A struct that has gained `omitzero` in a tag that reflection can see, or whose only value has become `Dropped`, is now read.
+**The fix.** If a value comes back equal and is then written otherwise, the save stores that second JSON. It does so only where it used to fail, so no key changes, and any release can read it.
+A reader accepts a member that it reads and leaves out, if a field takes all of it for zero and the stamp shows no lost pointer, whatever the member is called.
 
-**Test.** `TestBugZeroStructIsRefused` in `test/pairs`, which is expected to fail.
+That check had a hole of its own: a renamed optional's `null` inside such a struct was dropped (21364). The stamp's rules are now held against the struct too.
 
-**Cost.** None.
+**Test.** `TestBugZeroStructIsRefused`, in `test/pairs` and in `internal/schema`, and the others in its file there.
 
-**What is left.** The cases above are open.
+**Cost.** One more round trip, for a save that used to fail.

@@ -18,14 +18,16 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | The same, without spaces in raw JSON and without `Delete` and `End` | 0 to 2,999 | 159,000 | 1,551 (244) | 48 (10) | 24,273 |
 | With stamps, at c5a9c6d | 0 to 4,499 | 234,000 | 315 (65) | 65 (16) | 43,221 |
 | With the fixes that this led to, at 6a94733 | 0 to 2,999 | 156,000 | 13 (3) | 6 (2) | 29,047 |
+| With the omitted struct mended | 20,000 to 25,999 | 311,000 | 68 (12) | 45 (23) | 59,038 |
+| With second structs and zero structs mended | 26,000 to 37,999 | 622,000 | 7 (2) | 9 (1) | 117,753 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
-**What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct. Two bugs are open:
-[a marshaler's second struct](bug-wire-struct-hides-a-retype.md), and [a struct that reads as zero](bug-zero-struct-is-refused.md). A third, [an omitted struct](bug-omitted-struct-erases-explicit-zero.md), is fixed.
-`open_test.go` leaves them out by name: in CI by seed, and in longer runs by what they look like, which could hide another bug of the same look.
+**What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct:
+[a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), [an omitted struct](bug-omitted-struct-erases-explicit-zero.md)
+and [an empty one](bug-null-is-read-as-empty-struct.md). No fault is excused now: any fails the test.
 
-**Cost.** CI plays 300 pairs, and 18 that once failed, in 50 s of CPU, most of it compiling: 19 s on four cores.
+**Cost.** CI plays 300 pairs, and some 35 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 
 **What it does not cover.** It runs handlers through the registry as a host does, and not on real nodes. Every value has a stamp.
 There are no handwritten binary forms, arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.

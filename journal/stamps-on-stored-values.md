@@ -4,7 +4,7 @@
 Many bugs had that one cause, and each earlier fix had added a guess.
 
 **The choice.** From cluster version 7 each stored value is followed, in the same bytes, by a stamp. The JSON does not change, and `app.Unmarked`
-cuts the stamp off, so no key, id or trace does either. It has up to five parts.
+cuts the stamp off, so no key, id or trace does either. It has up to six parts.
 
 | Part | Holds | Code in `internal/schema` |
 | --- | --- | --- |
@@ -13,6 +13,7 @@ cuts the stamp off, so no key, id or trace does either. It has up to five parts.
 | occupied | For a binary state: which fields without a digest are not empty, and which pointers are nil. | `occupied.go` |
 | unset | Which pointers are nil, where a marshaler or an embedding may hide that. | `unset.go`, `wirestructs.go` |
 | former zeros | Which omitted nils only stand for an earlier release's omitted zero. | `formerzeros.go` |
+| quotes | Whether a string that is quoted twice was held with its quotes, where a marshaler may hide the option `,string`. | `quotes.go` |
 
 A collection's length has a stamp too: how many of its items have each shape, for `End`.
 

@@ -80,7 +80,16 @@ func (s *schema) encode(v reflect.Value) ([]byte, reflect.Value, error) {
 		return data, v, err
 	}
 	back := reflect.New(v.Type())
-	if err := s.decode(data, back.Interface(), stored); err != nil {
+	err = s.decode(data, back.Interface(), stored)
+	if _, lacks := err.(*UnknownField); lacks && (&comparison{}).check(v, back.Elem()) == nil {
+		// An empty slice has come back as nil, say, so that omitzero now leaves out the struct around it, which
+		// a reader would take for a lost member. What has come back is equal, and can be stored instead.
+		if data, err = s.show(back.Elem()); err == nil {
+			back = reflect.New(v.Type())
+			err = s.decode(data, back.Interface(), stored)
+		}
+	}
+	if err != nil {
 		// Not wrapped, or it could pass for a sign of a later release.
 		return nil, v, fmt.Errorf("it cannot be read back from its own JSON: %v", err)
 	}

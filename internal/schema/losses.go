@@ -71,18 +71,27 @@ func (p *probe) losses(found divergences) divergences {
 }
 
 // readsAsZero reports whether a member is all read by its field, and leaves that zero, so that omitzero would leave it out.
-// Only a stamp can show that the writer did not have a pointer there.
-func (p *probe) readsAsZero(d divergence) bool {
-	if !p.reshaped {
-		return false
-	}
-	writer, reader := p.shapesAround(d.at.parent())
-	w, own := writer.counterpart(d.at.name()), reader.counterpart(d.at.name())
-	if w == nil || own == nil || losesPointer(w.shape, own.shape) {
+// Only a stamp can show that the writer did not have a pointer there. If no field is named like the member, any
+// may be its field, and so the reader must have a place for all that the writer had.
+func (p *probe) readsAsZero(d divergence) (does bool) {
+	if p.writer == nil {
 		return false
 	}
 	data, _ := json.Marshal(d.value) // it came from JSON
-	return (&slot{shape: own.shape, tag: omitZero}).wouldOmit(data) && Decode(data, reflect.New(own.typ).Interface()) == nil
+	writer, reader := p.shapesAround(d.at.parent())
+	named := writer.counterpart(d.at.name())
+	if named != nil || covers(reader.pointee(), writer.pointee(), map[[2]*shape]bool{}) {
+		eachPair(writer, reader, func(p pair) {
+			does = does || p.is != nil && (named == nil || named == p.was) && p.is.takesForZero(data, p.was)
+		})
+	}
+	return does
+}
+
+func (f *slot) takesForZero(data []byte, writer *slot) bool {
+	defer func() { _ = recover() }() // it may be another field's JSON
+	return f.kind != kindDropped && !losesPointer(writer.shape, f.shape) && (&slot{shape: f.shape, tag: omitZero}).wouldOmit(data) &&
+		checkRules(data, nil, writer.shape, shapeOf(f.typ).shape) == nil && Decode(data, reflect.New(f.typ).Interface()) == nil
 }
 
 // markedDerived reports whether a path leads to, or through, a member that its writer has found to be derived.

@@ -55,10 +55,14 @@ func (r *rules) value(dec *jsontext.Decoder, writer, reader *shape, name string)
 	}
 	switch {
 	case own.kind == kindDropped || reader == unknownShape:
+	case next == 'n' && writer.kind == kindPointer && reader.kind == kindStruct && reader.own: // rule 3, where {} would pass for null
+		if r.waits == nil && reader.writesObject() && !(&node{typ: reader.typ}).readsNull() {
+			r.wait(name, readsNilAsZero)
+		}
 	case next == '"':
 		text, err := dec.ReadValue()
 		if err == nil && len(text) > len(`""`) && confusesStrings(w, own) {
-			return fmt.Errorf("%v would misread the stored %.64q, as if it were retyped between string and []byte, or to or from json.RawMessage", r.root, name)
+			return fmt.Errorf(misreadsString, r.root, name)
 		}
 		return err
 	case next == '{' && own.bare().kind == kindStruct:
@@ -123,6 +127,10 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 		inWriter, w := writer.step(name)
 		inReader, own := reader.step(name)
 		seen.add(w)
+		if w == nil && own != nil && writer.hiddenLike(own) != nil {
+			w = writer.hiddenLike(own)
+			inWriter = w.shape
+		}
 		switch null := dec.PeekKind() == 'n'; {
 		case own == nil && null && !reader.code && !w.isPlainNil(): // rule 2; see also [probe.nullMayCount]
 			r.wait(name, "has no field for the stored %.64q")
@@ -146,6 +154,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 }
 
 const (
+	misreadsString     = "%v would misread the stored %.64q, as if it were retyped between string and []byte, or to or from json.RawMessage"
 	readsNilAsZero     = "would read the nil that is stored for %.64q as zero"
 	writesValueForNone = "would write a value for the stored %.64q, which has none"
 )

@@ -57,8 +57,10 @@ type slot struct {
 	omits  bool   // its zero is not written
 	hidden bool   // encoding/json would pass over it
 	quoted bool   // it has the option "string"
+	cache  bool   // it is hidden by the tag `json:"-"`, and so need not come back from a save
 
 	// These are not known of a shape that was read from a stamp.
+	goName   string
 	tag      reflect.StructTag
 	index    []int
 	embedded bool // through a pointer
@@ -181,12 +183,12 @@ func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, index 
 		default:
 			field := &slot{
 				name: cmp.Or(name, f.Name), hidden: tag == "-" || !f.IsExported() && !f.Anonymous, quoted: slices.Contains(options, "string"), tag: f.Tag,
-				index: slices.Concat(index, f.Index), embedded: optional,
+				goName: f.Name, index: slices.Concat(index, f.Index), embedded: optional,
 				omits: optional || slices.Contains(options, "omitzero") || slices.Contains(options, "omitempty") && f.Type.Kind() != reflect.Struct,
 			}
 			within := setting{f.Type, t.inCode, t.shown, t.hidden}
 			if field.hidden {
-				field.name, within.hidden = f.Name, t.hidden+1
+				field.name, field.quoted, field.cache, within.hidden = f.Name, false, tag == "-", t.hidden+1
 			}
 			field.shape = begun.of(within)
 			if field.own && field.kind == kindStruct && (field.omits || t.shown && t.hidden < maxHidden) {

@@ -14,7 +14,7 @@ import (
 //	        for a pointer, a list or a map: the shape of its element
 //	        for a struct: the number of its fields, and each field
 //	        for kindEarlier: which of the pointers, lists, maps and structs so far it is, counted from 0
-//	field:  length of its name × 8 + omitsBit + hiddenBit + quotedBit | name | shape
+//	field:  length of its name × 8 + omitsBit + hiddenBit + quotedBit or cacheBit | name | shape
 const (
 	kindBits     = 0x0f
 	ownBit       = 0x10
@@ -23,7 +23,8 @@ const (
 
 	omitsBit  = 1
 	hiddenBit = 2
-	quotedBit = 4
+	quotedBit = 4 // unless it is hidden
+	cacheBit  = 4 // if it is
 )
 
 func (k shapeKind) hasDetail() bool { return k == kindNumber || k == kindList || k == kindMap }
@@ -50,7 +51,7 @@ func (s *shape) appendTo(to []byte, earlier map[*shape]int) []byte {
 	}
 	to = binary.AppendUvarint(to, uint64(len(s.fields)))
 	for _, f := range s.fields {
-		to = binary.AppendUvarint(to, uint64(len(f.name))*8|bitIf(f.omits, omitsBit)|bitIf(f.hidden, hiddenBit)|bitIf(f.quoted, quotedBit))
+		to = binary.AppendUvarint(to, uint64(len(f.name))*8|bitIf(f.omits, omitsBit)|bitIf(f.hidden, hiddenBit)|bitIf(f.quoted, quotedBit)|bitIf(f.cache, cacheBit))
 		to = f.shape.appendTo(append(to, f.name...), earlier)
 	}
 	return to
@@ -99,7 +100,8 @@ func (p *shapeParser) shape() *shape {
 		p.earlier = append(p.earlier, s)
 		for count := p.number(p.rest.Len()); count > 0 && !p.bad; count-- {
 			head := p.number(8 * p.rest.Len())
-			f := &slot{name: string(p.rest.Next(head / 8)), omits: head&omitsBit != 0, hidden: head&hiddenBit != 0, quoted: head&quotedBit != 0}
+			f := &slot{name: string(p.rest.Next(head / 8)), omits: head&omitsBit != 0, hidden: head&hiddenBit != 0}
+			f.quoted, f.cache = !f.hidden && head&quotedBit != 0, f.hidden && head&cacheBit != 0
 			f.shape = p.shape()
 			s.fields = append(s.fields, f)
 		}

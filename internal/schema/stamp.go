@@ -16,17 +16,18 @@ type stamp struct {
 	occupied    []byte // only if the form is binary: see occupied.go
 	unset       []byte // see unset.go
 	formerZeros []byte // see formerzeros.go
+	quotes      []byte // see quotes.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [5][]byte
+	var all [6][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.
@@ -53,6 +54,9 @@ func EncodeStamped(value any) ([]byte, error) {
 	}
 	own := shapeOf(v.Type())
 	data, st := s.mark(data, back), stamp{shape: own.stored, unset: own.unsetIn(back)}
+	if s.root.lends {
+		st.quotes = own.quotesIn(data, back)
+	}
 	if s.custom {
 		st.originals, err = originalsOf(v, back, false)
 	}
@@ -62,7 +66,7 @@ func EncodeStamped(value any) ([]byte, error) {
 // WithoutShape returns a stored value without that part of its stamp, for a turn that has no room for it.
 func WithoutShape(data []byte) []byte {
 	value, st := cutStamp(data)
-	st.shape, st.unset, st.formerZeros = nil, nil, nil
+	st.shape, st.unset, st.formerZeros, st.quotes = nil, nil, nil, nil
 	return st.on(value)
 }
 
@@ -77,7 +81,8 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 	data, st := cutStamp(data)
 	reader := shapeOf(s.root.typ)
 	writer, err := st.writer(reader)
-	if writer != nil && writer != reader.shape {
+	reshaped := writer != nil && writer != reader.shape
+	if reshaped {
 		err = cmp.Or(checkRules(data, st.formerZeros, writer, reader.shape), checkUnset(st.unset, writer, reader.shape))
 	}
 	if _, waits := err.(*UnknownField); err != nil && !waits {
@@ -89,5 +94,9 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 	if err != nil {
 		return err
 	}
-	return restoreOriginals(st.originals, reflect.ValueOf(into).Elem(), false)
+	read := reflect.ValueOf(into).Elem()
+	if reshaped {
+		err = reader.checkRetypedStrings(writer, data, read)
+	}
+	return cmp.Or(err, reader.checkQuotes(st.quotes, data, read), restoreOriginals(st.originals, read, false))
 }

@@ -5,9 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"unsafe"
-
-	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // A marshaler may copy its fields into a struct of its own, whose names and tags no shape knows. An absent member then does not
@@ -40,9 +37,15 @@ func (d described) unsetIn(v reflect.Value) []byte {
 	if !slices.ContainsFunc(d.allFields, (*slot).mayBeUnsetUnseen) {
 		return nil
 	}
-	search := unsetSearch{found: map[*slot]bool{}, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
-	search.within(d.shape, v, maxSteps)
-	return d.list(search.found)
+	unset := map[*slot]bool{}
+	d.walk(v, false, func(f *slot, _ *shape, v reflect.Value) bool {
+		if !v.IsValid() || f.zeroIsUnset() && v.IsZero() {
+			unset[f] = true
+			return false
+		}
+		return true
+	})
+	return d.list(unset)
 }
 
 func (d described) list(fields map[*slot]bool) (list []byte) {
@@ -52,38 +55,6 @@ func (d described) list(fields map[*slot]bool) (list []byte) {
 		}
 	}
 	return list
-}
-
-type unsetSearch struct {
-	found  map[*slot]bool
-	open   map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
-	budget int
-}
-
-func (u *unsetSearch) within(s *shape, v reflect.Value, steps int) {
-	switch u.budget--; {
-	case u.budget < 0 || steps == 0 || s.elem != nil && s.elem.kind < kindPointer:
-	case s.kind == kindPointer && !v.IsNil() && !guarded(v.Type()) && !u.open[v.UnsafePointer()]:
-		u.open[v.UnsafePointer()] = true
-		defer delete(u.open, v.UnsafePointer())
-		u.within(s.elem, v.Elem(), steps-1)
-	case s.kind == kindList:
-		for i := range v.Len() {
-			u.within(s.elem, v.Index(i), steps-1)
-		}
-	case s.kind == kindMap:
-		for entry := v.MapRange(); entry.Next(); {
-			u.within(s.elem, entry.Value(), steps-1)
-		}
-	case s.kind == kindStruct:
-		for _, f := range s.fields {
-			if value, err := v.FieldByIndexErr(f.index); err != nil || f.zeroIsUnset() && value.IsZero() {
-				u.found[f] = true
-			} else {
-				u.within(f.shape, value, steps-1)
-			}
-		}
-	}
 }
 
 // listedIn undoes [described.list].

@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"bytes"
+	"encoding/json"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -14,7 +17,7 @@ type pair struct {
 	writer, reader *shape // their structs
 }
 
-// eachPair visits them at every depth.
+// eachPair visits them at every depth. A field without a namesake is also paired with each of its [successors].
 func eachPair(writer, reader *shape, visit func(pair)) {
 	seen := map[[2]*shape]bool{}
 	var within func(writer, reader *shape)
@@ -27,15 +30,60 @@ func eachPair(writer, reader *shape, visit func(pair)) {
 			within(writer.elem, reader.bare().elem)
 		}
 		for _, was := range writer.fields {
-			is := reader.counterpart(was.name)
+			is := namesake(was, writer, reader)
 			if visit(pair{was, is, writer, reader}); is != nil {
 				within(was.shape, is.shape)
-			} else {
-				within(writer.bare(), reader) // which does nothing unless it is a wrapper
+				continue
+			}
+			within(writer.bare(), reader) // which does nothing unless it is a wrapper
+			for _, is := range successors(was, writer, reader.pointee()) {
+				visit(pair{was, is, writer, reader})
+				within(was.shape, is.shape)
 			}
 		}
 	}
 	within(writer, reader)
+}
+
+// namesake returns this program's field for one of the writer's, or nil.
+func namesake(was *slot, writer, reader *shape) *slot {
+	fields := reader.bare().fields
+	if is := reader.counterpart(was.name); is != nil {
+		return is
+	} else if i := slices.IndexFunc(fields, func(f *slot) bool { return writer.hiddenLike(f) == was }); i >= 0 {
+		return fields[i]
+	}
+	return nil
+}
+
+// successors returns what a field beneath JSON methods may have become, if it has no namesake: any field that its struct has
+// gained. But if as many of its shape have come as have gone, they have only been renamed. And a type that writes no object
+// has no member to omit, so a library may do as it likes within a decimal.
+func successors(was *slot, writer, reader *shape) []*slot {
+	if !was.code && !reader.code || was.cache || was.kind == kindDropped || writer.bare() != writer {
+		return nil
+	}
+	gained := slices.DeleteFunc(slices.Clone(reader.bare().fields), func(f *slot) bool {
+		return f.cache || f.kind == kindDropped || writer.counterpart(f.name) != nil || writer.hiddenLike(f) != nil
+	})
+	if len(gained) == 0 || reader.own && !reader.writesObject() {
+		return nil
+	}
+	unlike := func(f *slot) bool {
+		return !covers(f.shape, was.shape, map[[2]*shape]bool{}) || !covers(was.shape, f.shape, map[[2]*shape]bool{})
+	}
+	gone := slices.DeleteFunc(slices.Clone(writer.fields), func(f *slot) bool { return f.cache || unlike(f) || namesake(f, writer, reader) != nil })
+	if alike := slices.DeleteFunc(slices.Clone(gained), unlike); len(alike) >= len(gone) {
+		return alike
+	}
+	return gained
+}
+
+// writesObject asks the zero of one of this program's types.
+func (s *shape) writesObject() bool {
+	defer func() { _ = recover() }()
+	data, _ := json.Marshal(reflect.New(s.typ).Interface())
+	return bytes.HasPrefix(data, []byte("{"))
 }
 
 var separators = strings.NewReplacer("_", "", "-", "")
@@ -53,9 +101,18 @@ func (s *shape) counterpart(name string) *slot {
 	return nil
 }
 
+// hiddenLike returns the writer's unexported field that has the Go name of one of this program's, whatever that is called in JSON.
+func (s *shape) hiddenLike(own *slot) *slot {
+	fields := s.bare().fields
+	if i := slices.IndexFunc(fields, func(f *slot) bool { return f.hidden && !f.cache && strings.EqualFold(f.name, own.goName) }); i >= 0 {
+		return fields[i]
+	}
+	return nil
+}
+
 // mayBeOptional reports whether a writer's field may have had a way to be unset that a reader's, which may be nil, has not.
 func (f *slot) mayBeOptional(reader *slot) bool {
-	if reader != nil && (reader.tellsNilFromZero() || reader.optional || reader.kind == kindUnknown) {
+	if reader != nil && (reader.tellsNilFromZero() || reader.optional || reader.kind == kindUnknown || reader.kind == kindDropped) {
 		return false
 	}
 	return f.tellsNilFromZero() || f.own && f.kind == kindStruct && !f.plainZero && (reader == nil || reader.kind != kindStruct)

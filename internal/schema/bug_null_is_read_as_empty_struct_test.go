@@ -1,0 +1,10 @@
+package schema
+
+import "testing"
+
+func TestBugNullIsReadAsEmptyStruct(t *testing.T) {
+	type limits = own[omitting[int]] // whose zero is written as {}
+	wantFate(t, added, of[*limits]{}, new(of[limits]))
+	wantFate(t, added, []*limits{nil}, new([]limits))
+	wantFate(t, fits, of[*limits]{&limits{}}, new(of[limits]))
+}

@@ -1,0 +1,54 @@
+package schema
+
+import (
+	"reflect"
+	"unsafe"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
+
+// visitor is given a part of a value, which it may only read, with its shape and the innermost field that it is or lies in.
+// A field that is embedded through a nil pointer is the zero Value. It reports whether to go on into the part.
+type visitor func(*slot, *shape, reflect.Value) bool
+
+// walk visits the fields of a value at every depth. If elements is set, it also visits what pointers, lists and maps hold.
+func (d described) walk(v reflect.Value, elements bool, visit visitor) {
+	w := walker{visit: visit, elements: elements, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
+	w.within(&slot{}, d.shape, v, maxSteps)
+}
+
+type walker struct {
+	visit    visitor
+	elements bool
+	open     map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
+	budget   int
+}
+
+func (w *walker) within(in *slot, s *shape, v reflect.Value, steps int) {
+	element := func(v reflect.Value) {
+		if !w.elements || w.visit(in, s.elem, v) {
+			w.within(in, s.elem, v, steps-1)
+		}
+	}
+	switch w.budget--; {
+	case w.budget < 0 || steps == 0 || !w.elements && s.elem != nil && s.elem.kind < kindPointer:
+	case s.kind == kindPointer && !v.IsNil() && !guarded(v.Type()) && !w.open[v.UnsafePointer()]:
+		w.open[v.UnsafePointer()] = true
+		defer delete(w.open, v.UnsafePointer())
+		element(v.Elem())
+	case s.kind == kindList:
+		for i := range v.Len() {
+			element(v.Index(i))
+		}
+	case s.kind == kindMap:
+		for entry := v.MapRange(); entry.Next(); {
+			element(entry.Value())
+		}
+	case s.kind == kindStruct:
+		for _, f := range s.fields {
+			if value, _ := v.FieldByIndexErr(f.index); w.visit(f, f.shape, value) && value.IsValid() {
+				w.within(f, f.shape, value, steps-1)
+			}
+		}
+	}
+}
