@@ -40,12 +40,7 @@ func TestNoReleaseLosesOrRefusesWhatItShouldRead(t *testing.T) {
 				}
 				for fault, example := range reports[i].Faults {
 					faulty[fault]++
-					if bug := openBugOf(p, fault, example); bug != "" {
-						faulty[bug]++
-						t.Logf("%s, as in %s", describe(p, fault, example), bug)
-					} else {
-						t.Errorf("%s\n%s", describe(p, fault, example), p.Source())
-					}
+					t.Errorf("%s\n%s", describe(p, fault, example), p.Source())
 				}
 			}
 		})
