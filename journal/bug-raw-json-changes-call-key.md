@@ -6,10 +6,13 @@
 
 **The cause.** A key is made from the request. The first time the nil had come back from the mail as `null`, and the request had that. With [its original](bug-raw-message-changes.md) it is nil, and `omitempty` leaves it out.
 
-**The fix.** None. The request really is another, and a message does not say that it was once taken under an earlier version. To keep no originals in any cluster that began before version 7 would go on altering every such value there for good, to spare one restore.
+**The fix.** None. A lost turn may have been taken before the version rose or after, and nothing that survives says which. Two ways were run against the test.
 
-**Test.** None yet.
+1. No originals in a cluster that began before version 7. The test passes. But every such cluster then [alters raw JSON](bug-raw-message-changes.md) for good, in plain use, to spare one restore. That is the worse bug.
+2. The restored cluster stays at its backup's version. The test passes too. But if the version had risen between the backup and the loss, the turns after that get a second key instead: an order of 900 cost 1,800.
+
+**Test.** `TestBugRawJSONChangesCallKey`, which is expected to fail.
 
 **Cost.** None.
 
-**What is left.** All of it. Restore such a backup with `--cluster-version 6`, and let the version rise once the lost messages have been sent again. The key was then the same on real nodes.
+**What is left.** All of it. Take a backup just before the version rises, and another just after. Restore the first with `--cluster-version 6`, and let the version rise once the lost messages have been sent again. The key was then the same on real nodes.
