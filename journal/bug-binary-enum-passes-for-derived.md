@@ -37,3 +37,5 @@ Their writers store the same, whatever they are made to add, and their readers a
 So it must guess a text, or change the form.
 
 **Rejected,** without being built. Storing the text itself, for the reader to try. That would see two texts change places, but not the case above, and would put a field of an encrypted form on the disk in the clear.
+
+**Tried again, with [stamps](stamps-on-stored-values.md).** With the save stamped, the open test still fails. The two releases have the same fields and differ only in their methods, so the argument above holds for anything that a stamp could say of the type. Nothing new was built.

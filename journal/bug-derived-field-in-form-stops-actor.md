@@ -43,3 +43,6 @@ This bug needs an unusual type, names the field in its error, and leaves the sto
 **The way out.** Tag the field `json:"-"`, and write a derived member always.
 
 **A map, too.** A member that is stored in one element of a map, and derived from that and the clock in the others, [stops its actor](bug-derived-member-marked-kept.md) as well: `TestBugDerivedBalanceInMapStopsActor`.
+
+**Tried again, with [stamps](stamps-on-stored-values.md).** With every save stamped, all four open tests still fail. A binary state has no shape, and one would not help: the type that stores `Days` and the one that derives it have the same fields.
+Leaving out the writer's tries freed the two JSON states of `bug_derived_member_still_marked_test.go`, but [let stored names be misread](bug-save-probe-hangs.md), and was dropped.

@@ -66,3 +66,7 @@ Read for, and not found: ids, call keys and digests of mail take the marks off f
 From 8ebcda1 the nodes were upgraded one at a time with `--cluster-version 3`, taken back, and upgraded without it (80,757 messages). The version rose after the last.
 8ebcda1 then refuses to run and says why, but only after it has opened the store, so files change. The new program went on from that folder.
 Folders of 4401034 were read after a clean stop and after a kill (42,161 messages), and 4401034 then refused one and left it untouched.
+
+**Tried again, with [stamps](stamps-on-stored-values.md).** With every save of the package's tests stamped, the three open tests still fail: the first value has no stamp, and in the other two both releases have one shape.
+We then let a stamped member pass for derived only if each of its writer's fields has a member of its own, and made no tries at a save. That cured those two, and [the five hangs](bug-save-probe-hangs.md).
+But 16 other tests failed, nearly all of sound types, with `TestBugSmallMapWithClockMemberStopsActor` among them: a type with one field under another name and one member from the clock cannot read what it saved the day before. So it was dropped.

@@ -59,3 +59,6 @@ The first and the third exchange a hang for a wrong value, and the second stops 
 
 **Rejected.** Undoing the marks: without them a stored name is read as another and saved, with no error, while this stops a turn and loses nothing.
 A time limit on each try: Go cannot stop the loop, which would go on using a core and memory.
+
+**Tried again, with [stamps](stamps-on-stored-values.md).** A stamped save made no tries, and left all to the shape. The five open tests passed. But eleven others failed, among them `TestAMemberThatItsWriterKeptIsNeverTakenForDerived`, in which a stored name is read as another.
+A shape names the fields, and not the members that a marshaler makes of them. To refuse every member that it cannot account for [stops sound actors](bug-lenient-enum-passes-for-derived.md). Both were dropped.
