@@ -6,34 +6,34 @@ import (
 )
 
 // relay writes its field as that of a second struct, which may have other tags.
-type relay[T any, Wire ~struct{ V T } | ~struct {
-	V T `json:",string"`
+type relay[Wire ~struct{ V string } | ~struct {
+	V string `json:",string"`
 }] struct {
-	note  T
+	note  string
 	other string
 }
 
-func (r relay[T, Wire]) MarshalJSON() ([]byte, error) {
+func (r relay[Wire]) MarshalJSON() ([]byte, error) {
 	return json.Marshal(struct {
 		Wire  Wire
 		Other string
-	}{Wire(struct{ V T }{r.note}), r.other})
+	}{Wire(struct{ V string }{r.note}), r.other})
 }
 
-func (r *relay[T, Wire]) UnmarshalJSON(data []byte) error {
+func (r *relay[Wire]) UnmarshalJSON(data []byte) error {
 	var read struct {
 		Wire  Wire
 		Other string
 	}
 	err := json.Unmarshal(data, &read)
-	r.note, r.other = struct{ V T }(read.Wire).V, read.Other
+	r.note, r.other = struct{ V string }(read.Wire).V, read.Other
 	return err
 }
 
 func TestBugWireStructHidesTheOptionString(t *testing.T) {
 	type (
-		bare   = relay[string, struct{ V string }]
-		quoted = relay[string, struct {
+		bare   = relay[struct{ V string }]
+		quoted = relay[struct {
 			V string `json:",string"`
 		}]
 	)

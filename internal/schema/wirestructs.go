@@ -72,7 +72,9 @@ func successors(was *slot, writer, reader *shape) []*slot {
 	unlike := func(f *slot) bool {
 		return !covers(f.shape, was.shape, map[[2]*shape]bool{}) || !covers(was.shape, f.shape, map[[2]*shape]bool{})
 	}
-	gone := slices.DeleteFunc(slices.Clone(writer.fields), func(f *slot) bool { return f.cache || unlike(f) || namesake(f, writer, reader) != nil })
+	gone := slices.DeleteFunc(slices.Clone(writer.fields), func(f *slot) bool {
+		return f.cache || f.kind == kindDropped || unlike(f) || namesake(f, writer, reader) != nil
+	})
 	if alike := slices.DeleteFunc(slices.Clone(gained), unlike); len(alike) >= len(gone) {
 		return alike
 	}
