@@ -19,7 +19,7 @@ test: ## Run the tests
 # On more than one thread, large synctest bubbles crash the race detector itself. It still
 # finds races on one, since it looks for accesses without an order, not for simultaneous ones.
 # A few tests are about sheer volume, and would take it many minutes each.
-BULKY = TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass|TestBugSnapshotFillsADisk|TestBugRebuildWaitsAtAFullDisk|TestLostAndKeptTurnsInEveryOrder
+BULKY = TestBugBacklogsUseUpTheirMemory|TestMailThatMultiplies|TestLargeActorsTakeTurns|TestABacklogLargerThanMemory|TestLatenessOnEveryLink|TestBugLargeSlowActors|TestBugRunawayMailFillsDisks|TestManyLargeActorsPass|TestBugSnapshotFillsADisk|TestBugLogForADeadNodeFillsTheDisks|TestBugRebuildWaitsAtAFullDisk|TestLostAndKeptTurnsInEveryOrder
 RACE = CGO_ENABLED=1 $(GOTEST) -race -cpu 1
 # On one thread two packages take far longer than the rest, so they are run in parts, which -j runs side by side.
 SLOWEST = ./internal/host ./internal/replication

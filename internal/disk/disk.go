@@ -76,6 +76,8 @@ type Disk struct {
 	growing     atomic.Bool // see [Disk.growBuffers]
 
 	alarmed atomic.Pointer[time.Time] // see [Disk.alarmIf]
+	forLogs atomic.Int64              // see [Disk.RoomForLogs]; zero until it is measured
+	short   chan struct{}             // wakes [Disk.reclaimLoop]
 
 	name    string
 	node    ident.Node
@@ -154,6 +156,7 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 		stop:   make(chan struct{}),
 
 		reshaped: make(chan struct{}, 1),
+		short:    make(chan struct{}, 1),
 	}
 	d.wedge = sync.OnceFunc(func() { close(d.wedged) })
 	syncs := newSyncHistogram()
@@ -190,7 +193,8 @@ func Open(e env.Env, dir, name string, options ...Option) (*Disk, error) {
 	d.stopped.Go(d.saveClaims)
 	d.watching.Go(d.watchDebt)
 	d.watching.Go(d.checkpoints.run)
-	d.watching.Go(d.purgeLoop)
+	d.watching.Go(func() { d.untilStopped(d.purgeLoop) })
+	d.watching.Go(func() { d.untilStopped(d.reclaimLoop) })
 	return d, nil
 }
 

@@ -42,8 +42,8 @@ func purgeKey(stage byte, s Span) []byte {
 // It is met within [PurgeEvery], and the time it takes to close older snapshots and to compact.
 func (b *Batch) Purge(s Span) { b.Set(purgeKey(purgeAsked, s), nil) }
 
-// purgeLoop runs until the disk is closed or fails.
-func (d *Disk) purgeLoop() {
+// untilStopped runs a loop with a context that ends when the disk is closed or fails.
+func (d *Disk) untilStopped(loop func(context.Context)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
@@ -53,6 +53,10 @@ func (d *Disk) purgeLoop() {
 		}
 		cancel()
 	}()
+	loop(ctx)
+}
+
+func (d *Disk) purgeLoop(ctx context.Context) {
 	for rest := firstPurge; wake.After(ctx, rest); rest = PurgeEvery {
 		for more := true; more && ctx.Err() == nil; {
 			var err error

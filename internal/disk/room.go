@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,9 +22,11 @@ const (
 	// alarmTime is how long a disk is said to be short after a copy found it so. That copy is thrown
 	// away, perhaps before the next measurement, and gossip needs a while to reach the planner.
 	alarmTime = 2 * time.Second
-	// reclaimEvery is how often a disk that is short flushes. What has expired or was deleted
+	// flushEvery is how often a disk that is short flushes. What has expired or was deleted
 	// gives no space back before that, and few writes come to cause it.
-	reclaimEvery = time.Minute
+	flushEvery = time.Minute
+	// reclaimEvery is how often a disk with less than twice its reserve looks for deleted tables: see reclaim.go.
+	reclaimEvery = 5 * time.Second
 )
 
 func reserveOf(usage vfs.DiskUsage, buffer uint64) uint64 {
@@ -46,6 +50,18 @@ func (d *Disk) AlmostFull() bool {
 func (d *Disk) Brimming() bool {
 	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
 	return d.alarmIf(err == nil && usage.AvailBytes < reserveOf(usage, d.buffer)/8)
+}
+
+// RoomForLogs is how many bytes of Raft's logs may be kept for replicas that lag. Those logs only save
+// snapshots, so they must never be why turns are held back. There is no limit until [Disk.WatchRoom] has measured.
+func (d *Disk) RoomForLogs() int { return int(cmp.Or(d.forLogs.Load(), math.MaxInt)) }
+
+// roomForLogs is half of what is free beyond the reserve. The logs themselves are not free, so they stop at a third
+// of the room that they found, and the rest is for compacting them and for what a truncation has yet to give back.
+// A little is always allowed, or a replica that is a moment behind would need a snapshot, which takes far more room.
+func roomForLogs(usage vfs.DiskUsage, buffer uint64) int64 {
+	reserve := reserveOf(usage, buffer)
+	return int64(max((usage.AvailBytes-min(reserve, usage.AvailBytes))/2, reserve/8))
 }
 
 // alarmIf makes sure that [Disk.WatchRoom] tells of a shortage, however brief it was.
@@ -80,7 +96,7 @@ func roomOf(usage vfs.DiskUsage, buffer uint64, was ident.Room) ident.Room {
 // WatchRoom tells how much room there is, again and again until ctx ends. It returns
 // at once if the file system cannot say.
 func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
-	room, reclaimed := ident.RoomAmple, time.Now()
+	room, flushed, reclaimed := ident.RoomAmple, time.Now(), time.Now()
 	for d.Err() == nil {
 		usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
 		if errors.Is(err, vfs.ErrUnsupported) {
@@ -98,11 +114,16 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 			} else {
 				tell(room)
 			}
-			if room != ident.RoomAmple && usage.AvailBytes > d.buffer && time.Since(reclaimed) >= reclaimEvery {
-				reclaimed = time.Now()
+			if room != ident.RoomAmple && usage.AvailBytes > d.buffer && time.Since(flushed) >= flushEvery {
+				flushed = time.Now()
 				_, err := d.db.AsyncFlush()
 				d.failStore(err)
 			}
+			if usage.AvailBytes < 2*reserveOf(usage, d.buffer) && time.Since(reclaimed) >= reclaimEvery {
+				reclaimed = time.Now()
+				wake.Up(d.short)
+			}
+			d.forLogs.Store(roomForLogs(usage, d.buffer))
 		}
 		if !wake.After(ctx, d.env.Pulse.Until(measureEvery)) {
 			return

@@ -222,10 +222,15 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	return o
 }
 
-// endAtPartitions says where a table that starts at a key must end: see [KindPartition].
+// endAtPartitions says where a table that starts at a key must end: see [KindPartition]. Spilled entries
+// are deleted in bulk too, and [Disk.reclaim] should not have to rewrite other rows to be rid of them.
 func endAtPartitions(start []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	switch {
-	case len(start) == 0 || start[0] < KindPartition:
+	case len(start) == 0 || start[0] < KindLog:
+		end = []byte{KindLog}
+	case start[0] == KindLog:
+		end = []byte{KindLog + 1}
+	case start[0] < KindPartition:
 		end = []byte{KindPartition}
 	case start[0] < kindsEnd:
 		end = []byte{start[0] + 1}

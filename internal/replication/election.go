@@ -134,7 +134,7 @@ func (g *group) tick(now tick) {
 		g.campaign(now)
 	}
 	if now%beat == 0 || g.entries.bytes > truncateAt {
-		g.truncate(g.store.share(g.store.LogBytes))
+		g.truncate(g.store.logShare())
 	}
 	if now%beat == 0 {
 		g.commits = [2]uint64{g.hard.commit, g.commits[0]}

@@ -56,7 +56,7 @@ type Config struct {
 	OnLead func(*Lead)
 
 	// LogBytes bounds the logs that are kept for lagging replicas, over all
-	// shards. The default is 2 GiB.
+	// shards. The default is 2 GiB. They are also kept within [disk.Disk.RoomForLogs].
 	LogBytes int
 	// CacheBytes bounds the machines' caches, over all shards. The default is 32 MiB.
 	CacheBytes int
@@ -98,6 +98,7 @@ type Store struct {
 	starved   atomic.Bool   // see starved.go
 	slowUntil atomic.Int64  // likewise
 	census    census        // the ticker's own
+	logged    int           // the bytes of all logs at the last tick; likewise
 	resting   atomic.Bool
 	ticks     atomic.Int64
 	leading   atomic.Int64
@@ -258,9 +259,14 @@ func (s *Store) tickLoop() {
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
 		now := tick(s.ticks.Add(1))
+		logged := 0
 		for _, g := range s.all() {
-			g.do(func() { g.tick(now) })
+			g.do(func() {
+				g.tick(now)
+				logged += g.entries.bytes
+			})
 		}
+		s.logged = logged
 		s.noteCensus(s.census, now)
 		s.census = census{}
 		rest := s.Env.Pulse.Until(tickEvery)

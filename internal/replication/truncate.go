@@ -41,6 +41,15 @@ func (c *catchUp) note(lag uint64, now tick) {
 	}
 }
 
+// logShare is how much log a replica may keep for one that lags. The disk's room counts only
+// once all logs together have outgrown it, so one busy shard can use what the others leave.
+func (s *Store) logShare() int {
+	if room := s.Disk.RoomForLogs(); s.logged > room {
+		return s.share(min(room, s.LogBytes))
+	}
+	return s.share(s.LogBytes)
+}
+
 // truncate drops the part of the log that every replica has. For one that lags
 // it keeps up to maxBytes, so that a pause or a restart costs no snapshot.
 // Followers keep as much as their leader, since they may be leading by then.

@@ -1,0 +1,150 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A deletion gives no room back until a compaction meets it together with its rows. Pebble drops the tables of lower
+// levels that a deletion covers, but leaves level 0 alone until a dozen flushes lie on top of each other. Over
+// expired history, or a truncated log, that may be never: nothing more is written there. So a disk that
+// is getting short has those parts of level 0 compacted at once.
+//
+// A compaction writes before it frees, and a full disk stops the node. So one is begun only if all the
+// tables that it meets, but for those that are wholly deleted, would fit twice into the room that is left.
+
+// reclaimLoop runs until ctx ends, which only the disk's closing or failure may do.
+func (d *Disk) reclaimLoop(ctx context.Context) {
+	for {
+		select {
+		case <-d.short:
+		case <-ctx.Done():
+			return
+		}
+		if err := d.reclaim(ctx); ctx.Err() == nil {
+			d.failStore(err)
+		}
+	}
+}
+
+// reclaim compacts the piles of level 0 in which much is deleted.
+func (d *Disk) reclaim(ctx context.Context) error {
+	levels, err := d.db.SSTables()
+	if err != nil {
+		return err
+	}
+	for _, pile := range pilesOf(levels[0]) {
+		if err := d.reclaimPile(ctx, pile, levels[1:]); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *Disk) reclaimPile(ctx context.Context, pile tables, lower [][]pebble.SSTableInfo) error {
+	dead, live, err := d.sortOut(pile)
+	if err != nil || dead.size() < d.buffer/8 || d.seenBySnapshot(pile) {
+		return err
+	}
+	// To compact one key of a pile is to merge all of the pile with the next level that has tables. Below
+	// that, each step takes only the table over that key, and those that lie under it.
+	key := dead[0].Smallest.UserKey
+	part := Span{key, append(bytes.Clone(key), 0)}
+	written, taken := live.size(), pile.widen(part)
+	narrow := part
+	for _, level := range lower {
+		if len(level) == 0 {
+			continue
+		}
+		if _, live, err = d.sortOut(tables(level).overlapping(taken)); err != nil {
+			return err
+		}
+		written += live.size()
+		narrow = tables(level).overlapping(narrow).widen(narrow)
+		taken = narrow
+	}
+	if usage, err := d.env.FS.GetDiskUsage(d.folder.dir); err != nil || written > usage.AvailBytes/2 {
+		return nil
+	}
+	return d.compact(ctx, part)
+}
+
+// seenBySnapshot reports whether a snapshot is older than some deletion in the pile. Compaction would keep its rows.
+func (d *Disk) seenBySnapshot(pile tables) bool {
+	open := d.db.Metrics().Snapshots
+	return open.Count > 0 && slices.ContainsFunc(pile, func(t pebble.SSTableInfo) bool { return open.EarliestSeqNum <= t.LargestSeqNum })
+}
+
+// sortOut tells the tables in whose span the store has no row left from the others.
+func (d *Disk) sortOut(all tables) (dead, live tables, _ error) {
+	for _, t := range all {
+		it, err := d.DB.NewIter(spanOf(t))
+		if err != nil {
+			return nil, nil, err
+		}
+		if it.First() {
+			live = append(live, t)
+		} else {
+			dead = append(dead, t)
+		}
+		if err := it.Close(); err != nil {
+			return nil, nil, err
+		}
+	}
+	return dead, live, nil
+}
+
+// tables is some of the tree's files.
+type tables []pebble.SSTableInfo
+
+// pilesOf divides level 0 into groups of tables that overlap, directly or by way of others.
+func pilesOf(level tables) (piles []tables) {
+	slices.SortFunc(level, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	var last Span
+	for _, t := range level {
+		if s := spanOf(t); len(piles) > 0 && s.overlaps(last) {
+			piles[len(piles)-1], last = append(piles[len(piles)-1], t), last.cover(s)
+		} else {
+			piles, last = append(piles, tables{t}), s
+		}
+	}
+	return piles
+}
+
+func (ts tables) size() (bytes uint64) {
+	for _, t := range ts {
+		bytes += t.Size
+	}
+	return bytes
+}
+
+// widen returns the least span that has s and all the tables.
+func (ts tables) widen(s Span) Span {
+	for _, t := range ts {
+		s = s.cover(spanOf(t))
+	}
+	return s
+}
+
+func (ts tables) overlapping(s Span) tables {
+	return slices.DeleteFunc(slices.Clone(ts), func(t pebble.SSTableInfo) bool { return !spanOf(t).overlaps(s) })
+}
+
+func spanOf(t pebble.SSTableInfo) Span {
+	if t.Largest.IsExclusiveSentinel() {
+		return Span{t.Smallest.UserKey, t.Largest.UserKey}
+	}
+	return Span{t.Smallest.UserKey, append(bytes.Clone(t.Largest.UserKey), 0)}
+}
+
+// overlaps and cover are for spans that have an End.
+func (s Span) overlaps(o Span) bool {
+	return bytes.Compare(s.Start, o.End) < 0 && bytes.Compare(o.Start, s.End) < 0
+}
+
+func (s Span) cover(o Span) Span {
+	return Span{slices.MinFunc([][]byte{s.Start, o.Start}, bytes.Compare), slices.MaxFunc([][]byte{s.End, o.End}, bytes.Compare)}
+}
