@@ -60,6 +60,7 @@ type election struct {
 	heirReady int       // beats for which the preferred replica has kept up
 	order     order
 	mute      bool // it was heirless at the last tick
+	resigned  bool // it is unfit, and has begun a hand-over for that
 }
 
 // fit reports whether this replica may lead.
@@ -99,7 +100,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
 	g.resetGait(now)
-	g.order = order{}
+	g.order, g.resigned = order{}, false
 	g.role, g.leader, g.heirReady, g.mute, g.roleSince = role, leader, 0, false, now
 }
 
@@ -121,6 +122,21 @@ func (g *group) awaitBallot(now tick) {
 // one that is under way. So it also allows them twice as long as its own takes, up to the longest ballot.
 func (g *group) prolongBallot(now tick) {
 	g.campaignAt = max(g.campaignAt+1, min(g.campaignAt+3, now+4*ballotTime))
+}
+
+// awaitsVote reports whether a candidate has yet to hear from a living replica that has said it would vote for it.
+// That one's disk may be slow, whatever the candidate's own is like. A new campaign would throw the vote away, and fare no better.
+func (g *group) awaitsVote(now tick) bool {
+	s := g.store
+	if g.role != raft.StateCandidate || now >= g.roleSince+maxStanding+s.slack() {
+		return false
+	}
+	for _, p := range g.peers {
+		if p.willVoteIn == g.hard.term && !s.Transport.Refused(p.node) && s.Advisor.Willing(p.node) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *group) tick(now tick) {
@@ -185,6 +201,9 @@ func (g *group) campaign(now tick) {
 	if g.syncedTerm < g.hard.term {
 		g.prolongBallot(now)
 	}
+	if g.awaitsVote(now) {
+		g.campaignAt = max(g.campaignAt, now+1)
+	}
 	if now < g.campaignAt {
 		return
 	}
@@ -229,6 +248,7 @@ func (g *group) tickLeader(now tick) {
 	}
 	g.watchGait(now)
 	g.reviewOrder(now)
+	g.resigned = g.resigned && !g.fit()
 	// A hand-over that has just timed out is renewed before a Lead can begin, or
 	// its proposals would put the heir behind again.
 	switch {
@@ -236,7 +256,7 @@ func (g *group) tickLeader(now tick) {
 	case g.handingOver():
 		g.remindHeir()
 	case !g.fit():
-		g.resign(g.candidates())
+		g.resignUnfit(now)
 	case g.outOfReach(now):
 		complainers := g.complainers(now) // they will not hand the shard back
 		g.stepAside(now, slices.DeleteFunc(g.candidates(), func(n ident.Node) bool { return !slices.Contains(complainers, n) }))
@@ -337,6 +357,17 @@ func (g *group) yieldToApplied(now tick) {
 			return
 		}
 	}
+}
+
+// resignUnfit hands the shard over, and stands back as well if that has failed before. An heir must have the
+// whole log, which a leader whose disk has stalled may be unable to read. The others can elect one of
+// themselves without the entries that are not committed, but not while its beats keep them loyal.
+func (g *group) resignUnfit(now tick) {
+	if g.resigned {
+		g.standBackUnlessJustDone(now)
+	}
+	g.resign(g.candidates())
+	g.resigned = g.handingOver()
 }
 
 // resign hands the shard to the first of the nodes that keeps up, or failing

@@ -78,6 +78,8 @@ type peer struct {
 	ballot  ballot
 	offer   offer
 
+	willVoteIn uint64 // the term for which it has granted a pre-vote or handed over, until it votes; see [group.awaitsVote]
+
 	beat     tick     // on its latest heartbeat, by its own count
 	echoed   tick     // the latest of our heartbeats that it answered
 	reply    reply    // from the follower, if one of us leads the other
@@ -304,8 +306,11 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	if voted || len(m.Entries) > 0 && g.changeIsDue() || slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return e.GetType() != raftpb.EntryNormal }) {
 		w.hard = g.hardState()
 	}
-	if !w.mustSync() && (g.writing == 0 || len(m.Responses) == 0) {
-		g.release(m.Responses...)
+	if g.syncedTerm == g.hard.term {
+		w.then = g.grantPreVotes(w.then)
+	}
+	if !w.mustSync() && (g.writing == 0 || len(w.then) == 0) {
+		g.release(w.then...)
 		return
 	}
 	// The last may be Raft's note to itself that the log has the entries. That lets
@@ -321,6 +326,18 @@ func (g *group) persist(m *raftpb.Message, voted bool) {
 	} else {
 		g.store.writer.add(w)
 	}
+}
+
+// grantPreVotes releases the pre-votes among the messages, and returns the rest. A pre-vote promises nothing. Held behind
+// a slow sync, a replica's own and the one for its rival would leave together, and the two would split the real vote.
+func (g *group) grantPreVotes(messages []*raftpb.Message) (rest []*raftpb.Message) {
+	grants := func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgPreVoteResp && !m.GetReject() }
+	for _, m := range messages {
+		if grants(m) {
+			g.release(m)
+		}
+	}
+	return slices.DeleteFunc(messages, grants)
 }
 
 func (g *group) hardState() *pb.HardState {
@@ -444,7 +461,16 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		p.feed.window, p.feed.check = int(w.Window), w.Reject
 	case raftpb.MsgPreVote:
 		g.canvassed(w.From, now)
+	case raftpb.MsgPreVoteResp:
+		if !w.Reject {
+			p.willVoteIn = w.Term
+		}
+	case raftpb.MsgTimeoutNow:
+		p.willVoteIn = w.Term + 1
 	case raftpb.MsgVoteResp:
+		if p.willVoteIn <= w.Term {
+			p.willVoteIn = 0
+		}
 		if !g.countsVote(p, w) {
 			return
 		}

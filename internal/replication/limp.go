@@ -211,14 +211,19 @@ func (g *group) standBack(now tick) {
 	}
 }
 
+// standBackUnlessJustDone does not do so twice running: the others may be unable after all.
+func (g *group) standBackUnlessJustDone(now tick) {
+	if g.gait.backUntil+standBackFor <= now {
+		g.standBack(now)
+	}
+}
+
 func (g *group) standsBack(now tick) bool { return now < g.gait.backUntil }
 
 // stepAside hands over to any of the others. The next in line might have the
 // same trouble, and hand the shard straight back.
 func (g *group) stepAside(now tick, others []ident.Node) {
-	if g.gait.backUntil+standBackFor <= now { // not twice running: the others may be unable after all
-		g.standBack(now)
-	}
+	g.standBackUnlessJustDone(now)
 	g.store.Env.Rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	g.resign(others)
 }
