@@ -16,6 +16,10 @@ import (
 // memory aside before it asks, and asks again only when the piece is synced and applied. Unless
 // the group is waiting for it, that is background work: as fast as can be on an idle node, and
 // a small share of a busy one. So a node that returns to many leaders is never buried.
+//
+// A group that does wait needs only the sync. A small entry can be dear to apply, as a turn on a large state is, and
+// a replica may have missed millions. So one that is needed does not wait to apply what was committed
+// without it. For each new entry it still applies an old one, so its backlog cannot grow.
 
 const (
 	// maxWindow bounds a window, and the committed entries that an applier holds.
@@ -37,6 +41,7 @@ func (g *group) window() int {
 type fetcher struct {
 	offer      *pb.Message        // the latest word of withheld entries, until it is taken up
 	fetched    entryID            // where the last piece ended, and its leader's term
+	backlog    uint64             // how far its applier may trail while it is needed
 	endFetch   context.CancelFunc // set while the goroutine runs
 	progressed chan struct{}      // a write is synced or applied, or an offer has come
 	atLeisure  atomic.Bool        // it is catching up, and nothing waits for it
@@ -84,11 +89,11 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 		})
 		return ran
 	}
-	// settle waits until what the replica has now is synced, and applied as far as it is committed.
+	// settle waits until what the replica has now is synced, and applied as far as it is committed, but for a backlog.
 	settle := func() {
 		var writes, commit uint64
 		locked(func() { writes, commit = g.written+uint64(g.writing), g.hard.commit })
-		for done := false; locked(func() { done = g.written >= writes && g.applied.Index >= commit }) && !done; {
+		for done := false; locked(func() { done = g.written >= writes && g.applied.Index+g.allowedBacklog() >= commit }) && !done; {
 			select {
 			case <-g.progressed:
 			case <-ctx.Done():
@@ -114,7 +119,9 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	if release, err := s.memory.in.reserve(ctx, int(ask.Bytes)); err == nil {
 		defer release()
 		if w := s.call(ctx, leader, &ask); w != nil && locked(func() {
+			committed := g.hard.commit
 			g.receive(leader, w)
+			g.noteBacklog(committed, w)
 			if n := len(w.Entries); n > 0 {
 				if term, _ := g.entries.Term(w.Entries[n-1].Index); term == w.Entries[n-1].Term {
 					g.fetched.index = w.Entries[n-1].Index // an offer may be repeated before the leader knows
@@ -130,6 +137,23 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 		}
 	})
 	return again
+}
+
+// noteBacklog runs once a fetched piece is appended. The replica knew the log to be committed up to an index before that.
+func (g *group) noteBacklog(committed uint64, piece *pb.Message) {
+	g.backlog = min(g.backlog, committed-min(committed, g.applied.Index))
+	for _, e := range piece.Entries {
+		if e.Index <= piece.Commit {
+			g.backlog++
+		}
+	}
+}
+
+func (g *group) allowedBacklog() uint64 {
+	if g.atLeisure.Load() {
+		return 0
+	}
+	return g.backlog
 }
 
 // awaitTurn waits for a turn at catching up, or until the group needs this replica.
