@@ -67,7 +67,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	case *pb.Request_Nudge:
 		d.Heard(from, r.Nudge)
 	case *pb.Request_Reserve:
-		err = d.reserve(ctx, ident.Cluster(r.Reserve))
+		a.MostReplicas, err = uint32(d.MostReplicas), d.reserve(ctx, ident.Cluster(r.Reserve))
 	case *pb.Request_Release:
 		err = d.release(ctx, ident.Cluster(r.Release))
 	case *pb.Request_Count:

@@ -59,6 +59,8 @@ type Config struct {
 	ScopesVersion uint32
 	// RelayVersion is the cluster version from which the directory's replicas pass requests on to its leader.
 	RelayVersion uint32
+	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
+	MostReplicas int
 }
 
 // Load is the work that a node does as a host.

@@ -121,12 +121,13 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 
 	start := time.Now()
 	var founders []placement.Member
-	version := d.Self.Version
+	version, mostReplicas := d.Self.Version, map[ident.Node]int{}
 	for i, o := range d.callAll(ctx, everyone, &pb.Request{Kind: &pb.Request_Reserve{Reserve: uint64(cluster)}}) {
 		switch {
 		case o.err == nil:
 			founders = append(founders, describedBy(placement.Member{}, visible[i]))
 			version = min(version, visible[i].Version)
+			mostReplicas[everyone[i]] = int(o.answer.GetMostReplicas())
 		case asProblem(o.err).Code == api.CodeAlreadyInitialized:
 			return nil, o.err
 		case !transient(o.err) || everyone[i] == d.Self.ID:
@@ -143,11 +144,31 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	if t, err = placement.Found(cluster, version, founders, charter); err != nil {
 		return nil, api.Errorf(api.CodeConflict, "%v", err)
 	}
+	if err := checkMemory(t, mostReplicas); err != nil {
+		return nil, err
+	}
 	if time.Since(start) > reservationLife/2 {
 		return nil, errors.New("the nodes took too long to answer")
 	}
 	// The cluster exists from here on: the others can pull it from this node.
 	return t, d.adopt(ctx, t)
+}
+
+// checkMemory refuses a table that gives a founder more replicas than it has said it can keep. Shards never merge, so that could not be undone.
+func checkMemory(t *placement.Table, most map[ident.Node]int) error {
+	replicas := map[ident.Node]int{}
+	for _, s := range t.Shards {
+		for _, n := range s.Replicas {
+			replicas[n]++
+		}
+	}
+	for _, m := range t.Members {
+		if has, limit := replicas[m.ID], most[m.ID]; limit != 0 && has > limit {
+			return api.Errorf(api.CodeInvalid, "%s would keep %d of the %d shards, and its --memory is enough for %d; "+
+				"choose fewer shards, which split as the cluster grows, or give the nodes more memory", m.Name, has, len(t.Shards), limit)
+		}
+	}
+	return nil
 }
 
 func tooFew(have, want int) error {

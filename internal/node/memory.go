@@ -41,6 +41,8 @@ const (
 	connectionCost = 48 << 10
 	// readCost is how much of --memory it takes to allow one more read of the disk at once.
 	readCost = 128 << 20
+	// replicaCost is how much it takes to allow one more replica. An idle one needs about 27 KiB, which is in no share.
+	replicaCost = 256 << 10
 )
 
 // Memory is a node's --memory, in bytes, from which every cache and queue has its limit.
@@ -76,6 +78,9 @@ func (m Memory) Processors() int { return int(m.share(whole) / burst) }
 // reads is how many rows of unknown size may be on their way from the disk. More than
 // 32 would take the disk from the log, when a dead node's actors all wake at once.
 func (m Memory) reads() int { return int(min(m.share(whole)/readCost, 32)) }
+
+// replicas is how many shards a node may be founded with.
+func (m Memory) replicas() int { return int(m.share(whole) / replicaCost) }
 
 // connections is how many the API keeps open. Strangers can fill the lobby, so there are always more than that.
 func (m Memory) connections() int {

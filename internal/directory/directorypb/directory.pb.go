@@ -1115,13 +1115,14 @@ type Answer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"` // of package api; empty for success
 	Detail        string                 `protobuf:"bytes,2,opt,name=detail,proto3" json:"detail,omitempty"`
-	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                   // of the answering node's table; 0 if it has none
-	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`                      // for pull; for survey, the newest table on a store that was set aside
-	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"`                  // for survey
-	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                  // for count
-	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                 // for keeps: the shards
-	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                // for sum: zero for an entry that it lacks
-	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"` // if set, update has only some members' rows, and the rest begin here
+	Version       uint64                 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`                                // of the answering node's table; 0 if it has none
+	Update        *Update                `protobuf:"bytes,4,opt,name=update,proto3" json:"update,omitempty"`                                   // for pull; for survey, the newest table on a store that was set aside
+	Holdings      []*Holding             `protobuf:"bytes,5,rep,name=holdings,proto3" json:"holdings,omitempty"`                               // for survey
+	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                               // for count
+	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                              // for keeps: the shards
+	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                             // for sum: zero for an entry that it lacks
+	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`              // if set, update has only some members' rows, and the rest begin here
+	MostReplicas  uint32                 `protobuf:"varint,40,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"` // for reserve: how many its memory is enough for; zero before version 7
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1217,6 +1218,13 @@ func (x *Answer) GetNextPage() *Cursor {
 		return x.NextPage
 	}
 	return nil
+}
+
+func (x *Answer) GetMostReplicas() uint32 {
+	if x != nil {
+		return x.MostReplicas
+	}
+	return 0
 }
 
 // Counters are a node's totals so far. Two readings give its health, and its shards' rates.
@@ -1638,7 +1646,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xd6\x02\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xfb\x02\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
@@ -1648,7 +1656,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
 	"\x04kept\x18\x14 \x03(\rR\x04kept\x12\x12\n" +
 	"\x04sums\x18\x15 \x03(\x06R\x04sums\x127\n" +
-	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\"\xe9\x01\n" +
+	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
+	"\rmost_replicas\x18( \x01(\rR\fmostReplicas\"\xe9\x01\n" +
 	"\bCounters\x12\x1b\n" +
 	"\tuptime_ns\x18\x01 \x01(\x03R\buptimeNs\x12\x1b\n" +
 	"\twaited_ns\x18\x02 \x01(\x03R\bwaitedNs\x12\x14\n" +
