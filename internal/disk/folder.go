@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/keelhaul/keelhaul/internal/disk/files"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
@@ -89,6 +90,8 @@ func lockFolder(e env.Env, dir string) (*folder, error) {
 	}
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("data folder %s is in use by another process; stop that one, or give each node its own --data", dir)
+	} else if errors.Is(err, files.ErrLockedHere) {
+		return nil, fmt.Errorf("data folder %s is in use by another node of this process, perhaps by another path; give each node its own", dir)
 	} else if err != nil {
 		return nil, fmt.Errorf("data folder %s cannot be used: %w", dir, err)
 	}

@@ -9,7 +9,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 type FS interface{ vfs.FS }
 
 // System is the machine's own file system.
-func System() FS { return realFS }
+func System() FS { return exclusiveFS{realFS} }
 
 // File is an open file or folder.
 type File = vfs.File
