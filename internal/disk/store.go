@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/keelhaul/keelhaul/internal/disk/wal"
 	"github.com/keelhaul/keelhaul/internal/wake"
@@ -172,7 +173,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	compactions := max(1, min(runtime.GOMAXPROCS(0)/2, int(memory/compactionMemory), 4))
 	memTable := max(1<<20, min(memory/(2*memTables), 256<<20))
 	o := &pebble.Options{
-		FS:                  d.guard,
+		FS:                  withoutUsageErrors{d.guard},
 		FormatMajorVersion:  storeFormat,
 		MaxOpenFiles:        d.env.Files.Store(),
 		MaxManifestFileSize: manifestBytes,
@@ -221,6 +222,20 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 	o.EnsureDefaults()
 	return o
 }
+
+// withoutUsageErrors keeps a failed statfs from Pebble, which would report it like a failed compaction. It says
+// nothing against the files. Told that there is no figure, Pebble goes on with its last.
+type withoutUsageErrors struct{ vfs.FS }
+
+func (w withoutUsageErrors) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := w.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
+}
+
+func (w withoutUsageErrors) Unwrap() vfs.FS { return w.FS }
 
 // endAtPartitions says where a table that starts at a key must end: see [KindPartition]. Spilled entries
 // are deleted in bulk too, and [Disk.reclaim] should not have to rewrite other rows to be rid of them.
