@@ -30,6 +30,11 @@ func (s *Store) roomForCopy(d Descriptor, bytes int) error {
 		}
 		s.cramped.Store(new(time.Now()))
 		s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", d.Shard)
+		aside, _ := s.Disk.SetAside() // it is only advice
+		for _, old := range aside {
+			s.Env.Log.Error("a disk that was set aside takes room that a rebuild needs; move its folder to another disk",
+				"path", old.Path)
+		}
 	}
 	return errCramped
 }
