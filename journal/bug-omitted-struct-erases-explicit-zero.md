@@ -7,6 +7,7 @@
 **The cause.** The reader writes that field always, so the rule for a pointer to zero does not object. But the struct around it is then zero, and is left out whole.
 
 **The fix.** The rule also holds for a struct that the reader would omit, if a field within it has lost a pointer. The reader waits.
+So it does if the struct is zero only once its raw JSON has [become nil again](bug-raw-message-changes.md) (seed 47654, and `TestOmittedStructOfRawJSONErasesNoPointer`).
 
 **Test.** `TestBugOmittedStructErasesExplicitZero`, and that seed in `TestPairsThatOnceFailed`.
 

@@ -144,7 +144,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 		case own.omits && (w.tellsAbsentFromZero(own) || losesPointer(w.shape, own.shape)): // rule 4
 			value, err := dec.ReadValue()
 			if err == nil && own.wouldOmit(value) {
-				r.wait(name, "would leave out the stored %.64q, which its writer tells from no value")
+				r.wait(name, omitsExplicitZero)
 			}
 			return cmp.Or(err, r.value(decoderOf(value), inWriter, inReader, name))
 		}
@@ -155,6 +155,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 
 const (
 	misreadsString     = "%v would misread the stored %.64q, as if it were retyped between string and []byte, or to or from json.RawMessage"
+	omitsExplicitZero  = "would leave out the stored %.64q, which its writer tells from no value"
 	readsNilAsZero     = "would read the nil that is stored for %.64q as zero"
 	writesValueForNone = "would write a value for the stored %.64q, which has none"
 )

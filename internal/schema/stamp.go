@@ -3,6 +3,8 @@ package schema
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
+	"fmt"
 	"reflect"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -95,8 +97,35 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 		return err
 	}
 	read := reflect.ValueOf(into).Elem()
-	if reshaped {
-		err = reader.checkRetypedStrings(writer, data, read)
+	if err := reader.checkQuotes(st.quotes, data, read); err != nil {
+		return err
+	} else if !reshaped {
+		return restoreOriginals(st.originals, read, false)
 	}
-	return cmp.Or(err, reader.checkQuotes(st.quotes, data, read), restoreOriginals(st.originals, read, false))
+	return cmp.Or(reader.checkRetypedStrings(writer, data, read), reader.restoreOriginalsOf(writer, st.originals, read))
+}
+
+// restoreOriginalsOf also holds rule 4 against what comes of that: a struct may be zero, and so be omitted, only once its raw JSON is nil again.
+func (d described) restoreOriginalsOf(writer *shape, originals []byte, v reflect.Value) error {
+	if len(originals) == 0 {
+		return nil
+	}
+	lostPointer := false
+	eachPair(writer, d.shape, func(p pair) { lostPointer = lostPointer || p.is != nil && p.was.mayBeOptional(p.is) })
+	if !lostPointer {
+		return restoreOriginals(originals, v, false)
+	}
+	before, _ := json.Marshal(v.Addr().Interface()) // if that fails, so does the next save
+	if err := restoreOriginals(originals, v, false); err != nil {
+		return err
+	}
+	after, _ := json.Marshal(v.Addr().Interface())
+	var found divergences
+	found.find(tree(before), tree(after), nil)
+	for _, gone := range found {
+		if _, object := gone.value.(map[string]any); object && gone.how == lacking {
+			return &UnknownField{Name: gone.at.name(), In: d.typ, because: fmt.Sprintf(omitsExplicitZero, gone.at.name())}
+		}
+	}
+	return nil
 }
