@@ -16,7 +16,15 @@
 // type is analysed once, and its values get only the checks that it calls for.
 //
 // A stored value has a [stamp], which gives its writer's [shape]. Begin with [rules], which
-// says what a reader of another shape may do with it.
+// says what a reader of another shape may do with it. A stamped value of a type without methods needs little more.
+// The rest of the package is for what a shape cannot say:
+//
+//   - JSON methods hide the names of members: wirestructs.go, unset.go, retyped.go and quotes.go hold the rules against Go fields.
+//   - They may also lose a member, or make one up: opaque.go and losses.go compare what is written again with what was read.
+//     To tell stored members from derived ones, a writer (evidence.go) and a reader (probe.go, derived.go) try the methods on
+//     changed JSON. Stamped values need those probes too, since two types may differ in nothing but their methods.
+//   - A binary form has no shape: digest.go and occupied.go.
+//   - A value without a stamp has only its JSON (decode.go), and the marks in that (marks.go).
 //
 // Errors name types and fields, and never quote values.
 package schema

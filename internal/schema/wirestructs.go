@@ -66,7 +66,7 @@ func successors(was *slot, writer, reader *shape) []*slot {
 	gained := slices.DeleteFunc(slices.Clone(reader.bare().fields), func(f *slot) bool {
 		return f.cache || f.kind == kindDropped || writer.counterpart(f.name) != nil || writer.hiddenLike(f) != nil
 	})
-	if len(gained) == 0 || reader.own && !reader.writesObject() {
+	if len(gained) == 0 {
 		return nil
 	}
 	unlike := func(f *slot) bool {
@@ -77,6 +77,8 @@ func successors(was *slot, writer, reader *shape) []*slot {
 	})
 	if alike := slices.DeleteFunc(slices.Clone(gained), unlike); len(alike) >= len(gone) {
 		return alike
+	} else if reader.own && !reader.writesObject() { // last, since it calls a marshaler
+		return nil
 	}
 	return gained
 }
