@@ -44,7 +44,9 @@ func (marks) Spans(d replication.Descriptor) []replication.Span {
 }
 
 func (marks) Apply(tx *replication.Tx, key []byte) (any, error) {
-	tx.Write.Set(key, nil)
+	if tx.Descriptor.Range.Contains(ident.Slice(key[1])<<8 | ident.Slice(key[2])) {
+		tx.Write.Set(key, nil)
+	}
 	return nil, nil
 }
 

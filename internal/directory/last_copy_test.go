@@ -20,7 +20,7 @@ func (n *testNode) hasMark(s ident.Slice) bool {
 }
 
 // One survivor is whole but behind. The other is up to date, on a disk that is set aside and has a hole
-// in each shard. Only what was committed last in those holes is on no disk.
+// in each shard. What was committed last in those holes is only in its log.
 func TestSalvageKeepsWhatOnlyADamagedReplicaHas(t *testing.T) {
 	withCluster(t, 3, func(c *testCluster) {
 		damaged, lost, behind := c.nodes[0], c.nodes[1], c.nodes[2]
@@ -29,7 +29,6 @@ func TestSalvageKeepsWhatOnlyADamagedReplicaHas(t *testing.T) {
 		c.mark()
 		c.awaitWhole(5 * time.Second)
 		behind.kill()
-		early := len(c.marked)
 		c.mark()
 		time.Sleep(time.Second)
 		lost.kill()
@@ -45,13 +44,10 @@ func TestSalvageKeepsWhatOnlyADamagedReplicaHas(t *testing.T) {
 			inv.replicas[i].Unreadable = holes[i : i+1]
 		}
 		for _, s := range c.salvage(behind).Shards {
-			if inHole := slices.Contains(holes, ident.Range{Start: s.Start, End: s.End}); inHole != (s.Forgone > 0) || s.PartOf == 0 {
+			if inHole := slices.Contains(holes, ident.Range{Start: s.Start, End: s.End}); inHole != (s.LogFrom != "") || s.Forgone > 0 || s.PartOf == 0 {
 				t.Errorf("the plan has %+v", s)
 			}
 		}
-		c.marked = append(c.marked[:early], slices.DeleteFunc(c.marked[early:], func(s ident.Slice) bool {
-			return slices.ContainsFunc(holes, func(r ident.Range) bool { return r.Contains(s) })
-		})...)
 		lost.wipe()
 		c.awaitWhole(3 * time.Minute)
 	})
