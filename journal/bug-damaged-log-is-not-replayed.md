@@ -1,20 +1,32 @@
-# A recovery drops turns that only a damaged disk's log has
+# A recovery dropped turns that only a damaged disk's log had
 
-`damaged_log_is_not_replayed`. **Open.** It is what [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) left, and breaks P9. It keeps P40, since the plan names the slices and counts the entries.
+`damaged_log_is_not_replayed`. It is what [`salvage_drops_surviving_turns`](bug-salvage-drops-surviving-turns.md) left, and broke P9.
 
-**How it shows.** Of three replicas one is lost, one is behind, and one is up to date on a disk with a bad block in a table. The slices in that block restart from the replica that is behind.
-In `TestBugDamagedLogIsNotReplayed` three committed writes of 269 go that way, although the damaged disk's log has them all.
+**Who found it.** A test.
 
-**Tried.** A prototype inside that test opened the condemned store, wrote the 269 entries that the other replica lacked straight into that one's log, and restarted its node.
-The plan then took the whole shard from it, with no part cut off, and nothing was lost. So a fix is possible, as long as the damaged disk's log still reaches back to the end of the other's.
+**How it showed.** Of three replicas one was lost, one was behind, and one was up to date on a disk with a bad block in a table. The slices in that block restarted from the replica that was behind.
+Three committed writes of 269 went that way, although the damaged disk's log had them all.
 
-**Why it was not landed.** The prototype had both disks in one process, one term, and no condemned log that was of another history. A real one needs:
+**The cause.** A slice took its rows and its log from one replica.
 
-- A new call that streams a log out of a condemned store, and so a new cluster version.
-- A way to add entries to a replica from something that is not its leader. Before the operator has confirmed, the old group may still come back, and the replica would then vote and count with entries from a disk that was condemned.
-  Afterwards the keeper is fixed in the table, so the plan would have to promise turns that a second bad block can still take away.
-- Cutting back the receiver's log where terms differ, which destroys what may be the only sound copy.
+**The fix.** Those slices now take their rows from the replica that is behind, the *keeper*, and the rest of their log from the damaged one, the *donor* (`internal/replication/replay.go`).
+Each survivor tells the plan the terms of its log. The plan names a donor only if both logs have an entry of the same index and term, at or after all that the keeper knows to be committed.
+By Raft's log matching the result is then the donor's own log, from which the shard's other slices restart anyway. So nothing is applied that the plan did not already admit, and what the keeper has
+beyond that entry, which a later leader may have overwritten, gives way.
 
-A mistake in any of these harms every actor of the shard, where the bug costs the last turns of a few slices, and says so beforehand.
+An earlier prototype wrote the entries into the keeper's running replica, and was not landed, for three reasons. These are the answers to them:
 
-**Meanwhile.** If the plan forgoes entries, keep `set-aside/`, which no node deletes after a recovery. Send again, with the same ids, what was sent since the other replica fell behind.
+- *The old group might come back, and count entries from a condemned disk.* Nothing moves until the plan is confirmed and the keeper's replica has stopped for good. The entries go into the new group's log.
+- *A second bad block might take away what the plan had promised.* Then the shard waits, and `keelhaul recover` offers a plan that says what it forgoes. So it does if the donor is lost.
+- *Cutting back the keeper's log might destroy the only sound copy.* Its rows and entries stay as they are until the whole log is on its disk. One write then makes the new replica.
+
+A disk that was set aside as out of date is neither keeper nor donor of a replay. If the two logs have different entries of one index and term, the shard waits too, and the keeper's log says why.
+
+**Test.** `TestBugDamagedLogIsNotReplayed`, and `TestLogOfADamagedDiskIsReplayed` with real processes and a real bad block. `internal/directory/replay_test.go` has an overwritten entry, crashes of either node,
+a log that is lost after the plan, and one of another history.
+
+**Cost.** Cluster version 7, for a field in the table's rows and a new kind of stream. The plan has the new field `log_from`. Such slices are unavailable until the donor has sent its log, once for each damaged stretch.
+A survey of a disk that was set aside also reads its logs. The times are not measured.
+
+**What is left.** There is no replay if the donor's log no longer reaches back to the keeper's, because it was truncated or is damaged too, or is 256 elections away. The plan then counts the entries that it forgoes, as before.
+Nor is there one for the upper half of a split that the keeper has missed, which would take two logs in turn. The plan says that this keeps "NOTHING since it was split".

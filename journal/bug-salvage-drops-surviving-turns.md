@@ -12,8 +12,8 @@ becomes a shard with its own keeper (`sources`, in `internal/placement/holding.g
 
 Two more things that survived were not offered, and now are: remnants on a disk that was set aside, and the half of such a disk's replica whose other half the node has since been sent.
 
-**What is left.** The actors in the bad block come from the replica that is behind, though the damaged disk's log may have their last turns. To use those, one node would have to send
-another a log from a condemned store; that is [an open bug](bug-damaged-log-is-not-replayed.md). The plan names these slices, and the number of entries. A shard that would fall into more than 65 parts restarts from one replica, as before, and the plan says what that loses.
+**What is left.** The actors in the bad block come from the replica that is behind. Their last turns are [since replayed from the damaged disk's log](bug-damaged-log-is-not-replayed.md), where that
+reaches back far enough. Otherwise the plan names these slices, and the number of entries. A shard that would fall into more than 65 parts restarts from one replica, as before, and the plan says what that loses.
 
 **Tests.** `TestSalvageKeepsWhatOnlyADamagedReplicaHas`, `TestSalvageTakesEachSliceFromTheFurthestReplicaThatCanReadIt`, `TestRemnantOnADiskThatWasSetAsideIsSalvaged`,
 `TestSetAsideReplicaIsOfferedWhereNoLiveOneCoversIt`.

@@ -109,6 +109,9 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 			if s.SetAside != nil {
 				keeps += describeSalvaged(*s.SetAside)
 			}
+			if s.LogFrom != "" {
+				keeps += fmt.Sprintf("; the last entries come from the disk that %s has set aside, so keep that node running", s.LogFrom)
+			}
 			if s.Forgone > 0 {
 				keeps += fmt.Sprintf("; NOT the last %d, which only a damaged replica has", s.Forgone)
 			}

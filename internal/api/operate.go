@@ -49,10 +49,12 @@ type ShardRecovery struct {
 
 	Lost      []string `json:"lost"`       // the nodes whose replicas are gone
 	Keeper    string   `json:"keeper"`     // the node with the most advanced replica left
-	LastEntry uint64   `json:"last_entry"` // in that replica's log
+	LastEntry uint64   `json:"last_entry"` // in that replica's log, or LogFrom's
 	Empty     bool     `json:"empty"`      // no replica is left: all its actors start afresh
 	// SplitFrom, unless zero, is the shard of that replica, which missed a split and has this one's rows too.
 	SplitFrom ident.Shard `json:"split_from,omitempty"`
+	// LogFrom, unless empty, has a damaged replica that goes further. Its log is replayed on the keeper's rows.
+	LogFrom string `json:"log_from,omitempty"`
 	// Forgone is how many entries further a damaged replica goes, which would cost whole actors.
 	Forgone uint64 `json:"forgone,omitempty"`
 	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed. They are kept,

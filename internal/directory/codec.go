@@ -69,7 +69,7 @@ func encodeShard(s placement.Shard) *pb.Shard {
 	return &pb.Shard{
 		Stamp: s.Stamp, Id: uint32(s.ID), Start: uint32(s.Range.Start), End: uint32(s.Range.End),
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: encodeNodes(s.Replicas), Target: encodeNodes(s.Target),
-		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: uint64(s.StandIn),
+		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: uint64(s.StandIn), LogFrom: uint64(s.LogFrom),
 	}
 }
 
@@ -77,7 +77,7 @@ func decodeShard(s *pb.Shard) placement.Shard {
 	return placement.Shard{
 		Stamp: s.Stamp, ID: ident.Shard(s.Id), Range: ident.Range{Start: ident.Slice(s.Start), End: ident.Slice(s.End)},
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: decodeNodes(s.Replicas), Target: decodeNodes(s.Target),
-		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: ident.Node(s.StandIn),
+		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: ident.Node(s.StandIn), LogFrom: ident.Node(s.LogFrom),
 	}
 }
 
@@ -99,6 +99,7 @@ func encodeHolding(h placement.Holding) *pb.Holding {
 	return &pb.Holding{
 		Report: encodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
 		Remnant: h.Remnant, Commit: h.Commit, SplitTo: uint32(h.SplitTo), Doubted: h.Doubted,
+		Log:        mapped(h.Log, func(e ident.Entry) *pb.Mark { return &pb.Mark{Index: e.Index, Term: e.Term} }),
 		Unreadable: mapped(h.Unreadable, func(r ident.Range) *pb.Range { return &pb.Range{Start: uint32(r.Start), End: uint32(r.End)} }),
 	}
 }
@@ -107,6 +108,7 @@ func decodeHolding(h *pb.Holding) placement.Holding {
 	return placement.Holding{
 		Report: decodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
 		Remnant: h.Remnant, Commit: h.Commit, SplitTo: ident.Shard(h.SplitTo), Doubted: h.Doubted,
+		Log: mapped(h.Log, func(m *pb.Mark) ident.Entry { return ident.Entry{Index: m.Index, Term: m.Term} }),
 		Unreadable: mapped(h.Unreadable, func(r *pb.Range) ident.Range {
 			return ident.Range{Start: ident.Slice(r.Start), End: ident.Slice(r.End)}
 		}),

@@ -19,7 +19,7 @@
 // The leader also moves hosting off slow and busy nodes (hosting.go).
 //
 // A cluster begins in found.go and takes in nodes in join.go. What to do when
-// consensus itself is lost is in recover.go, and setaside.go has what a condemned disk adds.
+// consensus itself is lost is in recover.go, and setaside.go and replay.go have what a condemned disk adds.
 package directory
 
 import (
@@ -61,6 +61,8 @@ type Config struct {
 	RelayVersion uint32
 	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
 	MostReplicas int
+	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom].
+	ReplayVersion uint32
 }
 
 // Load is the work that a node does as a host.
@@ -115,6 +117,7 @@ func New(c Config) (*Directory, error) {
 	d.table.Store(t)
 	d.changed.Store(new(make(chan struct{})))
 	c.Transport.HandleCall(transport.KindDirectory, d.handle)
+	c.Transport.HandleStream(transport.KindReplay, d.sendLog)
 	return d, nil
 }
 

@@ -31,6 +31,9 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 		return api.Recovery{}, asProblem(err)
 	}
 	t := found.table
+	if t.ClusterVersion < d.ReplayVersion {
+		withoutLogs(found.survivors)
+	}
 	salvage := t.Salvage(found.survivors, d.Self.ID, found.successors...)
 	next := t.With(t.Version, salvage.Rows)
 	if !next.Seated(d.Self.ID) {
@@ -184,7 +187,7 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 	}
 	for i, r := range slices.Concat(replicas, remnants) {
 		a.Holdings = append(a.Holdings, encodeHolding(placement.Holding{
-			Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, SplitTo: r.SplitTo, Remnant: i >= len(replicas),
+			Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Commit, Log: r.Log, SplitTo: r.SplitTo, Remnant: i >= len(replicas),
 		}))
 	}
 	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)
@@ -238,6 +241,10 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 		if r.From != nil {
 			shard.Overwrites = names(t, r.Overwrites)
 			shard.LastEntry, shard.Forgone, shard.Unconfirmed = r.From.LastIndex, r.Forgone, r.Unconfirmed
+			if r.Donor != nil {
+				shard.LogFrom, shard.LastEntry = nameOf(t, r.LogFrom), r.Donor.LastIndex
+				fmt.Fprint(digest, r.LogFrom)
+			}
 			if r.From.SetAside {
 				shard.SetAside = &api.Salvaged{Cut: r.From.Cut, Slices: int(all.End - all.Start), Unreadable: r.From.Lost(all)}
 				fmt.Fprint(digest, *shard.SetAside)
@@ -273,7 +280,9 @@ func (d *Directory) takeOver(t *placement.Table) {
 	held := d.held()
 	setAside := importer{directory: d, open: map[string]*disk.Remains{}}
 	defer setAside.close()
-	for row := range t.Groups {
+	// Replays come last, since one may wait long for its donor.
+	rows := slices.SortedStableFunc(t.Groups, func(a, b *placement.Shard) int { return cmp.Compare(a.LogFrom, b.LogFrom) })
+	for _, row := range rows {
 		if !row.Recovering || row.Replicas[0] != d.Self.ID || held[row.ID].Epoch >= row.Epoch {
 			continue
 		}
@@ -281,7 +290,9 @@ func (d *Directory) takeOver(t *placement.Table) {
 		if row.FromSetAside {
 			err = setAside.bringIn(row)
 		}
-		if err == nil {
+		if err == nil && row.LogFrom != 0 {
+			err = d.replay(t, row)
+		} else if err == nil {
 			err = d.store.Recover(row.ID, row.Range, row.Generation, row.Epoch)
 		}
 		if err != nil {

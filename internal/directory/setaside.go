@@ -45,7 +45,7 @@ type keptReplica struct {
 
 func (r keptReplica) holding() placement.Holding {
 	return placement.Holding{
-		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Applied,
+		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Applied, Log: r.Log,
 		Remnant: r.Remnant, SetAside: true, Cut: r.cut, Unreadable: r.Unreadable, Doubted: r.store.Doubted(),
 	}
 }
@@ -55,6 +55,12 @@ func (r keptReplica) holding() placement.Holding {
 type surveyor struct {
 	mu     sync.Mutex
 	latest *inventory
+}
+
+func (s *surveyor) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.latest = nil
 }
 
 // inventory waits for the inventory until ctx ends.
@@ -75,9 +81,7 @@ func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
 		d.running.Go(func() {
 			defer close(inv.done)
 			if inv.err = d.takeInventory(inv); inv.err != nil {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				s.latest = nil // for the next caller to try again
+				s.forget() // for the next caller to try again
 			}
 		})
 	}

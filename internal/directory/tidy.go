@@ -57,10 +57,10 @@ func (d *Directory) obsolete(replica replication.Descriptor) bool {
 }
 
 // disband makes remnants of the obsolete replicas that fit no row. They will never split,
-// and would stand in the way of the shards that now have their slices.
+// and would stand in the way of the shards that now have their slices. A replay starts from a remnant too.
 func (d *Directory) disband(t *placement.Table) {
 	for _, r := range d.store.Replicas() {
-		if row := t.Shard(r.Shard); d.obsolete(r.Descriptor) && (row == nil || row.Range != r.Range) {
+		if row := t.Shard(r.Shard); d.obsolete(r.Descriptor) && (row == nil || row.Range != r.Range || row.LogFrom != 0) {
 			if err := d.store.Disband(r.Shard); err != nil {
 				d.Env.Log.Warn("could not take apart a replica from before a recovery", "shard", r.Shard, "error", err)
 			}

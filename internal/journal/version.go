@@ -52,6 +52,9 @@ const (
 	// RelayVersion has nodes pass on notes, and requests to the directory's leader, for peers whose link is cut.
 	RelayVersion = 7
 
+	// ReplayVersion lets a forced recovery replay the log of a damaged replica.
+	ReplayVersion = 7
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 7
 )

@@ -92,8 +92,9 @@ func begin(cfg Config) (*life, error) {
 	}
 	l.directory, err = directory.New(directory.Config{
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, SumsVersion: journal.SumsVersion, ScopesVersion: journal.ScopesVersion,
-		RelayVersion: journal.RelayVersion,
-		MostReplicas: memory.replicas(),
+		RelayVersion:  journal.RelayVersion,
+		MostReplicas:  memory.replicas(),
+		ReplayVersion: journal.ReplayVersion,
 	})
 	if err != nil {
 		l.transport.Close()

@@ -15,6 +15,8 @@ type Holding struct {
 	Report
 	LastTerm, LastIndex uint64
 	Commit              uint64 // as far as it knows
+	// Log is the end of its log. It is nil unless every node can replay one.
+	Log ident.Outline
 	// SplitTo, unless zero, is the upper half of a split that is in its log, and may yet be committed.
 	SplitTo ident.Shard
 	// Remnant says that it is only some slices of a replica, and takes part in no group.
@@ -82,11 +84,24 @@ func (h *Holding) Better(o *Holding, within ident.Range) bool {
 type source struct {
 	slices ident.Range
 	from   survivor
+	donor  survivor // unless zero, its log is replayed on from's rows
+}
+
+// donorFor finds the first holding that was set aside and whose log continues that of h. It is zero if there is none.
+// A log and rows of two histories would make a third, so neither may be doubted.
+func donorFor(h survivor, among []survivor) survivor {
+	for _, f := range among {
+		if _, ok := f.Log.Continues(h.Log, h.Commit); ok && f.SetAside && !f.Doubted && !h.Doubted && f.Shard == h.Shard && f.Epoch == h.Epoch {
+			return f
+		}
+	}
+	return survivor{}
 }
 
 // sources gives each slice to the furthest holding that can read it. Where the furthest of all is
 // damaged, no single one has everything that survives, and no node can send another a part of a shard.
 // So the shard is cut at the edges of the damage, and each part restarts as a shard of its own.
+// A part that comes from a holding which is behind gets the rest of its log from the damaged one, if that fits.
 func sources(whole ident.Range, usable []survivor) (parts []source) {
 	if len(usable) == 0 {
 		return []source{{slices: whole}}
@@ -109,7 +124,7 @@ func sources(whole ident.Range, usable []survivor) (parts []source) {
 		if n := len(parts); n > 0 && parts[n-1].from == from {
 			parts[n-1].slices.End = part.End
 		} else {
-			parts = append(parts, source{part, from})
+			parts = append(parts, source{part, from, donorFor(from, usable)})
 		}
 	}
 	if 0 < len(parts) && len(parts) <= maxParts {
@@ -117,11 +132,14 @@ func sources(whole ident.Range, usable []survivor) (parts []source) {
 	}
 	best := usable[0]
 	for _, f := range usable {
+		if f.Lost(whole) == 0 && donorFor(f, usable[:1]).Holding != nil {
+			return []source{{whole, f, usable[0]}} // which loses nothing
+		}
 		if f.Better(best.Holding, whole) {
 			best = f
 		}
 	}
-	return []source{{whole, best}}
+	return []source{{whole, best, donorFor(best, usable)}}
 }
 
 // rescue says what restarting from the source keeps, beside all the holdings of its slices.
@@ -157,6 +175,11 @@ func (p source) rescue(all []survivor, survives func(ident.Node) bool) Rescue {
 	}
 	if from != nil {
 		r.Unconfirmed = from.LastIndex - committed
+	}
+	if p.donor.Holding != nil { // it ends up with the donor's log
+		log := source{slices: p.slices, from: p.donor}.rescue(all, survives)
+		r.Donor, r.LogFrom, r.Forked = p.donor.Holding, p.donor.node, cmp.Or(r.Forked, log.Forked)
+		r.Forgone, r.Unconfirmed, r.Unusable = log.Forgone, log.Unconfirmed, log.Unusable
 	}
 	return r
 }

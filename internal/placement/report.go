@@ -43,7 +43,7 @@ func (t *Table) Absorb(r Report) []Shard {
 	}
 
 	s := *old
-	s.Generation, s.Epoch, s.Recovering, s.FromSetAside = r.Generation, r.Epoch, false, false
+	s.Generation, s.Epoch, s.Recovering, s.FromSetAside, s.LogFrom = r.Generation, r.Epoch, false, false, 0
 	s.Replicas = s.rank(r.Voters)
 	switch {
 	case r.Learners && s.Target == nil:

@@ -33,11 +33,14 @@ type Rescue struct {
 	// From is the keeper's replica; nil if none survives, and the group starts empty.
 	// It is of another shard if it missed the split that made this one.
 	From *Holding
+	// Donor, unless nil, is a damaged replica on the node LogFrom, whose log takes the place of From's.
+	Donor   *Holding
+	LogFrom ident.Node
 	// PartOf, unless zero, is a shard that is restarted in several parts. See [sources].
 	PartOf ident.Shard
 	// Forgone is how many entries further the log of a replica goes that has unreadable slices.
 	Forgone uint64
-	// Unconfirmed is how many entries at the end of From's log no survivor knows to be committed.
+	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed.
 	Unconfirmed uint64
 	// Unusable are running nodes that have more than the keeper, and can have no seat.
 	Unusable []ident.Node
@@ -110,8 +113,10 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 			} else if r.From == nil || r.From.Compare(s) < 0 || r.From.Lost(p.slices) > 0 {
 				anyone = true // may have more, left over from before a move
 			}
-			if slices.Contains(returning, r.Keeper) && !slices.Contains(plan.Readmit, r.Keeper) {
-				plan.Readmit = append(plan.Readmit, r.Keeper)
+			for _, n := range []ident.Node{r.Keeper, r.LogFrom} {
+				if slices.Contains(returning, n) && !slices.Contains(plan.Readmit, n) {
+					plan.Readmit = append(plan.Readmit, n)
+				}
 			}
 			if len(parts) > 1 {
 				r.PartOf = s.ID
@@ -122,7 +127,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 			plan.Rescues = append(plan.Rescues, r)
 			plan.Rows.Shards = append(plan.Rows.Shards, Shard{
 				ID: r.Shard, Range: p.slices, Generation: s.Generation + generationLeap, Epoch: s.Epoch + 1,
-				Replicas: []ident.Node{r.Keeper}, Recovering: true, FromSetAside: r.From != nil && r.From.SetAside,
+				Replicas: []ident.Node{r.Keeper}, Recovering: true, FromSetAside: r.From != nil && r.From.SetAside, LogFrom: r.LogFrom,
 			})
 		}
 	}
@@ -172,7 +177,7 @@ func (t *Table) toGiveUp(survives, implicated func(ident.Node) bool) []Member {
 func (s *Shard) canElect(usable []survivor, survives func(ident.Node) bool) (voters []ident.Node, ok bool) {
 	voters = slices.Clone(s.Replicas)
 	if s.Recovering {
-		return voters, s.Quorate(survives)
+		return voters, s.Quorate(survives) && !s.awaitsLostLog(usable)
 	}
 	var newest *Holding
 	var running []ident.Node
@@ -198,6 +203,17 @@ func (s *Shard) canElect(usable []survivor, survives func(ident.Node) bool) (vot
 		return slices.Contains(running, n) || survives(n) && slices.Contains(s.Replicas, n)
 	}
 	return voters, s.Quorate(survives) && 2*count(newest.Voters, votes) > len(newest.Voters)
+}
+
+// awaitsLostLog reports whether the keeper has yet to replay a log, and will not get it.
+func (s *Shard) awaitsLostLog(usable []survivor) bool {
+	if s.LogFrom == 0 {
+		return false
+	}
+	donors := slices.DeleteFunc(slices.Clone(usable), func(f survivor) bool { return f.node != s.LogFrom })
+	return !slices.ContainsFunc(usable, func(f survivor) bool {
+		return f.node == s.Replicas[0] && (f.Epoch >= s.Epoch || donorFor(f, donors).Holding != nil)
+	})
 }
 
 // shardNumbers gives out the numbers of new shards. It has those that are taken.
@@ -246,7 +262,7 @@ func (t *Table) caughtUp(all []survivor, numbers shardNumbers) (_ *Table, guesse
 				continue
 			}
 			lower := *row
-			lower.SplitTo, lower.Recovering, lower.FromSetAside = 0, false, false
+			lower.SplitTo, lower.Recovering, lower.FromSetAside, lower.LogFrom = 0, false, false, 0
 			upper := lower
 			lower.Range.End, upper.Range.Start = at, at
 			if i := slices.IndexFunc(replicas, func(o survivor) bool { return o.Range.Start == at && t.Shard(o.Shard) == nil && o.Compare(row) >= 0 }); i >= 0 {

@@ -54,3 +54,38 @@ func TestSalvageTakesEachSliceFromTheFurthestReplicaThatCanReadIt(t *testing.T) 
 		}
 	}
 }
+
+func TestSalvageReplaysOnlyALogThatFits(t *testing.T) {
+	table, err := Found(7, 1, []Member{{ID: 1, Name: "a", Machine: "a"}, {ID: 2, Name: "b", Machine: "b"}, {ID: 3, Name: "c", Machine: "c"}}, Charter{Shards: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := table.Shards[0]
+	holding := func(first, last uint64) Holding {
+		report := Report{Shard: s.ID, Range: s.Range, Generation: s.Generation, Voters: s.Replicas}
+		return Holding{Report: report, LastTerm: 4, LastIndex: last, Commit: last - 1, Log: ident.Outline{{Index: first, Term: 4}, {Index: last, Term: 4}}}
+	}
+	for name, c := range map[string]struct {
+		change  func(behind, damaged *Holding)
+		replays bool
+	}{
+		"it fits":                {func(_, _ *Holding) {}, true},
+		"it begins too late":     {func(_, d *Holding) { d.Log[0].Index = 91 }, false},
+		"it is doubted":          {func(_, d *Holding) { d.Doubted = true }, false},
+		"the rows are doubted":   {func(b, _ *Holding) { b.SetAside, b.Doubted = true, true }, false},
+		"it is of another epoch": {func(_, d *Holding) { d.Epoch++ }, false},
+		"the holes are too many": {func(_, d *Holding) {
+			for i := range ident.Slice(100) {
+				d.Unreadable = append(d.Unreadable, ident.Range{Start: 2*i + 11, End: 2*i + 12})
+			}
+		}, true},
+	} {
+		behind, damaged := holding(80, 90), holding(85, 100)
+		damaged.SetAside, damaged.Unreadable = true, []ident.Range{{Start: 0, End: 9}}
+		c.change(&behind, &damaged)
+		r := table.Salvage(map[ident.Node][]Holding{1: {behind}, 12: {damaged}}, 1, Member{ID: 12, Name: "b"}).Rescues[1]
+		if r.Keeper != 1 || (r.LogFrom == 12) != c.replays || c.replays && (r.Forgone != 0 || r.Unconfirmed != 1) {
+			t.Errorf("%s: it restarts as %+v", name, r)
+		}
+	}
+}

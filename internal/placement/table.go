@@ -129,6 +129,8 @@ type Shard struct {
 	Recovering bool
 	// FromSetAside adds that it is to start from a store that it has set aside, and never empty.
 	FromSetAside bool
+	// LogFrom, unless zero, adds that it is to replay the rest of its log from a store which that node has set aside.
+	LogFrom ident.Node
 	// StandIn, unless zero, is the replica that hosts in place of the first, which
 	// is slow or busy. See [HostBalancer].
 	StandIn ident.Node

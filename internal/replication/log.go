@@ -104,14 +104,11 @@ func (l *raftLog) load(lo, hi uint64, bytes int) (entries []*raftpb.Entry, err e
 	r := l.db.Entries(l.shard)
 	defer r.Close()
 	for ; lo < hi && bytes > 0; lo++ {
-		var stored pb.Entry
-		value, err := r.Get(lo)
-		if errors.Is(err, disk.ErrNotFound) || err == nil && (stored.UnmarshalVTUnsafe(value) != nil || stored.Index != lo) {
-			return nil, l.lacks(lo)
-		} else if err != nil {
+		stored, err := l.get(r, lo)
+		if err != nil {
 			return nil, err
 		}
-		e := raftEntry(&stored)
+		e := raftEntry(stored)
 		if bytes -= entrySize(e); bytes >= 0 {
 			entries = append(entries, e)
 		}
@@ -120,6 +117,16 @@ func (l *raftLog) load(lo, hi uint64, bytes int) (entries []*raftpb.Entry, err e
 		return nil, l.lacks(lo)
 	}
 	return entries, nil
+}
+
+// get reads an entry that must be on the disk.
+func (l *raftLog) get(r *disk.EntryReader, index uint64) (*pb.Entry, error) {
+	stored := new(pb.Entry)
+	value, err := r.Get(index)
+	if errors.Is(err, disk.ErrNotFound) || err == nil && (stored.UnmarshalVTUnsafe(value) != nil || stored.Index != index) {
+		return nil, l.lacks(index)
+	}
+	return stored, err
 }
 
 func (l *raftLog) lacks(index uint64) error {

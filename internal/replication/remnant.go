@@ -176,7 +176,7 @@ func (s *Store) Remnants() ([]Status, error) {
 	var list []Status
 	for _, r := range remnants {
 		last := r.lastEntry()
-		list = append(list, Status{Descriptor: r.descriptor(), Commit: r.Applied.Index, LastIndex: last.index, LastTerm: last.term})
+		list = append(list, Status{Descriptor: r.descriptor(), Commit: r.Applied.Index, LastIndex: last.index, LastTerm: last.term, Log: r.outline(nil)})
 	}
 	return list, s.fatal(err)
 }

@@ -101,26 +101,31 @@ func (s *Store) Recover(shard ident.Shard, r ident.Range, generation uint64, epo
 		if err != nil {
 			return s.fatal(err)
 		}
-
-		// Alone, it elects itself and commits its whole log. Splits and changes
-		// of membership in there no longer fit the descriptor, and do nothing.
-		d := &rows.desc
-		d.Generation, d.Epoch = max(generation, d.Generation+1), epoch
-		d.Replicas = []Replica{{ID: d.NextReplica, Node: s.self}}
-		d.NextReplica++
-		d.Incoming, d.Outgoing = 0, 0
-		rows.hard.Term, rows.hard.Vote = rows.hard.Term+1, 0
-		rows.hard.Recalled = s.sure() // the operator has given up whatever it lacks
-		if err := errors.Join(rows.put(b), s.Disk.Sync(b)); err != nil {
-			return s.fatal(err)
-		}
-		s.Env.Log.Warn("shard recovered by force; turns may be lost", "shard", shard, "epoch", epoch)
-		return s.fatal(s.open(shard))
+		return s.restartAlone(b, rows, generation, epoch)
 	})
+}
+
+// restartAlone adds the rows of a recovered replica to b, writes that, and opens the replica.
+func (s *Store) restartAlone(b *disk.Batch, rows saved, generation uint64, epoch uint32) error {
+	// Alone, it elects itself and commits its whole log. Splits and changes
+	// of membership in there no longer fit the descriptor, and do nothing.
+	d := &rows.desc
+	d.Generation, d.Epoch = max(generation, d.Generation+1), epoch
+	d.Replicas = []Replica{{ID: d.NextReplica, Node: s.self}}
+	d.NextReplica++
+	d.Incoming, d.Outgoing = 0, 0
+	rows.hard.Term, rows.hard.Vote = rows.hard.Term+1, 0
+	rows.hard.Recalled = s.sure() // the operator has given up whatever it lacks
+	if err := errors.Join(rows.put(b), s.Disk.Sync(b)); err != nil {
+		return s.fatal(err)
+	}
+	s.Env.Log.Warn("shard recovered by force; turns may be lost", "shard", d.Shard, "epoch", epoch)
+	return s.fatal(s.open(d.Shard))
 }
 
 // salvage makes a replica of d from a remnant that has all its slices, or else an empty one.
 func (s *Store) salvage(b *disk.Batch, d Descriptor) (saved, error) {
+	clearLog(b, d.Shard) // a crash may have left some of what [Store.RecoverWithLog] had staged
 	remnants, err := s.remnants(d.Range)
 	for _, r := range remnants {
 		if had := r.cede(b, d.Range); had.Range == d.Range {

@@ -27,7 +27,9 @@ type Salvageable struct {
 	// The last entry of its log that can be read, with all before it.
 	LastTerm, LastIndex uint64
 	Applied             uint64
-	Remnant             bool // it is only the remnant of one
+	// Log begins as far back as it can be read.
+	Log     ident.Outline
+	Remnant bool // it is only the remnant of one
 	// Unreadable are the slices that may have lost a row. An actor's rows all lie in
 	// one slice, so leaving these out whole keeps every other actor as it was.
 	Unreadable []ident.Range
@@ -44,6 +46,11 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		last := remains.lastEntry()
 		s := Salvageable{Descriptor: remains.descriptor(), LastTerm: last.term, LastIndex: last.index, Applied: remains.Applied.Index, Remnant: isRemnant}
 		s.Unreadable, err = unreadable(r, actors, s.Descriptor)
+		var applied ident.Outline
+		if err == nil && !isRemnant {
+			applied, err = appliedOutline(r, s.Shard, s.Applied)
+		}
+		s.Log = remains.outline(applied)
 		found = append(found, s)
 		return err
 	}
@@ -145,10 +152,7 @@ func readRemnant(r *disk.Store, shard ident.Shard) (remnant, error) {
 		remains.Unapplied = append(remains.Unapplied, wireEntry(e))
 		return true
 	})
-	if disk.IsDamage(err) {
-		err = nil
-	}
-	return remains, err
+	return remains, unlessDamage(err)
 }
 
 // unreadable finds the slices of d whose rows cannot all be read. It searches for the edges

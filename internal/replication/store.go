@@ -113,6 +113,7 @@ type Store struct {
 	// rebuilding is held while a replica is replaced or removed. That waits for
 	// the disk, so it is not a mutex.
 	rebuilding slots
+	donating   slots // see [Store.SendLog]
 
 	mu     sync.RWMutex
 	groups map[ident.Shard]*group
@@ -134,6 +135,7 @@ func New(c Config) *Store {
 		catchingUp: make(slots, maxCatchingUp),
 		checking:   make(slots, 2),
 		rebuilding: make(slots, 1),
+		donating:   make(slots, 1),
 		groups:     map[ident.Shard]*group{},
 		reach:      reach{asked: make(chan struct{}, 1), failures: map[ident.Node]uint32{}},
 		bars:       bars{marks: map[ident.Node]uint64{}},
@@ -304,6 +306,7 @@ type Status struct {
 	Leader                ident.Node
 	Term, Commit, Applied uint64
 	LastTerm, LastIndex   uint64
+	Log                   ident.Outline // from Commit on, at least
 	// Trailed is set if some other replica, perhaps a dead one, lacks what was committed a beat ago.
 	Trailed bool
 	// SplitTo, unless zero, is the upper half of a split that is in the log and not applied.
@@ -345,6 +348,7 @@ func (g *group) status() Status {
 	st := Status{
 		Descriptor: g.desc, Term: g.hard.term, Commit: g.hard.commit, Applied: g.applied.Index,
 		LastTerm: g.entries.lastTerm(), LastIndex: g.entries.last, Trailed: g.floor < g.commits[1], SplitTo: g.pendingSplit(),
+		Log: g.entries.outline(g.hard.commit),
 	}
 	if g.leader == g.id {
 		st.Leader = g.store.self

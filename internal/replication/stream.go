@@ -21,7 +21,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// stream carries the messages of one snapshot, each framed by length and CRC.
+// stream carries the messages of one snapshot or replay, each framed by length and CRC.
 type stream struct {
 	ctx    context.Context
 	conn   net.Conn

@@ -51,6 +51,7 @@ const (
 	KindQuarantine
 	KindFetch
 	KindEcho
+	KindReplay
 )
 
 // droppable reports whether a kind's calls and answers count against [Config.Memory]. The

@@ -370,6 +370,7 @@ type Shard struct {
 	Recovering    bool                   `protobuf:"varint,10,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	StandIn       uint64                 `protobuf:"fixed64,11,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	FromSetAside  bool                   `protobuf:"varint,12,opt,name=from_set_aside,json=fromSetAside,proto3" json:"from_set_aside,omitempty"`
+	LogFrom       uint64                 `protobuf:"fixed64,13,opt,name=log_from,json=logFrom,proto3" json:"log_from,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +487,13 @@ func (x *Shard) GetFromSetAside() bool {
 		return x.FromSetAside
 	}
 	return false
+}
+
+func (x *Shard) GetLogFrom() uint64 {
+	if x != nil {
+		return x.LogFrom
+	}
+	return 0
 }
 
 type Report struct {
@@ -1394,6 +1402,7 @@ type Holding struct {
 	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	SplitTo       uint32                 `protobuf:"varint,9,opt,name=split_to,json=splitTo,proto3" json:"split_to,omitempty"`
 	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Log           []*Mark                `protobuf:"bytes,11,rep,name=log,proto3" json:"log,omitempty"` // its outline
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1507,65 @@ func (x *Holding) GetDoubted() bool {
 	return false
 }
 
+func (x *Holding) GetLog() []*Mark {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Mark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Mark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 type Range struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         uint32                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1508,7 +1576,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1520,7 +1588,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1533,7 +1601,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1586,7 +1654,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05state\x18\t \x01(\rR\x05state\x12\x1a\n" +
 	"\badmitted\x18\n" +
 	" \x01(\x04R\badmitted\x12\x1a\n" +
-	"\bresolved\x18\x15 \x01(\aR\bresolved\"\xbb\x02\n" +
+	"\bresolved\x18\x15 \x01(\aR\bresolved\"\xd6\x02\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1604,7 +1672,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"recovering\x12\x19\n" +
 	"\bstand_in\x18\v \x01(\x06R\astandIn\x12$\n" +
-	"\x0efrom_set_aside\x18\f \x01(\bR\ffromSetAside\"\xb0\x01\n" +
+	"\x0efrom_set_aside\x18\f \x01(\bR\ffromSetAside\x12\x19\n" +
+	"\blog_from\x18\r \x01(\x06R\alogFrom\"\xb0\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
@@ -1672,7 +1741,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xca\x02\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xf6\x02\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1687,7 +1756,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06commit\x18\b \x01(\x04R\x06commit\x12\x19\n" +
 	"\bsplit_to\x18\t \x01(\rR\asplitTo\x12\x18\n" +
 	"\adoubted\x18\n" +
-	" \x01(\bR\adoubted\"/\n" +
+	" \x01(\bR\adoubted\x12*\n" +
+	"\x03log\x18\v \x03(\v2\x18.keelhaul.directory.MarkR\x03log\"0\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"/\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03endB=Z;github.com/keelhaul/keelhaul/internal/directory/directorypbb\x06proto3"
@@ -1704,7 +1777,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
@@ -1721,7 +1794,8 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Counters)(nil),    // 12: keelhaul.directory.Counters
 	(*Tally)(nil),       // 13: keelhaul.directory.Tally
 	(*Holding)(nil),     // 14: keelhaul.directory.Holding
-	(*Range)(nil),       // 15: keelhaul.directory.Range
+	(*Mark)(nil),        // 15: keelhaul.directory.Mark
+	(*Range)(nil),       // 16: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -1742,12 +1816,13 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	9,  // 15: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
 	13, // 16: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
 	4,  // 17: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	15, // 18: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	16, // 18: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	15, // 19: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1776,7 +1851,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1660,6 +1660,128 @@ func (x *Chunk) GetLast() bool {
 	return false
 }
 
+// Replay asks for the rest of a log, from a store that was set aside. See replay.go.
+type Replay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
+	Log           []*Mark                `protobuf:"bytes,2,rep,name=log,proto3" json:"log,omitempty"` // the outline of the asker's
+	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replay) Reset() {
+	*x = Replay{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replay) ProtoMessage() {}
+
+func (x *Replay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replay.ProtoReflect.Descriptor instead.
+func (*Replay) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Replay) GetDesc() *Descriptor {
+	if x != nil {
+		return x.Desc
+	}
+	return nil
+}
+
+func (x *Replay) GetLog() []*Mark {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *Replay) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
+}
+
+// LogPiece is part of the answer. An empty one says to wait.
+type LogPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Refusal       string                 `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogPiece) Reset() {
+	*x = LogPiece{}
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogPiece) ProtoMessage() {}
+
+func (x *LogPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogPiece.ProtoReflect.Descriptor instead.
+func (*LogPiece) Descriptor() ([]byte, []int) {
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LogPiece) GetEntries() []*Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *LogPiece) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *LogPiece) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type Checksum struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1672,7 +1794,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1806,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[20]
+	mi := &file_internal_replication_replicationpb_replication_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1819,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{20}
+	return file_internal_replication_replicationpb_replication_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Checksum) GetShard() uint32 {
@@ -1872,7 +1994,15 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"^\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x86\x01\n" +
+	"\x06Replay\x124\n" +
+	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x12,\n" +
+	"\x03log\x18\x02 \x03(\v2\x1a.keelhaul.replication.MarkR\x03log\x12\x18\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\"o\n" +
+	"\bLogPiece\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.keelhaul.replication.EntryR\aentries\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\x12\x18\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"^\n" +
 	"\bChecksum\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1891,7 +2021,7 @@ func file_internal_replication_replicationpb_replication_proto_rawDescGZIP() []b
 	return file_internal_replication_replicationpb_replication_proto_rawDescData
 }
 
-var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_replication_replicationpb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil),   // 0: keelhaul.replication.Descriptor
 	(*Replica)(nil),      // 1: keelhaul.replication.Replica
@@ -1913,7 +2043,9 @@ var file_internal_replication_replicationpb_replication_proto_goTypes = []any{
 	(*Offer)(nil),        // 17: keelhaul.replication.Offer
 	(*Verdict)(nil),      // 18: keelhaul.replication.Verdict
 	(*Chunk)(nil),        // 19: keelhaul.replication.Chunk
-	(*Checksum)(nil),     // 20: keelhaul.replication.Checksum
+	(*Replay)(nil),       // 20: keelhaul.replication.Replay
+	(*LogPiece)(nil),     // 21: keelhaul.replication.LogPiece
+	(*Checksum)(nil),     // 22: keelhaul.replication.Checksum
 }
 var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.replication.Descriptor.replicas:type_name -> keelhaul.replication.Replica
@@ -1931,11 +2063,14 @@ var file_internal_replication_replicationpb_replication_proto_depIdxs = []int32{
 	0,  // 12: keelhaul.replication.Recollection.desc:type_name -> keelhaul.replication.Descriptor
 	0,  // 13: keelhaul.replication.Offer.desc:type_name -> keelhaul.replication.Descriptor
 	4,  // 14: keelhaul.replication.Offer.applied:type_name -> keelhaul.replication.Mark
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	0,  // 15: keelhaul.replication.Replay.desc:type_name -> keelhaul.replication.Descriptor
+	4,  // 16: keelhaul.replication.Replay.log:type_name -> keelhaul.replication.Mark
+	6,  // 17: keelhaul.replication.LogPiece.entries:type_name -> keelhaul.replication.Entry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_replication_replicationpb_replication_proto_init() }
@@ -1954,7 +2089,7 @@ func file_internal_replication_replicationpb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replication_replicationpb_replication_proto_rawDesc), len(file_internal_replication_replicationpb_replication_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,47 @@
+package ident
+
+// An Entry names one entry of a Raft log.
+type Entry struct{ Index, Term uint64 }
+
+// An Outline gives the term of every entry in a stretch of a Raft log. It lists the stretch's
+// first entry, the first of each later term, and the last. It is nil if nothing is known.
+type Outline []Entry
+
+// Add extends the outline to a later entry. None that begins a term may be left out.
+func (o Outline) Add(e Entry) Outline {
+	if n := len(o); n > 0 && o[n-1] == e {
+		return o
+	} else if n > 1 && o[n-1].Term == o[n-2].Term {
+		o = o[:n-1] // it was there only as the last
+	}
+	return append(o, e)
+}
+
+// Last is the entry at which the log ends. The outline must not be nil.
+func (o Outline) Last() Entry { return o[len(o)-1] }
+
+// Later reports whether o would beat the other in an election. Neither may be nil.
+func (o Outline) Later(other Outline) bool {
+	a, b := o.Last(), other.Last()
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+
+func (o Outline) termAt(index uint64) (term uint64) {
+	for _, e := range o {
+		if e.Index <= index {
+			term = e.Term
+		}
+	}
+	return term
+}
+
+// Continues reports whether o, a later log of the same group, can bring another up to date. The other's entries
+// up to joint, and o's after it, are then exactly o's whole log: in Raft, two logs that have an entry of the same
+// index and term agree up to there. The joint is never before committed, so only entries after that are replaced.
+func (o Outline) Continues(behind Outline, committed uint64) (joint uint64, ok bool) {
+	if len(o) == 0 || len(behind) == 0 {
+		return 0, false
+	}
+	joint = max(o[0].Index, behind[0].Index, committed)
+	return joint, o.Later(behind) && joint < o.Last().Index && joint <= behind.Last().Index && o.termAt(joint) == behind.termAt(joint)
+}
