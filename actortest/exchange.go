@@ -73,7 +73,7 @@ func (w *World) claim(answer *delivery) bool {
 	return false
 }
 
-// callOffTimeout keeps the time-out of an answer that is parked from taking its place, as a host does.
+// callOffTimeout keeps the time-out of an answer that is parked, or behind parked mail, from taking its place, as a host does.
 func (w *World) callOffTimeout(exchange string) {
 	if i := slices.IndexFunc(w.timers, func(a alarm) bool { return a.timer == app.SequelTimer(exchange) }); i >= 0 {
 		timeout := w.timers[i]

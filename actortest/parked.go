@@ -57,7 +57,18 @@ func (w *World) unpark(p *Parked) {
 
 // holds reports whether mail has to wait.
 func (w *World) holds(d delivery) bool {
-	return w.delayed[d.to] || slices.ContainsFunc(w.parked, func(p *Parked) bool {
+	return w.delayed[d.to] || w.behindParked(d)
+}
+
+// answerIsHeld reports whether a timer is the time-out of an answer that waits behind parked mail.
+func (w *World) answerIsHeld(timeout alarm) bool {
+	return timeout.exchange != "" && slices.ContainsFunc(w.mail, func(d delivery) bool {
+		return d.answers() && d.exchange == timeout.exchange && !w.delayed[d.to] && w.behindParked(d)
+	})
+}
+
+func (w *World) behindParked(d delivery) bool {
+	return slices.ContainsFunc(w.parked, func(p *Parked) bool {
 		return p.alarm.timer == "" && p.alarm.to == d.to && p.alarm.from == d.from
 	})
 }

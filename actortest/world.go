@@ -131,6 +131,9 @@ func (w *World) settle() {
 			next = alarm{delivery: w.mail[i]}
 			copy(w.mail[1:], w.mail[:i]) // unlike slices.Delete, this moves nothing for the first
 			w.mail = w.mail[1:]
+		case len(w.timers) > 0 && !w.timers[0].due.After(w.now) && w.answerIsHeld(w.timers[0]):
+			w.callOffTimeout(w.timers[0].exchange)
+			continue
 		case len(w.timers) > 0 && !w.timers[0].due.After(w.now):
 			next, w.timers = w.timers[0], w.timers[1:]
 		default:

@@ -14,5 +14,5 @@
 
 **Cost.** One more write for an answer that fails. The actor's pending timers show that date.
 
-**What is left.** An answer that waits behind parked mail from the same actor has not reached the asker, which cannot know of it, and so may time out. That is open, as `answer_behind_a_parked_one_times_out`, and has had no attempt.
+**What is left.** An answer that waits behind parked mail from the same actor had [a fix of its own](bug-answer-behind-a-parked-one-times-out.md).
 For a pair that an earlier release has parked, the answer is retried first, unless the two lie on different pages of 64 parked messages.

@@ -1,10 +1,11 @@
-//go:build openbugs
-
 package host_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/host"
 )
 
 // One actor answers two questions at once. The first answer's sequel panics, and the second answer waits behind it.
@@ -17,5 +18,40 @@ func TestBugAnswerBehindAParkedOneTimesOut(t *testing.T) {
 		w.moveTo(w.Nodes[1])
 		time.Sleep(time.Minute)
 		w.wantLines("a", "ask", "ask again", "re q", "re r")
+	})
+}
+
+// The answer is given long after the parking, behind more mail than one delivery holds, and waits for hours.
+func TestAnswerFarBehindParkedMailKeepsItsPlace(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("vessel", note{Line: "poison", Tell: "a", Then: &note{Line: "first", Panic: true}}).err)
+		for i := range 300 {
+			w.Must(w.send("vessel", note{Line: fmt.Sprint(i), Tell: "a", Then: &note{Refuse: true}}).err)
+		}
+		time.Sleep(time.Minute)
+		w.run("a", "ask", errand{Ask: "vessel", Query: note{Line: "q"}, Within: 200 * time.Millisecond})
+		time.Sleep(time.Second)
+		for range 3 { // more than two hours by the timers' clock
+			w.skew.Add(int64(25 * time.Minute))
+			time.Sleep(21 * time.Minute)
+		}
+		w.mended = true
+		w.moveTo(w.Nodes[1])
+		time.Sleep(time.Minute)
+		w.wantLines("a", "ask", "first", "re q")
+	})
+}
+
+// Nothing more comes from the answer's sender, as after a forced recovery that has lost it.
+func TestTimeoutComesIfAnAnswerBehindParkedMailIsLost(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("vessel", note{Line: "poison", Tell: "a", Then: &note{Panic: true}}).err)
+		w.run("a", "ask", errand{Ask: "vessel", Query: note{Line: "q"}, Within: time.Minute})
+		time.Sleep(2 * time.Minute)
+		w.wantLines("a", "ask")
+		w.intercept.Store(new(host.DeliverFunc(func(_ *host.Delivery, done func(host.Receipt)) { done(host.Receipt{}) })))
+		w.skew.Store(int64(time.Hour))
+		time.Sleep(time.Minute)
+		w.wantLines("a", "ask", "no answer came in time")
 	})
 }

@@ -41,6 +41,8 @@ type job struct {
 	from   string
 	number uint64
 	oldest bool // the sender has no earlier mail for this actor
+	// inquiry marks a part of an [Inquiry], which takes no turn.
+	inquiry bool
 
 	// A timer. Its message is looked up when its turn comes.
 	timer string

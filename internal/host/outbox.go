@@ -60,6 +60,7 @@ type route struct {
 	more       bool   // the disk may have mail that no delivery under way has
 	untrimmed  int    // runs
 	failures   int
+	holdUp     holdUp
 }
 
 // routeOverhead is what a route takes besides its names: itself, its place in a map, and a timer or a trim.

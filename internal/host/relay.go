@@ -37,6 +37,7 @@ const (
 type relay struct {
 	deliver   DeliverFunc
 	hostOf    func(ident.Slice) ident.Node
+	version   func() uint32 // the cluster's
 	jitter    func(time.Duration) time.Duration
 	delivered prometheus.Counter
 	wake      chan struct{}
@@ -53,7 +54,7 @@ type relay struct {
 
 func newRelay(c Config, delivered prometheus.Counter) *relay {
 	return &relay{
-		deliver: c.Deliver, hostOf: c.HostOf, jitter: c.Env.Jitter, delivered: delivered,
+		deliver: c.Deliver, hostOf: c.HostOf, version: c.ClusterVersion, jitter: c.Env.Jitter, delivered: delivered,
 		wake: make(chan struct{}, 1), puller: admission.Puller{Queue: c.Queue}, credit: newCredit(c.Memory),
 	}
 }
@@ -74,7 +75,9 @@ func (r *relay) offer(o *outbox, sent journal.Sent) (start func()) {
 	if o.closed || rt != nil && sent.Number < rt.next { // a read has come upon it already
 		return nil
 	} else if rt != nil && rt.active {
-		rt.more = true
+		if rt.more = true; sent.Ending != 0 {
+			r.hurry(rt)
+		}
 		return nil
 	}
 
@@ -173,7 +176,9 @@ func (r *relay) resume(rt *route) {
 	}
 	to := r.hostOf(rt.To.Slice())
 	p := pathOf(rt.Route, to, rt.backlogged)
-	if room, full := r.credit.room(&p); room > 0 {
+	if room, full := r.credit.room(&p); room > 0 && rt.holdUp.inquire {
+		r.inquire(rt, &p, room)
+	} else if room > 0 {
 		r.pull(rt, &p, room)
 	} else {
 		r.mark(rt.topic, rt.Route, to, full)
@@ -273,6 +278,7 @@ func (r *relay) settle(d *delivery, receipt Receipt) {
 	case saved == d.pieces:
 		r.proceed(rt)
 	default:
+		rt.holdUp.inquire, rt.holdUp.oldest = receipt.Futile == nil && r.version() >= journal.InquiriesVersion, d.first+uint64(saved)
 		r.retry(rt, receipt.Futile)
 	}
 }
@@ -306,8 +312,8 @@ func (r *relay) after(delay time.Duration, f func()) *time.Timer {
 }
 
 // retry has a route that failed wait without credit: for its back-off, or
-// else until futile ends. It waits on the disk if too many wait in memory.
-func (r *relay) retry(rt *route, futile context.Context) {
+// else until futile ends. It waits on the disk if too many wait in memory. It returns the back-off's timer, if there is one.
+func (r *relay) retry(rt *route, futile context.Context) *time.Timer {
 	o := rt.topic.outbox
 	var asleep *sleep
 	if futile != nil {
@@ -316,15 +322,15 @@ func (r *relay) retry(rt *route, futile context.Context) {
 	if !r.credit.mayIdle() {
 		r.putOff(rt.topic, rt.Route, futile == nil)
 		r.deactivate(rt)
-		return
+		return nil
 	}
 	r.setBacklogged(rt, false)
 	r.setIdle(rt, true)
 	if asleep != nil {
 		asleep.routes, rt.failures = append(asleep.routes, rt), stuckAfter // for the gauge, since it will fail no more
-		return
+		return nil
 	}
-	r.after(r.backOff(rt, lastRetry), func() {
+	return r.after(r.backOff(rt, lastRetry), func() {
 		if !o.closed {
 			r.setIdle(rt, false)
 			r.enqueue(rt)

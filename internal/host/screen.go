@@ -27,6 +27,8 @@ func (a *activation) screen(j *job, now time.Time) (owed bool, err error) {
 	switch {
 	case j.id != "":
 		return a.screenClient(j)
+	case j.inquiry:
+		return false, a.screenInquiry(j, now)
 	case j.from != "":
 		owed, err = a.screenMail(j)
 	case j.order != nil:

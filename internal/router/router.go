@@ -122,12 +122,15 @@ func callerOf(request *pb.Request) api.Caller {
 // Deliver implements [host.DeliverFunc].
 func (r *Router) Deliver(d *host.Delivery, done func(host.Receipt)) {
 	delivery := &pb.Delivery{From: d.From.String(), Mail: d.Mail, BackupEpoch: d.BackupEpoch}
+	if d.Inquiry != nil {
+		delivery.Inquiry = &pb.Inquiry{Oldest: d.Inquiry.Oldest, Answered: d.Inquiry.Answered}
+	}
 	// With the topic as its caller, the receiver's admission queue is fair between topics.
 	request := &pb.Request{Type: d.To.Type, Key: d.To.Key, Caller: strconv.FormatUint(uint64(d.Topic), 36), Work: &pb.Request_Delivery{Delivery: delivery}}
 	c := &call{request: request, slice: sliceOf(request), deadline: time.Now().Add(deliveryTimeout)}
 	c.done = func(a *pb.Answer) {
 		busy := api.Code(a.Code) == api.CodeOverloaded || api.Code(a.Code) == api.CodeUnavailable
-		done(host.Receipt{Saved: int(a.Saved), BackupEpoch: a.BackupEpoch, Busy: busy, Futile: c.futile})
+		done(host.Receipt{Saved: int(a.Saved), BackupEpoch: a.BackupEpoch, Heard: d.Inquiry != nil && a.Code == "", Held: a.Held, Busy: busy, Futile: c.futile})
 	}
 	r.route(c)
 }

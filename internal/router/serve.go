@@ -45,7 +45,7 @@ func decodeRequest(payload []byte) (*pb.Request, error) {
 		return nil, errors.New("a send without an id")
 	}
 	if d := request.GetDelivery(); d != nil {
-		if _, ok := ident.ParseActor(d.From); !ok || len(d.Mail) > journal.MaxMails {
+		if _, ok := ident.ParseActor(d.From); !ok || len(d.Mail)+len(d.Inquiry.GetAnswered()) > journal.MaxMails {
 			return nil, errors.New("bad delivery")
 		}
 	}
@@ -71,7 +71,7 @@ func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time,
 	if s := request.GetSend(); s != nil {
 		task.Cost += r.Host.CostOfHandler(request.Type, s.Message)
 	} else if d := request.GetDelivery(); d != nil {
-		task.Class, task.Cost = admission.Promised, task.Cost+len(d.Mail)-1
+		task.Class, task.Cost = admission.Promised, task.Cost+max(len(d.Mail)-1, len(d.Inquiry.GetAnswered()))
 		if len(d.Mail) > 0 { // one actor takes them in turn, so a round sees only the first
 			task.Cost += r.Host.CostOfHandler(request.Type, d.Mail[0].Message)
 		}
@@ -124,8 +124,11 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	case *pb.Request_Delivery:
 		from, _ := ident.ParseActor(work.Delivery.From)
 		d := &host.Delivery{Route: journal.Route{From: from, To: actor}, Mail: work.Delivery.Mail, BackupEpoch: work.Delivery.BackupEpoch}
+		if inquiry := work.Delivery.Inquiry; inquiry != nil {
+			d.Inquiry = &host.Inquiry{Oldest: inquiry.Oldest, Answered: inquiry.Answered}
+		}
 		r.Host.Receive(d, func(receipt host.Receipt, err error) {
-			done(answerOf(&pb.Answer{Saved: uint32(receipt.Saved), BackupEpoch: receipt.BackupEpoch}, err))
+			done(answerOf(&pb.Answer{Saved: uint32(receipt.Saved), BackupEpoch: receipt.BackupEpoch, Held: receipt.Held}, err))
 		})
 	case *pb.Request_Read:
 		r.Host.Read(actor, callerOf(request), deadline, func(state api.State, err error) {

@@ -120,7 +120,7 @@ func (x Parked_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Parked_Action.Descriptor instead.
 func (Parked_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Request is work for an actor's host.
@@ -553,6 +553,7 @@ type Delivery struct {
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	Mail          []*journalpb.Mail      `protobuf:"bytes,2,rep,name=mail,proto3" json:"mail,omitempty"`
 	BackupEpoch   uint64                 `protobuf:"varint,3,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
+	Inquiry       *Inquiry               `protobuf:"bytes,4,opt,name=inquiry,proto3" json:"inquiry,omitempty"` // in place of mail, from cluster version 7
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +609,66 @@ func (x *Delivery) GetBackupEpoch() uint64 {
 	return 0
 }
 
+func (x *Delivery) GetInquiry() *Inquiry {
+	if x != nil {
+		return x.Inquiry
+	}
+	return nil
+}
+
+// Inquiry is a host.Inquiry.
+type Inquiry struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Oldest        uint64                 `protobuf:"varint,1,opt,name=oldest,proto3" json:"oldest,omitempty"`
+	Answered      []string               `protobuf:"bytes,2,rep,name=answered,proto3" json:"answered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Inquiry) Reset() {
+	*x = Inquiry{}
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Inquiry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Inquiry) ProtoMessage() {}
+
+func (x *Inquiry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Inquiry.ProtoReflect.Descriptor instead.
+func (*Inquiry) Descriptor() ([]byte, []int) {
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Inquiry) GetOldest() uint64 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Inquiry) GetAnswered() []string {
+	if x != nil {
+		return x.Answered
+	}
+	return nil
+}
+
 type Read struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -616,7 +677,7 @@ type Read struct {
 
 func (x *Read) Reset() {
 	*x = Read{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +689,7 @@ func (x *Read) String() string {
 func (*Read) ProtoMessage() {}
 
 func (x *Read) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +702,7 @@ func (x *Read) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Read.ProtoReflect.Descriptor instead.
 func (*Read) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{3}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{4}
 }
 
 type History struct {
@@ -654,7 +715,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[4]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +727,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[4]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +740,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{4}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *History) GetFrom() uint64 {
@@ -707,7 +768,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[5]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +780,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[5]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +793,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{5}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Probe) GetKnown() uint64 {
@@ -753,7 +814,7 @@ type Hosted struct {
 
 func (x *Hosted) Reset() {
 	*x = Hosted{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +826,7 @@ func (x *Hosted) String() string {
 func (*Hosted) ProtoMessage() {}
 
 func (x *Hosted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[6]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +839,7 @@ func (x *Hosted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hosted.ProtoReflect.Descriptor instead.
 func (*Hosted) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{6}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hosted) GetVersion() uint64 {
@@ -806,7 +867,7 @@ type ListStuck struct {
 
 func (x *ListStuck) Reset() {
 	*x = ListStuck{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +879,7 @@ func (x *ListStuck) String() string {
 func (*ListStuck) ProtoMessage() {}
 
 func (x *ListStuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[7]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +892,7 @@ func (x *ListStuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStuck.ProtoReflect.Descriptor instead.
 func (*ListStuck) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{7}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListStuck) GetRefused() bool {
@@ -859,7 +920,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +932,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[8]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +945,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{8}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Parked) GetId() string {
@@ -911,7 +972,7 @@ type Await struct {
 
 func (x *Await) Reset() {
 	*x = Await{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +984,7 @@ func (x *Await) String() string {
 func (*Await) ProtoMessage() {}
 
 func (x *Await) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[9]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +997,7 @@ func (x *Await) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Await.ProtoReflect.Descriptor instead.
 func (*Await) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{9}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Await) GetPosition() uint64 {
@@ -957,7 +1018,7 @@ type ListActors struct {
 
 func (x *ListActors) Reset() {
 	*x = ListActors{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1030,7 @@ func (x *ListActors) String() string {
 func (*ListActors) ProtoMessage() {}
 
 func (x *ListActors) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[10]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1043,7 @@ func (x *ListActors) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListActors.ProtoReflect.Descriptor instead.
 func (*ListActors) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{10}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListActors) GetFrom() []byte {
@@ -1008,7 +1069,7 @@ type Pending struct {
 
 func (x *Pending) Reset() {
 	*x = Pending{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1081,7 @@ func (x *Pending) String() string {
 func (*Pending) ProtoMessage() {}
 
 func (x *Pending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[11]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1094,7 @@ func (x *Pending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pending.ProtoReflect.Descriptor instead.
 func (*Pending) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{11}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{12}
 }
 
 // Items asks for a page of one of the actor's collections.
@@ -1048,7 +1109,7 @@ type Items struct {
 
 func (x *Items) Reset() {
 	*x = Items{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1121,7 @@ func (x *Items) String() string {
 func (*Items) ProtoMessage() {}
 
 func (x *Items) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[12]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1134,7 @@ func (x *Items) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Items.ProtoReflect.Descriptor instead.
 func (*Items) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{12}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Items) GetCollection() string {
@@ -1109,7 +1170,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1182,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[13]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1195,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{13}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Detour) GetTo() uint64 {
@@ -1173,6 +1234,7 @@ type Answer struct {
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
 	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`        // the name of the node that answered, which the node that asked fills in
 	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"` // see api.Error
+	Held          bool                   `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`       // to an Inquiry: the mail is parked
 	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`        // where the next page of a list begins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1180,7 +1242,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1254,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_router_routerpb_router_proto_msgTypes[14]
+	mi := &file_internal_router_routerpb_router_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1267,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{14}
+	return file_internal_router_routerpb_router_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -1299,6 +1361,13 @@ func (x *Answer) GetSettled() bool {
 	return false
 }
 
+func (x *Answer) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -1350,11 +1419,15 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06sender\x18\n" +
 	" \x01(\tR\x06sender\x12\x18\n" +
 	"\aattempt\x18\v \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06settle\x18\f \x01(\bR\x06settle\"m\n" +
+	"\x06settle\x18\f \x01(\bR\x06settle\"\xa1\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +
-	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\"\x06\n" +
+	"\fbackup_epoch\x18\x03 \x01(\x04R\vbackupEpoch\x122\n" +
+	"\ainquiry\x18\x04 \x01(\v2\x18.keelhaul.router.InquiryR\ainquiry\"=\n" +
+	"\aInquiry\x12\x16\n" +
+	"\x06oldest\x18\x01 \x01(\x04R\x06oldest\x12\x1a\n" +
+	"\banswered\x18\x02 \x03(\tR\banswered\"\x06\n" +
 	"\x04Read\"3\n" +
 	"\aHistory\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12\x14\n" +
@@ -1391,7 +1464,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\x95\x03\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xa9\x03\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1407,6 +1480,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x12\x12\n" +
 	"\x04host\x18\f \x01(\tR\x04host\x12\x18\n" +
 	"\asettled\x18\r \x01(\bR\asettled\x12\x12\n" +
+	"\x04held\x18\x0e \x01(\bR\x04held\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +
@@ -1427,49 +1501,51 @@ func file_internal_router_routerpb_router_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_router_routerpb_router_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_router_routerpb_router_proto_goTypes = []any{
 	(Outcome)(0),           // 0: keelhaul.router.Outcome
 	(Parked_Action)(0),     // 1: keelhaul.router.Parked.Action
 	(*Request)(nil),        // 2: keelhaul.router.Request
 	(*Send)(nil),           // 3: keelhaul.router.Send
 	(*Delivery)(nil),       // 4: keelhaul.router.Delivery
-	(*Read)(nil),           // 5: keelhaul.router.Read
-	(*History)(nil),        // 6: keelhaul.router.History
-	(*Probe)(nil),          // 7: keelhaul.router.Probe
-	(*Hosted)(nil),         // 8: keelhaul.router.Hosted
-	(*ListStuck)(nil),      // 9: keelhaul.router.ListStuck
-	(*Parked)(nil),         // 10: keelhaul.router.Parked
-	(*Await)(nil),          // 11: keelhaul.router.Await
-	(*ListActors)(nil),     // 12: keelhaul.router.ListActors
-	(*Pending)(nil),        // 13: keelhaul.router.Pending
-	(*Items)(nil),          // 14: keelhaul.router.Items
-	(*Detour)(nil),         // 15: keelhaul.router.Detour
-	(*Answer)(nil),         // 16: keelhaul.router.Answer
-	(*journalpb.Mail)(nil), // 17: keelhaul.journal.Mail
+	(*Inquiry)(nil),        // 5: keelhaul.router.Inquiry
+	(*Read)(nil),           // 6: keelhaul.router.Read
+	(*History)(nil),        // 7: keelhaul.router.History
+	(*Probe)(nil),          // 8: keelhaul.router.Probe
+	(*Hosted)(nil),         // 9: keelhaul.router.Hosted
+	(*ListStuck)(nil),      // 10: keelhaul.router.ListStuck
+	(*Parked)(nil),         // 11: keelhaul.router.Parked
+	(*Await)(nil),          // 12: keelhaul.router.Await
+	(*ListActors)(nil),     // 13: keelhaul.router.ListActors
+	(*Pending)(nil),        // 14: keelhaul.router.Pending
+	(*Items)(nil),          // 15: keelhaul.router.Items
+	(*Detour)(nil),         // 16: keelhaul.router.Detour
+	(*Answer)(nil),         // 17: keelhaul.router.Answer
+	(*journalpb.Mail)(nil), // 18: keelhaul.journal.Mail
 }
 var file_internal_router_routerpb_router_proto_depIdxs = []int32{
 	3,  // 0: keelhaul.router.Request.send:type_name -> keelhaul.router.Send
 	4,  // 1: keelhaul.router.Request.delivery:type_name -> keelhaul.router.Delivery
-	5,  // 2: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
-	6,  // 3: keelhaul.router.Request.history:type_name -> keelhaul.router.History
-	7,  // 4: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
-	9,  // 5: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
-	10, // 6: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
-	11, // 7: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
-	12, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
-	13, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
-	14, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
+	6,  // 2: keelhaul.router.Request.read:type_name -> keelhaul.router.Read
+	7,  // 3: keelhaul.router.Request.history:type_name -> keelhaul.router.History
+	8,  // 4: keelhaul.router.Request.probe:type_name -> keelhaul.router.Probe
+	10, // 5: keelhaul.router.Request.list_stuck:type_name -> keelhaul.router.ListStuck
+	11, // 6: keelhaul.router.Request.parked:type_name -> keelhaul.router.Parked
+	12, // 7: keelhaul.router.Request.await:type_name -> keelhaul.router.Await
+	13, // 8: keelhaul.router.Request.list_actors:type_name -> keelhaul.router.ListActors
+	14, // 9: keelhaul.router.Request.pending:type_name -> keelhaul.router.Pending
+	15, // 10: keelhaul.router.Request.items:type_name -> keelhaul.router.Items
 	3,  // 11: keelhaul.router.Request.first_answer:type_name -> keelhaul.router.Send
-	17, // 12: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
-	1,  // 13: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
-	0,  // 14: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
-	8,  // 15: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 12: keelhaul.router.Delivery.mail:type_name -> keelhaul.journal.Mail
+	5,  // 13: keelhaul.router.Delivery.inquiry:type_name -> keelhaul.router.Inquiry
+	1,  // 14: keelhaul.router.Parked.action:type_name -> keelhaul.router.Parked.Action
+	0,  // 15: keelhaul.router.Answer.outcome:type_name -> keelhaul.router.Outcome
+	9,  // 16: keelhaul.router.Answer.hosted:type_name -> keelhaul.router.Hosted
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_router_routerpb_router_proto_init() }
@@ -1497,7 +1573,7 @@ func file_internal_router_routerpb_router_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_router_routerpb_router_proto_rawDesc), len(file_internal_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,152 @@
+package host
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
+
+// Mail that fails holds up all that is behind it on its route, for as long as it stays parked.
+// To send that again and again would fill the network. So after a failure the relay sends an
+// [Inquiry], which has no bodies, and sends mail again only once that finds nothing parked.
+//
+// An inquiry also names the answers that wait. They were given in time, but may not overtake, so
+// the asker puts their time-outs off. It does not call them off: it has no copy of those
+// answers, and would wait for ever if a forced recovery took them from their sender.
+const (
+	// answerAwaited is how far off a time-out is put.
+	answerAwaited = time.Hour
+	// remindEvery is how often the answers that still wait are named again.
+	remindEvery = answerAwaited / 3
+)
+
+// Inquiry asks whether a route's mail is held up by a parked message.
+type Inquiry struct {
+	Oldest   uint64   // the number of its oldest mail
+	Answered []string // exchanges whose answers are among that mail
+}
+
+// holdUp is what the relay knows of a route whose mail has failed.
+type holdUp struct {
+	inquire bool   // its next delivery is an inquiry
+	oldest  uint64 // for that
+	// The receiver has been told of the answers before the number told, in a pass that began at since.
+	told   uint64
+	since  time.Time
+	untold bool        // there may be more
+	pause  *time.Timer // the back-off, if the mail is parked
+}
+
+// hurry has the receiver told of a new answer at once, since its time-out may be short.
+func (r *relay) hurry(rt *route) {
+	h := &rt.holdUp
+	if h.untold = true; h.pause != nil && h.pause.Stop() {
+		r.setIdle(rt, false)
+		r.enqueue(rt)
+	}
+}
+
+// inquire stands in for [relay.pull]. It looks for answers in one run of the mail.
+func (r *relay) inquire(rt *route, p *path, room int) {
+	o, h := rt.topic.outbox, &rt.holdUp
+	if time.Since(h.since) > remindEvery {
+		h.told, h.since = 0, time.Now()
+	}
+	var (
+		inquiry, next = &Inquiry{Oldest: h.oldest}, max(h.told, h.oldest)
+		run           []*pb.Mail
+		more          bool
+	)
+	h.untold = false // an answer that commits from here on sets it again
+	if !r.read(o, func() (err error) {
+		run, more, err = o.session.Outbox(rt.Route, next, room/jobOverhead, room)
+		return err
+	}) {
+		return
+	}
+	for _, m := range run {
+		if next = m.Number + 1; m.Ending != 0 {
+			inquiry.Answered = append(inquiry.Answered, m.Exchange)
+		}
+	}
+	h.untold = h.untold || more
+	d := &delivery{route: rt, path: *p, bytes: (1 + len(inquiry.Answered)) * jobOverhead}
+	r.credit.hold(p, d.bytes)
+	r.mu.Unlock()
+	defer r.mu.Lock()
+	r.deliver(&Delivery{Route: rt.Route, Inquiry: inquiry, BackupEpoch: o.session.BackupEpoch()}, func(receipt Receipt) {
+		r.settleInquiry(d, next, receipt)
+	})
+}
+
+// settleInquiry ends one that has named the answers before a number.
+func (r *relay) settleInquiry(d *delivery, told uint64, receipt Receipt) {
+	rt, h := d.route, &d.route.holdUp
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.release(d); rt.topic.outbox.closed {
+		return
+	} else if receipt.Heard {
+		h.told = told
+	}
+	switch h.inquire = receipt.Held || receipt.Busy; {
+	case !receipt.Heard:
+		r.retry(rt, receipt.Futile)
+	case receipt.Held && !h.untold:
+		h.pause = r.retry(rt, nil)
+	default:
+		r.enqueue(rt)
+	}
+}
+
+// answerInquiry is [Host.Receive] for one.
+func (sh *shard) answerInquiry(d *Delivery, done func(Receipt, error)) {
+	from := d.From.String()
+	var jobs []*job
+	for _, exchange := range d.Inquiry.Answered {
+		jobs = append(jobs, &job{inquiry: true, from: from, exchange: exchange})
+	}
+	jobs = append(jobs, &job{inquiry: true, from: from, number: d.Inquiry.Oldest})
+	whenAnswered(jobs, func(_ int, failure error) {
+		if failure != nil && failure != error(errHeld) {
+			done(Receipt{}, failure)
+		} else {
+			done(Receipt{Heard: true, Held: failure != nil}, nil)
+		}
+	})
+	sh.accept(d.To, admission.Promised, jobs...)
+}
+
+// screenInquiry puts off one time-out, or else says whether the mail is held.
+func (a *activation) screenInquiry(j *job, now time.Time) error {
+	if j.exchange != "" {
+		return a.putOffTimeout(j, now.Add(answerAwaited).UnixMilli())
+	}
+	standing, err := a.journal.Expects(j.from, j.number, true)
+	if err == nil && standing == journal.Held {
+		return errHeld
+	} else if err == nil {
+		a.shard.answer(j, api.Ack{}, nil)
+	}
+	return err
+}
+
+func (a *activation) putOffTimeout(j *job, dueMs int64) error {
+	name := app.SequelTimer(j.exchange)
+	sequel, err := a.journal.Timer(name)
+	if err != nil {
+		return err
+	} else if sequel == nil || sequel.Parked || sequel.DueMs >= dueMs { // the first two have timed out already
+		a.answerWhenSaved(j, api.Ack{}, nil)
+		return nil
+	}
+	sequel.DueMs = dueMs
+	return a.aside(j, journal.Reschedule(name, sequel), func() {
+		a.shard.timers.expect(a.actor.Slice(), dueMs)
+		a.shard.answer(j, api.Ack{}, nil)
+	})
+}
