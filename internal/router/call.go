@@ -78,7 +78,7 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 		}
 	}
 	c.tried = time.Now()
-	r.ask(to, c.request, c.deadline, func(a *pb.Answer) {
+	answered := func(a *pb.Answer) {
 		if a.Outcome == pb.Outcome_DROPPED {
 			a = answerDropped(c.request)
 		}
@@ -101,7 +101,11 @@ func (r *Router) try(c *call, rt *route, to ident.Node) {
 			r.finder.forget(rt, c, to)
 			c.fail(errTimedOut)
 		}
-	})
+	}
+	if to != r.Self && c.request.GetDelivery() != nil {
+		answered = r.whileHost(c, to, answered)
+	}
+	r.ask(to, c.request, c.deadline, answered)
 }
 
 // ask puts a request to one node, once.
@@ -111,6 +115,9 @@ func (r *Router) ask(to ident.Node, request *pb.Request, deadline time.Time, don
 		return
 	}
 	request.TimeoutMs = timeoutMs(deadline)
+	if request.GetDelivery() != nil {
+		deadline = deadline.Add(longestReceipt)
+	}
 	payload := codec.Encode(request)
 	if d := r.detourTo(to); d != nil {
 		r.take(d, payload, deadline, done)

@@ -29,7 +29,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 
-// deliveryTimeout is how long mail is tried before its relay backs off.
+// deliveryTimeout is how long a host is sought for mail before its relay backs off, and how often a slow one is doubted.
 const deliveryTimeout = 5 * time.Second
 
 // Config is what a [Router] needs.
