@@ -15,7 +15,7 @@ import (
 )
 
 // activationOverhead is what an idle activation takes in parts of a fixed size.
-const activationOverhead = 576
+const activationOverhead = 592
 
 // mailboxWeight keeps a mailbox to an eighth of the memory that is free. A slow actor gives
 // little back, and a dozen that each took half of what was left would leave nothing.

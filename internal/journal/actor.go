@@ -54,7 +54,7 @@ func (a *Actor) State() app.State { return a.state }
 
 // Bytes is the variable part of the memory that the Actor takes, once its turns are saved.
 func (a *Actor) Bytes() int {
-	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes)
+	return len(a.address) + cap(a.state.Data) + cap(a.names.hashes) + a.unsavedItems.bytes()
 }
 
 // lookup reads one of the actor's rows. Only this Actor adds them to unsaved,

@@ -28,7 +28,8 @@ const fewItems = 256
 type unsavedItems struct {
 	mu      sync.Mutex // against the commit, and a handler that was abandoned
 	changes app.Overlay
-	drops   int // turns that delete all rows; until they are saved, the disk's do not count
+	drops   int   // turns that delete all rows; until they are saved, the disk's do not count
+	gaps    *gaps // nil until the first scan
 }
 
 // items is the actor's rows as of its last turn.
@@ -47,7 +48,31 @@ func (a *Actor) Get(name string) ([]byte, error) { return a.items().Get(name) }
 
 // Scan implements [app.Rows].
 func (a *Actor) Scan(from, to string, visit func(app.Row) bool) error {
-	return a.items().Scan(from, to, visit)
+	u := &a.unsavedItems
+	u.mu.Lock()
+	if u.gaps == nil {
+		u.gaps = new(gaps)
+	}
+	start, turns := u.gaps.skip(from), u.gaps.turns
+	u.mu.Unlock()
+	first := to
+	err := a.items().Scan(min(start, to), to, func(r app.Row) bool {
+		first = min(first, r.Name)
+		return visit(r)
+	})
+	if err == nil {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.gaps.add(gap{from, first}, turns)
+	}
+	return err
+}
+
+// bytes is the memory that stays once all is saved.
+func (u *unsavedItems) bytes() int {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.gaps.bytes()
 }
 
 // savedItems is an actor's rows on the disk. Each read first makes sure of the
@@ -120,6 +145,7 @@ func (u *unsavedItems) remember(changes []*app.Row, drop bool, done func(error))
 	if drop {
 		u.changes, u.drops = app.Overlay{}, u.drops+1
 	}
+	u.gaps.fill(changes)
 	for _, r := range changes {
 		u.changes.Set(r)
 	}

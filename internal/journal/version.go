@@ -54,9 +54,6 @@ const (
 
 	// ReplayVersion lets a forced recovery replay the log of a damaged replica.
 	ReplayVersion = 7
-
-
-
 	// InquiriesVersion has a relay ask whether mail is still parked, and not send it all again.
 	InquiriesVersion = 7
 
