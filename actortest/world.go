@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -184,10 +185,15 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	}
 	defer w.guard(&err)
 	a := w.actors[d.to]
-	out, err = typ.Handlers[d.message].Run(app.Input{
+	in := app.Input{
 		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
 		Rows: &a.rows, Result: d.result, Rand: w.rand, Stamp: true,
-	})
+	}
+	if out, err = typ.Handlers[d.message].Run(in); err == nil {
+		if err := tryWithNodeClock(typ.Handlers[d.message], in); err != nil {
+			return app.Output{}, err
+		}
+	}
 	written := out
 	if out.Ends {
 		written.Timers = append(w.cancellations(d.to), out.Timers...)
@@ -201,6 +207,17 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 		refusal.Reason = limits.Cut(refusal.Reason, limits.Reason) // as the journal does
 	}
 	return out, err
+}
+
+// tryWithNodeClock runs a handler once more, and drops what it does. The world's clock is easy to write tests for, and
+// just as easy to save. A node's is in the local zone and has nanoseconds, which a value may fail to keep.
+// The zone here is that of a node whose machine is set to UTC, so that no test depends on its own machine.
+func tryWithNodeClock(handler *app.Handler, in app.Input) error {
+	in.Now, in.Rand = in.Now.Add(1_001_001).In(time.FixedZone("Local", 0)), rand.New(rand.NewPCG(0, 1))
+	if _, err := handler.Run(in); failed(err) {
+		return fmt.Errorf("with a clock like a node's, which is in the local zone and has nanoseconds: %w", err)
+	}
+	return nil
 }
 
 // cancellations is what the end of an actor writes for its timers.
