@@ -31,6 +31,7 @@ type firing struct {
 	// begin is given what is due, and calls ended once its actor is done with that.
 	begin      func(timer journal.Firing, ended func())
 	scan       admission.Puller
+	passing    admission.Slicer // paces the scan where it fires nothing
 	catchingUp sync.WaitGroup
 	bulk       atomic.Int64 // what a job may be expected to hold beyond its overhead
 
@@ -49,7 +50,7 @@ type lane struct {
 }
 
 func newFiring(t *timers) *firing {
-	f := &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, lanes: map[ident.Actor]*lane{}}
+	f := &firing{timers: t, scan: admission.Puller{Queue: t.Queue}, passing: admission.Slicer{Queue: t.Queue}, lanes: map[ident.Actor]*lane{}}
 	f.begin = func(timer journal.Firing, ended func()) {
 		f.deliver(timer, &job{timer: timer.Name, setAt: timer.SetAt}, ended)
 	}
@@ -78,12 +79,15 @@ func (f *firing) pull(p *admission.Puller) bool {
 }
 
 // due takes a timer from the scan. It waits for the node, and never for an actor.
+// One that is passed over does not pay for a turn, or all that is due behind a backlog would wait for as many turns.
 func (f *firing) due(timer journal.Firing) {
-	if !f.pull(&f.scan) {
-		return
-	}
-	if l, passed := f.join(timer); !passed {
+	switch l, passed := f.join(timer); {
+	case passed:
+		f.passing.Step()
+	case f.pull(&f.scan):
 		f.fire(l, timer)
+	default:
+		f.leave(l)
 	}
 }
 
@@ -128,13 +132,16 @@ func (f *firing) closeIfIdle(l *lane) {
 
 // fire hands on a timer that its lane has counted.
 func (f *firing) fire(l *lane, timer journal.Firing) {
-	f.begin(timer, func() {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		l.out--
-		wake.Up(l.room)
-		f.closeIfIdle(l)
-	})
+	f.begin(timer, func() { f.leave(l) })
+}
+
+// leave takes one timer out of a lane's count.
+func (f *firing) leave(l *lane) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	l.out--
+	wake.Up(l.room)
+	f.closeIfIdle(l)
 }
 
 // deliver puts a timer's job in its actor's mailbox.

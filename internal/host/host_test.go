@@ -90,10 +90,11 @@ type world struct {
 	// nextView, if set, runs once before a state is shown.
 	nextView  atomic.Pointer[func()]
 	budget    int64
-	memory    int64         // for messages; zero for the default
-	workspace int64         // likewise
-	retention time.Duration // the next host's; zero for an hour
-	version   uint32        // of the cluster, as the next host sees it; zero for the newest
+	memory    int64            // for messages; zero for the default
+	workspace int64            // likewise
+	retention time.Duration    // the next host's; zero for an hour
+	version   uint32           // of the cluster, as the next host sees it; zero for the newest
+	queue     *admission.Queue // the next host's; nil for none
 	closeHost func()
 	providers []actor.Provider
 	moreTypes []actor.Definition
@@ -144,7 +145,7 @@ func (w *world) moveTo(n *rig.Node) {
 	}
 	retention, version := cmp.Or(w.retention, time.Hour), w.version
 	h := host.New(host.Config{
-		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory, Workspace: w.workspace,
+		Env: e, Name: n.IP, Types: types, Services: services, DB: n.Disk.DB, Fail: n.Disk.Fail, MemoryBudget: w.budget, Memory: memory, Workspace: w.workspace, Queue: w.queue,
 		ClusterVersion: func() uint32 { return cmp.Or(version, journal.Version) },
 		Retention:      func() time.Duration { return retention },
 		Deliver: func(d *host.Delivery, done func(host.Receipt)) {
