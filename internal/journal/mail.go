@@ -52,11 +52,10 @@ func (d *Draft) send(t *Turn) error {
 			count = new(pb.Count)
 			if _, err := d.actor.lookup(kindSent, to, count); err != nil {
 				return err
+			} else if err := d.chooseTopic(count, to, TopicOf(m.To.Type, m.Message, t.Record.Id == "")); err != nil {
+				return err
 			}
 			counts[m.To] = count
-		}
-		if count.Topic == 0 {
-			count.Topic = uint32(TopicOf(m.To.Type, m.Message, t.Record.Id == ""))
 		}
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
@@ -70,6 +69,21 @@ func (d *Draft) send(t *Turn) error {
 			delete(counts, m.To)
 		}
 	}
+	return nil
+}
+
+// chooseTopic gives a route the topic of a turn's first mail on it, unless earlier mail may still be undelivered.
+// Mail is trimmed in order, so it is enough to look for the last. That is on the disk once its count is.
+func (d *Draft) chooseTopic(count *pb.Count, to string, topic Topic) error {
+	a, old := d.actor, Topic(count.Topic)
+	if old != 0 && old != topic {
+		if a.s.unsavedWrite(a.key(kindSent, nil, []byte(to))) != nil {
+			return nil
+		} else if waits, err := a.s.get(a.key(kindOutbox, old.order(), mailName(to, count.Last)), new(pb.Mail)); waits || err != nil {
+			return a.s.checked(err)
+		}
+	}
+	count.Topic = uint32(topic)
 	return nil
 }
 

@@ -16,8 +16,8 @@ import (
 // Topic is a kind of mail; see [TopicOf]. A slice's outbox is sorted by topic first, so one
 // topic's mail can be found without passing another's, however much of that there is.
 //
-// Order must hold between all mail of one route. So a route keeps the topic of its first
-// message for good, and its mail is always in one place.
+// Order must hold between all mail of one route. So a route changes its topic only
+// while it has no mail, and its mail is always in one place.
 type Topic uint32
 
 const topicLen = 4
