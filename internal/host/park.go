@@ -39,6 +39,8 @@ const (
 	retryParkedEvery = 5 * time.Minute
 	countParkedEvery = 5 * time.Second
 	parkedPage       = 64
+	// maxRetrying is how many of a shard's actors retry theirs at a time.
+	maxRetrying = 64
 )
 
 // parking is a shard's failing and parked messages.
@@ -46,6 +48,10 @@ type parking struct {
 	*shard
 	wake  chan struct{}
 	count atomic.Int64 // a few seconds old, for the gauge
+
+	retrying sync.Map      // of ident.Actor
+	places   chan struct{} // one for each of those
+	retriers sync.WaitGroup
 
 	mu       sync.Mutex
 	suspects map[suspect]strikes
@@ -205,6 +211,7 @@ func errNotParked(a ident.Actor, id string) error {
 // run retries the parked messages and keeps count of them. With none, and none
 // failing, it sleeps.
 func (p *parking) run() {
+	defer p.retriers.Wait()
 	ended := p.session.Context().Done()
 	for retryAt := time.Now(); ; {
 		retry := !time.Now().Before(retryAt)
@@ -229,54 +236,76 @@ func (p *parking) run() {
 	}
 }
 
-// survey counts the parked messages, and retries them a page at a time if told to.
+// survey counts the parked messages, and if told to, has each actor that has some retry them.
+// It waits for no one actor, since that may take as long as it likes.
 func (p *parking) survey(retry bool) error {
 	count, slices := 0, p.session.Range()
+	var last ident.Actor // an actor's rows are side by side
 	for at := journal.CursorAt(slices.Start); at.Slice() < slices.End; {
 		page, next, err := p.session.Scan(journal.ParkedList, at, parkedPage)
 		if err != nil {
 			return err
 		}
-		if at, count = next, count+len(page); !retry {
-			continue
-		}
-		ids := map[ident.Actor][]string{}
-		var actors sync.WaitGroup
+		at, count = next, count+len(page)
 		for _, item := range page {
-			if item.Stuck.Doubtful {
-				continue
-			} else if r := item.Stuck.Record; r.From != "" && r.Result != nil {
-				// An answer goes first, since an earlier release may have parked its time-out beside it.
-				ids[item.Actor] = append([]string{idOf(item.Stuck)}, ids[item.Actor]...)
-			} else {
-				ids[item.Actor] = append(ids[item.Actor], idOf(item.Stuck))
+			if retry && item.Actor != last && !p.startRetrying(item.Actor) {
+				return journal.ErrEnded
 			}
-		}
-		for _, item := range page { // not the map, whose order would differ from run to run
-			if own := ids[item.Actor]; own != nil {
-				delete(ids, item.Actor)
-				actors.Go(func() { p.retry(item.Actor, own) })
-			}
-		}
-		if actors.Wait(); p.session.Context().Err() != nil {
-			return journal.ErrEnded
+			last = item.Actor
 		}
 	}
 	p.count.Store(int64(count))
 	return nil
 }
 
+// startRetrying does nothing for an actor that is still at it. It reports false if the session ends first.
+func (p *parking) startRetrying(actor ident.Actor) bool {
+	if _, begun := p.retrying.LoadOrStore(actor, nil); begun {
+		return true
+	}
+	select {
+	case p.places <- struct{}{}:
+	case <-p.session.Context().Done():
+		return false
+	}
+	p.retriers.Go(func() {
+		p.retry(actor)
+		p.retrying.Delete(actor)
+		<-p.places
+	})
+	return true
+}
+
 // retry gives an actor its parked messages one at a time. Each may overrun, and its sound messages must not wait for them all.
-func (p *parking) retry(actor ident.Actor, ids []string) {
+func (p *parking) retry(actor ident.Actor) {
 	tried := make(chan struct{}, 1)
-	for _, id := range ids {
-		p.accept(actor, admission.Promised, &job{order: &order{id: id}, done: func(api.Ack, error) { tried <- struct{}{} }})
-		select {
-		case <-tried:
-		case <-p.session.Context().Done():
-			return
+	for from, more := "", true; more; more = from != "" {
+		var page []*pb.Stuck
+		page, from, _ = p.session.ParkedOf(actor, from, parkedPage) // an error ends the session
+		for _, id := range idsToRetry(page) {
+			p.accept(actor, admission.Promised, &job{order: &order{id: id}, done: func(api.Ack, error) { tried <- struct{}{} }})
+			select {
+			case <-tried:
+			case <-p.session.Context().Done():
+				return
+			}
 		}
 	}
+}
+
+// idsToRetry puts answers first, since an earlier release may have parked a time-out beside its answer.
+func idsToRetry(page []*pb.Stuck) []string {
+	var answers, others []string
+	for _, stuck := range page {
+		switch r := stuck.Record; {
+		case stuck.Doubtful:
+		case r.From != "" && r.Result != nil:
+			answers = append(answers, idOf(stuck))
+		default:
+			others = append(others, idOf(stuck))
+		}
+	}
+	return append(answers, others...)
 }
 
 func idOf(p *pb.Stuck) string { return journal.IDOf(p) }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
@@ -82,6 +84,32 @@ func Park(p *pb.Stuck) Aside {
 func (a *Actor) Parked(id string) (*pb.Stuck, error) {
 	p, _, err := findParked(id, a.readParked)
 	return p, err
+}
+
+// ParkedOf reads a page of an actor's committed parked messages, without their data. It begins at the row
+// with that name, and returns the name at which the next page does, or "" if there is none.
+func (s *Session) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.Stuck, next string, err error) {
+	own := ownerOf(a).all(kindParked)
+	err = walk(s.DB, own, func(it *disk.Iterator) error {
+		for ok := it.SeekGE(slices.Concat(own.Start, []byte(from))); ok; ok = it.Next() {
+			if len(page) == limit {
+				next = string(it.Key()[len(own.Start):])
+				break
+			}
+			p := new(pb.Stuck)
+			if err := current(it, p); err != nil {
+				return err
+			} else if p.Record == nil {
+				return malformed(it.Key())
+			}
+			if p.Record.Body, p.Crash = nil, ""; p.Record.Result != nil {
+				p.Record.Result.Data = nil
+			}
+			page = append(page, p)
+		}
+		return nil
+	})
+	return page, next, s.checked(err)
 }
 
 // StillDue reports whether mail or a timer, named as for [ParkedID], has yet to be
