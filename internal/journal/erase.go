@@ -260,7 +260,7 @@ func (a *appender) redaction(r *pb.Redaction) error {
 	}
 	if r.Last {
 		a.delete(o, kindErasure, nil, nil)
-		for _, k := range slices.Concat(redactedKinds, []kind{kindHead, kindTimer, kindParked, kindItem}) {
+		for _, k := range slices.Concat(redactedKinds, []kind{kindHead, kindSent, kindTimer, kindParked, kindItem}) {
 			a.Purge(o.all(k))
 		}
 		a.Purge(sliceSpan(kindOutbox, o.slice), sliceSpan(kindRefused, o.slice)) // these are not in the order of actors

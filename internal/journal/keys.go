@@ -23,7 +23,7 @@ type kind byte
 const (
 	kindHead     kind = disk.KindJournal + iota // → Head
 	kindReceipt                                 // name: id → Receipt, if it is kept for the actor's life
-	kindSent                                    // name: receiver, or see [Draft.callKey] → Count; or see [tallyName] → Tally
+	kindSent                                    // name: receiver, or see [Draft.callKey] → Count; or see [tallyName] → Tally; or see [bulkMark]
 	kindReceived                                // name: sender → Count
 	kindOutbox                                  // order: topic; name: receiver, number → Mail
 	kindTimer                                   // name: the timer's → Timer

@@ -72,7 +72,7 @@ func Park(p *pb.Stuck) Aside {
 		timer, err := d.actor.Timer(string(p.Timer))
 		if timer != nil {
 			timer.Parked = true
-			d.put(kindTimer, string(p.Timer), timer)
+			d.putTimerRow(string(p.Timer), timer)
 			k, order := AgendaOf(timer).place(timer.DueMs)
 			d.write(k, order, p.Timer, nil, true)
 		}

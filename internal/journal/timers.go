@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
@@ -14,21 +15,16 @@ import (
 
 // Timer is the timer of that name, or nil if none is set.
 func (a *Actor) Timer(name string) (*pb.Timer, error) {
-	t := new(pb.Timer)
-	if found, err := a.lookup(kindTimer, name, t); !found || err != nil {
-		return nil, err
-	}
-	return t, nil
+	return readTimer(name, a.lookup, a.search)
 }
 
 // Timer reads a committed timer, or nil if there is none of that name.
 func (s *Session) Timer(a ident.Actor, name string) (*pb.Timer, error) {
-	t := new(pb.Timer)
-	found, err := get(s.DB, ownerOf(a).key(kindTimer, nil, []byte(name)), t)
-	if err = s.checked(err); !found || err != nil {
-		return nil, err
+	read := func(k kind, name string, m codec.Message) (bool, error) {
+		found, err := get(s.DB, ownerOf(a).key(k, nil, []byte(name)), m)
+		return found, s.checked(err)
 	}
-	return t, nil
+	return readTimer(name, read, read)
 }
 
 // TimerNames lists the timers that the actor may have, sequels apart. It stops at
@@ -49,6 +45,15 @@ func (a *Actor) TimerNames() (names []string, err error) {
 
 // cancelTimer deletes all of a timer's rows, and returns it if it was set.
 func (d *Draft) cancelTimer(name string) (*pb.Timer, error) {
+	old, err := d.unsetTimer(name)
+	if old.GetBulkApart() {
+		d.deleteBulk(name)
+	}
+	return old, err
+}
+
+// unsetTimer is cancelTimer, but leaves the row of its bulk.
+func (d *Draft) unsetTimer(name string) (*pb.Timer, error) {
 	old, err := d.actor.Timer(name)
 	if old == nil {
 		return nil, err
@@ -64,7 +69,7 @@ func (d *Draft) cancelTimer(name string) (*pb.Timer, error) {
 }
 
 func (d *Draft) putTimer(name string, timer *pb.Timer) {
-	d.put(kindTimer, name, timer)
+	d.putTimerRow(name, timer)
 	k, order := AgendaOf(timer).place(timer.DueMs)
 	d.write(k, order, []byte(name), agendaValue(timer.SetAt, d.actor.s.AgeMs()), false)
 }

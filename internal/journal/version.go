@@ -57,6 +57,9 @@ const (
 	// InquiriesVersion has a relay ask whether mail is still parked, and not send it all again.
 	InquiriesVersion = 7
 
+	// bulkVersion has a call that fails keep a large request in a row of its own.
+	bulkVersion = 7
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 7
 )

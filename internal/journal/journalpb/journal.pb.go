@@ -1734,6 +1734,7 @@ type Timer struct {
 	Request       []byte  `protobuf:"bytes,9,opt,name=request,proto3" json:"request,omitempty"`
 	Attempts      uint32  `protobuf:"varint,10,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Result        *Result `protobuf:"bytes,11,opt,name=result,proto3" json:"result,omitempty"`
+	BulkApart     bool    `protobuf:"varint,16,opt,name=bulk_apart,json=bulkApart,proto3" json:"bulk_apart,omitempty"` // from cluster version 7: body and request are in another row; see bulk.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1871,6 +1872,13 @@ func (x *Timer) GetResult() *Result {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *Timer) GetBulkApart() bool {
+	if x != nil {
+		return x.BulkApart
+	}
+	return false
 }
 
 // Stuck is a parked message, or in brief a refused one.
@@ -2121,7 +2129,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\fR\x05first\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\x04R\x03gap\x12\x1b\n" +
 	"\twent_back\x18\x04 \x01(\bR\bwentBack\x12\x19\n" +
-	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\"\xaf\x03\n" +
+	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\"\xce\x03\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
@@ -2139,7 +2147,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arequest\x18\t \x01(\fR\arequest\x12\x1a\n" +
 	"\battempts\x18\n" +
 	" \x01(\rR\battempts\x120\n" +
-	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\"\xf4\x01\n" +
+	"\x06result\x18\v \x01(\v2\x18.keelhaul.journal.ResultR\x06result\x12\x1d\n" +
+	"\n" +
+	"bulk_apart\x18\x10 \x01(\bR\tbulkApart\"\xf4\x01\n" +
 	"\x05Stuck\x120\n" +
 	"\x06record\x18\x01 \x01(\v2\x18.keelhaul.journal.RecordR\x06record\x12\x14\n" +
 	"\x05timer\x18\x02 \x01(\fR\x05timer\x12\x16\n" +
