@@ -10,9 +10,10 @@
 
 **The fix.** If a replica of the directory cannot be called, those that can are asked to pass on a report, or an operator's drain or removal.
 A leader that has had no word for 8 s from a newcomer that gossip shows alive hands the shard to another voter, which ends the move. It declines the shard for 30 s, and for twice as long each time that this recurs.
+If no voter is left to try, as with one replica, the leader reports the newcomer. For five minutes the planner then treats that node, for that shard, like one whose disk is full, and chooses another if one is as safe.
 
-**Test.** `TestBugOneCutLinkStopsDrainAndRepair`. On real processes the repair took 17 s, and the drain 2 s.
+**Test.** `TestBugOneCutLinkStopsDrainAndRepair`, and `TestMoveThatNoVoterCanFeedGoesElsewhere`. On real processes the repair took 17 s, and the drain 2 s.
 
-**Cost.** Such a move takes 8 s longer, and changes the shard's host twice more. A request to the directory has a new field, from cluster version 7.
+**Cost.** Such a move takes 8 s longer, and changes the shard's host twice more. Requests to the directory have two new fields, from cluster version 7.
 
 **What is left.** A replica gets no entries while the other end of its cut link leads the shard, whether it was there before the cut or came by such a move. `doctor` does not name the link.

@@ -85,6 +85,7 @@ func encodeReport(r placement.Report) *pb.Report {
 	return &pb.Report{
 		Shard: uint32(r.Shard), Start: uint32(r.Range.Start), End: uint32(r.Range.End),
 		Generation: r.Generation, Epoch: r.Epoch, Voters: encodeNodes(r.Voters), Learners: r.Learners,
+		Unreached: encodeNodes(r.Unreached),
 	}
 }
 
@@ -92,6 +93,7 @@ func decodeReport(r *pb.Report) placement.Report {
 	return placement.Report{
 		Shard: ident.Shard(r.GetShard()), Range: ident.Range{Start: ident.Slice(r.GetStart()), End: ident.Slice(r.GetEnd())},
 		Generation: r.GetGeneration(), Epoch: r.GetEpoch(), Voters: decodeNodes(r.GetVoters()), Learners: r.GetLearners(),
+		Unreached: decodeNodes(r.GetUnreached()),
 	}
 }
 

@@ -57,7 +57,8 @@ type Config struct {
 	SumsVersion uint32
 	// ScopesVersion is the cluster version from which one that is founded has a [ident.Cluster.ScopedLineage].
 	ScopesVersion uint32
-	// RelayVersion is the cluster version from which the directory's replicas pass requests on to its leader.
+	// RelayVersion is the cluster version from which the directory's replicas pass requests on to its leader,
+	// and reports name the newcomers that are out of reach.
 	RelayVersion uint32
 	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
 	MostReplicas int

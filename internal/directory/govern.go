@@ -56,6 +56,7 @@ type governor struct {
 	wake         chan struct{}
 	lastAdmitted time.Time
 	cramps       cramps
+	unreached    unreached
 
 	inbox    sync.Mutex
 	reports  map[ident.Shard]placement.Report // the newest of each
@@ -74,7 +75,7 @@ type edit struct {
 }
 
 func (d *Directory) govern(ctx context.Context, l *replication.Lead) {
-	g := &governor{Directory: d, lead: l, wake: make(chan struct{}, 1), reports: make(map[ident.Shard]placement.Report), silences: make(map[ident.Node]silence)}
+	g := &governor{Directory: d, lead: l, wake: make(chan struct{}, 1), unreached: unreached{}, reports: make(map[ident.Shard]placement.Report), silences: make(map[ident.Node]silence)}
 	defer d.governor.CompareAndSwap(g, nil)
 	var watching sync.WaitGroup
 	defer watching.Wait()
@@ -205,7 +206,7 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 			absent[m.ID] = 0 // admitted just now
 		}
 	}
-	outlook := placement.Outlook{Absent: absent, Grace: g.RepairAfter, Moves: movesPerNode}
+	outlook := placement.Outlook{Absent: absent, Grace: g.RepairAfter, Moves: movesPerNode, Unreached: g.unreached.observe(reports)}
 	outlook.Cramped, outlook.Stuck = g.cramps.observe(draft, view, g.RepairAfter)
 	write(placement.Plan(draft, outlook))
 	if draft == old {

@@ -28,13 +28,16 @@ func (d *Directory) steer(ctx context.Context, l *replication.Lead) {
 	for {
 		changed := d.Changed()
 		t, facts := d.Table(), reportOf(l.Descriptor())
+		if t.ClusterVersion >= d.RelayVersion {
+			facts.Unreached = l.Unreached()
+		}
 		row := t.Shard(facts.Shard)
 		news := row == nil || len(t.Absorb(facts)) > 0
 		wishes := row != nil && facts.Compare(row) >= 0 && (row.Target != nil || row.SplitTo != 0)
 
 		// That a learner has come is not worth a version of the table.
 		onlyLearner := wishes && row.Target != nil && facts.Learners && sameSet(facts.Voters, row.Replicas)
-		if news && !onlyLearner && (facts.Generation != told || time.Since(toldAt) >= reportRetry) {
+		if (news && !onlyLearner || len(facts.Unreached) > 0) && (facts.Generation != told || time.Since(toldAt) >= reportRetry) {
 			told, toldAt = facts.Generation, time.Now()
 			// What a replica has applied is not fsynced, and the table must not run ahead of a power cut.
 			if d.sync() != nil {

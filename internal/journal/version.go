@@ -49,7 +49,8 @@ const (
 	// ScopesVersion has mail and timers carry a scope. A cluster that is founded with it makes the keys of calls from scopes.
 	ScopesVersion = 7
 
-	// RelayVersion has nodes pass on notes, and requests to the directory's leader, for peers whose link is cut.
+	// RelayVersion has nodes pass on notes, and requests to the directory's leader, for peers whose link is cut,
+	// and has a shard's leader report a newcomer that it cannot reach.
 	RelayVersion = 7
 
 	// ReplayVersion lets a forced recovery replay the log of a damaged replica.

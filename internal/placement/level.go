@@ -111,7 +111,7 @@ func (l *leveller) mayReach(from *site, zone int) bool {
 func (l *leveller) bestMove(from, to *site) (best move) {
 	var rest []*site
 	for _, s := range l.kept[from] {
-		if busy(s) || slices.Contains(s.Replicas, to.ID) {
+		if busy(s) || slices.Contains(s.Replicas, to.ID) || l.Unreached[Newcomer{s.ID, to.ID}] {
 			continue
 		}
 		rest = rest[:0]

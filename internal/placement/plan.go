@@ -15,10 +15,18 @@ type Outlook struct {
 	Cramped map[ident.Node]bool
 	// Stuck has those of them that have long been behind. One of their replicas may have no room to catch up.
 	Stuck map[ident.Node]bool
+	// Unreached has the nodes that a shard has lately been unable to reach, when it was to move there.
+	Unreached map[Newcomer]bool
 	// Grace is how long a member may be absent before its replicas are rebuilt.
 	Grace time.Duration
 	// Moves is how many replicas may be on their way to one node at a time.
 	Moves int
+}
+
+// A Newcomer is a node as the place for a new replica of a shard.
+type Newcomer struct {
+	Shard ident.Shard
+	Node  ident.Node
 }
 
 // Plan returns the rows that should change next. It keeps no memory: all that is

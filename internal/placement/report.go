@@ -15,6 +15,8 @@ type Report struct {
 	Epoch      uint32
 	Voters     []ident.Node
 	Learners   bool // whether it has any, or is half way through a swap
+	// Unreached has the learners that its leader cannot reach, and for which it found no better leader.
+	Unreached []ident.Node
 }
 
 // Compare orders the report against the row: positive if the report is the newer.

@@ -267,7 +267,7 @@ func (g *group) tickLeader(now tick) {
 	case now%beat != 0:
 	case g.store.reach.isolated(now, g.store.slack()):
 		g.yieldToBetterLinked(now)
-	case g.missesLearner(now):
+	case len(g.silentLearners(now, learnerPatience)) > 0:
 		g.gait.decline.renew(now) // or the shard would come straight back
 		g.yieldToBetterLinked(now)
 	default:

@@ -233,14 +233,23 @@ func (g *group) outOfReach(now tick) bool {
 	})
 }
 
-// missesLearner reports whether a learner that gossip shows alive has long said nothing to this leader. Only
-// a leader feeds a learner, so if their link is cut, the move can end only under another.
-func (g *group) missesLearner(now tick) bool {
+// silentLearners lists those that gossip shows alive, and that have said nothing to this leader for that long.
+// Only a leader feeds a learner, so if their link is cut, the move can end only under another.
+func (g *group) silentLearners(now, silence tick) (nodes []ident.Node) {
 	s := g.store
-	return !s.starved.Load() && slices.ContainsFunc(g.desc.Replicas, func(r Replica) bool {
-		return r.Learner && r.ID != g.id && now-max(g.peers[r.ID].reached, g.roleSince) > learnerPatience+s.slack() &&
-			s.Advisor.Willing(r.Node) && !s.Transport.Refused(r.Node)
-	})
+	for _, r := range g.desc.Replicas {
+		if r.Learner && r.ID != g.id && now-max(g.peers[r.ID].reached, g.roleSince) > silence+s.slack() &&
+			s.Advisor.Willing(r.Node) && !s.Transport.Refused(r.Node) && !s.starved.Load() {
+			nodes = append(nodes, r.Node)
+		}
+	}
+	return nodes
+}
+
+// Unreached lists the learners that this leader cannot reach, although it has had time to hand over to a voter that might.
+func (l *Lead) Unreached() (nodes []ident.Node) {
+	l.do(func() { nodes = l.g.silentLearners(l.g.store.now(), learnerPatience+4*beat) })
+	return nodes
 }
 
 // yieldToBetterLinked hands the shard to a voter that could serve at once, and has not

@@ -74,11 +74,7 @@ func TestBugOneCutLinkStopsDrainAndRepair(t *testing.T) {
 					if how == "repair" {
 						leaver.Kill()
 					} else {
-						response, err := c.HTTP.Post(b.URL+"/v1/cluster/nodes", "application/json", strings.NewReader(`{"name": "n6", "action": "drain"}`))
-						c.Must(err)
-						if response.Body.Close(); response.StatusCode != http.StatusOK {
-							t.Fatalf("the drain was refused: %s", response.Status)
-						}
+						orderDrain(t, c, b, leaver)
 					}
 					time.Sleep(2 * time.Minute)
 					for _, set := range shardsOn(c, c.Nodes[3], leaver) {
@@ -90,6 +86,31 @@ func TestBugOneCutLinkStopsDrainAndRepair(t *testing.T) {
 			})
 		}
 	}
+}
+
+func orderDrain(t *testing.T, c *memcluster.Cluster, via, n *memcluster.Node) {
+	t.Helper()
+	response, err := c.HTTP.Post(via.URL+"/v1/cluster/nodes", "application/json", strings.NewReader(fmt.Sprintf(`{"name": %q, "action": "drain"}`, n.Config.Name)))
+	c.Must(err)
+	if response.Body.Close(); response.StatusCode != http.StatusOK {
+		t.Fatalf("the drain was refused: %s", response.Status)
+	}
+}
+
+// With one replica there is no other voter to hand over to.
+func TestMoveThatNoVoterCanFeedGoesElsewhere(t *testing.T) {
+	memcluster.Run(t, freightTypes, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(6, `"shards": 48`, `"replicas": 1`)
+		leaver := c.Nodes[5]
+		cutLink(c, c.Nodes[4], leaver)
+		defer c.Net.Heal()
+		time.Sleep(10 * time.Second)
+		orderDrain(t, c, c.Nodes[0], leaver)
+		time.Sleep(time.Minute)
+		if left := shardsOn(c, c.Nodes[0], leaver); len(left) > 0 {
+			t.Errorf("shards are still on %v", left)
+		}
+	})
 }
 
 // hostOf is who applies a payment to a shipment.

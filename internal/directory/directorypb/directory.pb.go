@@ -505,6 +505,7 @@ type Report struct {
 	Epoch         uint32                 `protobuf:"varint,5,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Voters        []uint64               `protobuf:"fixed64,6,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners      bool                   `protobuf:"varint,7,opt,name=learners,proto3" json:"learners,omitempty"`
+	Unreached     []uint64               `protobuf:"fixed64,8,rep,packed,name=unreached,proto3" json:"unreached,omitempty"` // from cluster version 7 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +587,13 @@ func (x *Report) GetLearners() bool {
 		return x.Learners
 	}
 	return false
+}
+
+func (x *Report) GetUnreached() []uint64 {
+	if x != nil {
+		return x.Unreached
+	}
+	return nil
 }
 
 type Reports struct {
@@ -1673,7 +1681,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"recovering\x12\x19\n" +
 	"\bstand_in\x18\v \x01(\x06R\astandIn\x12$\n" +
 	"\x0efrom_set_aside\x18\f \x01(\bR\ffromSetAside\x12\x19\n" +
-	"\blog_from\x18\r \x01(\x06R\alogFrom\"\xb0\x01\n" +
+	"\blog_from\x18\r \x01(\x06R\alogFrom\"\xce\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
@@ -1683,7 +1691,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05epoch\x18\x05 \x01(\rR\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x06 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\a \x01(\bR\blearners\"?\n" +
+	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
+	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xdc\x04\n" +
 	"\aRequest\x12\x14\n" +
