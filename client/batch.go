@@ -143,6 +143,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 		Code      api.Code       `json:"code"`
 		Detail    string         `json:"detail"`
 		Settled   bool           `json:"settled"`
+		ActorOnly bool           `json:"actor_only"`
 	}
 	document := struct {
 		Results []flatResult `json:"results"`
@@ -156,7 +157,7 @@ func decodeResults(answer []byte, outcomes []outcome) error {
 	for i, r := range document.Results {
 		if r.Status == http.StatusOK && r.Position > 0 {
 			outcomes[i].ack = Ack{Position: r.Position, Token: r.Token, Duplicate: r.Duplicate, Reply: []byte(r.Reply)}
-		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled}); problem.Genuine(r.Status) {
+		} else if problem := (&api.Error{Status: r.Status, Code: r.Code, Detail: r.Detail, Position: r.Position, Settled: r.Settled, ActorOnly: r.ActorOnly}); problem.Genuine(r.Status) {
 			outcomes[i].err = problem
 		} else {
 			return fmt.Errorf("a send got status %d and code %q, which no Keelhaul node would give it", r.Status, r.Code)

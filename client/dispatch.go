@@ -121,6 +121,10 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 		case problem != nil && problem.Code == api.CodeHandlerFailed:
 			// A majority has confirmed that. Behind a breaker, many slow failures would each be tried too seldom to be told.
 			c.succeeded(sh, now)
+		case problem != nil && problem.ActorOnly:
+			// An open breaker, or a window that stays small, would keep sound actors waiting behind all the stuck ones.
+			f.worked = true
+			c.succeeded(sh, now)
 		case problem != nil && problem.Code == api.CodeWrongCluster:
 			c.succeeded(sh, now) // so that all who wait for the breaker are told too
 		case problem != nil && problem.Code == api.CodeOverloaded:

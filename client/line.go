@@ -292,6 +292,9 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		if k.droppable() {
 			c.settle(k, Ack{}, nil, out)
 		}
+		if problem != nil && problem.ActorOnly {
+			o.retryAfter = stuckPause(l.failures)
+		}
 		c.rest(l, o.retryAfter)
 		if o.uncertain || problem == nil {
 			c.setStalled(l, true)

@@ -87,6 +87,8 @@ type Error struct {
 	// Settled says of a handler's failure that the message is not applied, and that no
 	// copy which the same client has sent so far ever will be.
 	Settled bool `json:"settled,omitempty"`
+	// ActorOnly says of a 503 that the actor's host gave it, for a reason which does not hold up the shard's other actors.
+	ActorOnly bool `json:"actor_only,omitempty"`
 }
 
 // Errorf makes an error whose detail says what failed and what to do. That may

@@ -16,7 +16,9 @@ import (
 // the shard getting another host, and every new host retries what is parked.
 
 func (h *Host) errOutdated(a ident.Actor, why error) error {
-	return api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it: %v", a, h.Name, why)
+	err := api.Errorf(api.CodeUnavailable, "%s is hosted by %s, whose program seems too old for it: %v", a, h.Name, why)
+	err.ActorOnly = true
+	return err
 }
 
 func (h *Host) holdsMarks() bool { return h.ClusterVersion() < journal.MarksVersion }

@@ -189,5 +189,5 @@ func speaksOfOneTry(code api.Code) bool {
 }
 
 func final(err *api.Error) *pb.Answer {
-	return &pb.Answer{Outcome: pb.Outcome_DONE, Code: string(err.Code), Detail: err.Detail, Position: uint64(err.Position), Settled: err.Settled}
+	return &pb.Answer{Outcome: pb.Outcome_DONE, Code: string(err.Code), Detail: err.Detail, Position: uint64(err.Position), Settled: err.Settled, ActorOnly: err.ActorOnly}
 }

@@ -203,5 +203,5 @@ func errorOf(a *pb.Answer) *api.Error {
 		return nil
 	}
 	code := api.Code(a.Code)
-	return &api.Error{Status: code.Status(), Code: code, Detail: a.Detail, Position: ident.Position(a.Position), Settled: a.Settled}
+	return &api.Error{Status: code.Status(), Code: code, Detail: a.Detail, Position: ident.Position(a.Position), Settled: a.Settled, ActorOnly: a.ActorOnly}
 }

@@ -1232,10 +1232,11 @@ type Answer struct {
 	BackupEpoch   uint64                 `protobuf:"varint,9,opt,name=backup_epoch,json=backupEpoch,proto3" json:"backup_epoch,omitempty"`
 	WaitedMs      uint32                 `protobuf:"varint,10,opt,name=waited_ms,json=waitedMs,proto3" json:"waited_ms,omitempty"` // in the host's admission queue, or for its disks
 	Hosted        *Hosted                `protobuf:"bytes,11,opt,name=hosted,proto3" json:"hosted,omitempty"`
-	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`        // the name of the node that answered, which the node that asked fills in
-	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"` // see api.Error
-	Held          bool                   `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`       // to an Inquiry: the mail is parked
-	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`        // where the next page of a list begins
+	Host          string                 `protobuf:"bytes,12,opt,name=host,proto3" json:"host,omitempty"`                             // the name of the node that answered, which the node that asked fills in
+	Settled       bool                   `protobuf:"varint,13,opt,name=settled,proto3" json:"settled,omitempty"`                      // see api.Error
+	Held          bool                   `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`                            // to an Inquiry: the mail is parked
+	ActorOnly     bool                   `protobuf:"varint,15,opt,name=actor_only,json=actorOnly,proto3" json:"actor_only,omitempty"` // see api.Error
+	Next          []byte                 `protobuf:"bytes,20,opt,name=next,proto3" json:"next,omitempty"`                             // where the next page of a list begins
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1368,6 +1369,13 @@ func (x *Answer) GetHeld() bool {
 	return false
 }
 
+func (x *Answer) GetActorOnly() bool {
+	if x != nil {
+		return x.ActorOnly
+	}
+	return false
+}
+
 func (x *Answer) GetNext() []byte {
 	if x != nil {
 		return x.Next
@@ -1464,7 +1472,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x02to\x18\x01 \x01(\x06R\x02to\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xa9\x03\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\"\xc8\x03\n" +
 	"\x06Answer\x122\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x18.keelhaul.router.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x16\n" +
@@ -1480,7 +1488,9 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06hosted\x18\v \x01(\v2\x17.keelhaul.router.HostedR\x06hosted\x12\x12\n" +
 	"\x04host\x18\f \x01(\tR\x04host\x12\x18\n" +
 	"\asettled\x18\r \x01(\bR\asettled\x12\x12\n" +
-	"\x04held\x18\x0e \x01(\bR\x04held\x12\x12\n" +
+	"\x04held\x18\x0e \x01(\bR\x04held\x12\x1d\n" +
+	"\n" +
+	"actor_only\x18\x0f \x01(\bR\tactorOnly\x12\x12\n" +
 	"\x04next\x18\x14 \x01(\fR\x04next*8\n" +
 	"\aOutcome\x12\f\n" +
 	"\bNOT_HOST\x10\x00\x12\b\n" +
