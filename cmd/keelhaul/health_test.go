@@ -16,3 +16,13 @@ func TestAClusterThatNeedsOneMachineIsNotHealthy(t *testing.T) {
 		t.Errorf("the cluster is %s", health(cluster))
 	}
 }
+
+func TestBugTwoNodesPassTheCheck(t *testing.T) {
+	cluster := api.Cluster{Standing: api.Standing{InMajority: true}, Initialized: true}
+	for _, want := range []bool{true, false, true} {
+		cluster.Nodes = append(cluster.Nodes, api.Node{State: api.NodeAlive})
+		if got := health(cluster); (got == healthy) != want {
+			t.Errorf("with %d nodes the cluster is %s", len(cluster.Nodes), got)
+		}
+	}
+}

@@ -76,6 +76,8 @@ func health(cluster api.Cluster) string {
 		return "serving, but degraded"
 	case cluster.IndispensableMachine != "":
 		return "serving, but would stop without machine " + cluster.IndispensableMachine + ": see `keelhaul doctor`"
+	case len(cluster.Nodes) == 2: // a majority of two is both
+		return "serving, but would stop without either of its two nodes: add a third"
 	default:
 		return healthy
 	}
