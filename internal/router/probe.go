@@ -55,7 +55,7 @@ func (p *peer) doubt(c *call) {
 
 // listen makes sure that all replicas of a search's shard are being asked.
 func (f *finder) listen(s *search) {
-	shard := f.router.Table().Shard(s.route.shard)
+	shard := s.route.row(f.router.Table())
 	for _, id := range slices.Concat(shard.Replicas, shard.Target) {
 		p := f.peers[id]
 		if p == nil {

@@ -11,6 +11,7 @@ import (
 // route is the way to one shard.
 type route struct {
 	shard ident.Shard
+	start ident.Slice   // its first
 	to    atomic.Uint64 // the host; zero if it is not known
 	// unwilling is set if the host itself said that it is, although gossip said that it would not be.
 	unwilling atomic.Bool
@@ -22,10 +23,18 @@ func (r *Router) routeOf(slice ident.Slice) *route {
 	if rt, ok := r.routes.Load(shard.ID); ok {
 		return rt.(*route)
 	}
-	fresh := &route{shard: shard.ID}
+	fresh := &route{shard: shard.ID, start: shard.Range.Start}
 	fresh.to.Store(uint64(placement.Host(shard, r.Willing)))
 	rt, _ := r.routes.LoadOrStore(shard.ID, fresh)
 	return rt.(*route)
+}
+
+// row is the shard's. A forced recovery may bring a table that lacks it, and then it is that of the shard in its place.
+func (rt *route) row(t *placement.Table) *placement.Shard {
+	if s := t.Shard(rt.shard); s != nil {
+		return s
+	}
+	return t.Locate(rt.start)
 }
 
 func (rt *route) host() ident.Node { return ident.Node(rt.to.Load()) }
@@ -44,9 +53,10 @@ func (r *Router) nameOf(node ident.Node) string {
 }
 
 // errNoHost says as much as this node knows of why.
-func (r *Router) errNoHost(shard ident.Shard) *api.Error {
+func (r *Router) errNoHost(rt *route) *api.Error {
 	table := r.Table()
-	replicas := table.Shard(shard).Replicas
+	row := rt.row(table)
+	shard, replicas := row.ID, row.Replicas
 	willing := 0
 	for _, n := range replicas {
 		if table.Seated(n) && r.Willing(n) {

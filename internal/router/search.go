@@ -120,7 +120,7 @@ func (f *finder) forget(rt *route, c *call, notAt ident.Node) {
 }
 
 func (f *finder) begin(rt *route) {
-	s := &search{route: rt, slices: f.router.Table().Shard(rt.shard).Range, since: time.Now()}
+	s := &search{route: rt, slices: rt.row(f.router.Table()).Range, since: time.Now()}
 	s.over, s.end = context.WithCancel(context.Background())
 	rt.search, f.searches = s, append(f.searches, s)
 	f.listen(s)
@@ -147,7 +147,7 @@ func (f *finder) enqueue(s *search, c *call, then *later) {
 // refuse fails a call for want of a host, and tells it how to know when there is one.
 func (f *finder) refuse(s *search, c *call, then *later) {
 	c.futile = s.over
-	then.add(func() { c.fail(f.router.errNoHost(s.route.shard)) })
+	then.add(func() { c.fail(f.router.errNoHost(s.route)) })
 }
 
 func (f *finder) takeQueue(s *search) (calls []*call) {
@@ -164,7 +164,7 @@ func (f *finder) open(s *search, then *later) bool {
 	if time.Since(s.since) <= openAfter {
 		return false
 	}
-	switch quorate := f.router.Table().Shard(s.route.shard).Quorate(f.router.Willing); {
+	switch quorate := s.route.row(f.router.Table()).Quorate(f.router.Willing); {
 	case !quorate:
 		s.stranded = true
 		for _, c := range f.takeQueue(s) {
@@ -213,10 +213,10 @@ func (f *finder) run() {
 	}
 }
 
-// review ends the searches whose shards have split, or all if this node can serve nothing.
+// review ends the searches whose shards have split or gone, or all if this node can serve nothing.
 func (f *finder) review(stop bool, then *later) {
 	for _, s := range slices.Clone(f.searches) {
-		if stop || f.router.Table().Shard(s.route.shard).Range != s.slices {
+		if row := s.route.row(f.router.Table()); stop || row.ID != s.route.shard || row.Range != s.slices {
 			f.finish(s, 0, then)
 			continue
 		}
