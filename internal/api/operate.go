@@ -55,7 +55,7 @@ type ShardRecovery struct {
 	SplitFrom ident.Shard `json:"split_from,omitempty"`
 	// LogFrom, unless empty, has a damaged replica that goes further. Its log is replayed on the keeper's rows.
 	LogFrom string `json:"log_from,omitempty"`
-	// Forgone is how many entries further a damaged replica goes, which would cost whole actors.
+	// Forgone is how many entries further, at most, a damaged replica goes, which would cost whole actors.
 	Forgone uint64 `json:"forgone,omitempty"`
 	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed. They are kept,
 	// since they may have been acknowledged. But the lost replicas may have committed others in their place.

@@ -241,9 +241,10 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 		if r.From != nil {
 			shard.Overwrites = names(t, r.Overwrites)
 			shard.LastEntry, shard.Forgone, shard.Unconfirmed = r.From.LastIndex, r.Forgone, r.Unconfirmed
+			fmt.Fprintln(digest, r.From.Epoch, r.From.LastTerm, r.From.LastIndex, r.Forgone)
 			if r.Donor != nil {
 				shard.LogFrom, shard.LastEntry = nameOf(t, r.LogFrom), r.Donor.LastIndex
-				fmt.Fprint(digest, r.LogFrom)
+				fmt.Fprintln(digest, r.LogFrom, r.Donor.LastIndex)
 			}
 			if r.From.SetAside {
 				shard.SetAside = &api.Salvaged{Cut: r.From.Cut, Slices: int(all.End - all.Start), Unreadable: r.From.Lost(all)}

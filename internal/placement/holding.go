@@ -159,6 +159,9 @@ func (p source) rescue(all []survivor, survives func(ident.Node) bool) Rescue {
 			r.Overwrites = append(r.Overwrites, f.node)
 		}
 		if from == nil || f.Shard != from.Shard || f.Epoch != from.Epoch {
+			if from != nil && further && survives(f.node) { // the two logs need have no entry in common
+				r.Forgone = max(r.Forgone, f.LastIndex)
+			}
 			continue
 		}
 		if !further && !f.Doubted && f.Commit > from.LastIndex && survives(f.node) {

@@ -38,7 +38,7 @@ type Rescue struct {
 	LogFrom ident.Node
 	// PartOf, unless zero, is a shard that is restarted in several parts. See [sources].
 	PartOf ident.Shard
-	// Forgone is how many entries further the log of a replica goes that has unreadable slices.
+	// Forgone is how many entries further, at most, the log of a replica goes that has unreadable slices.
 	Forgone uint64
 	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed.
 	Unconfirmed uint64
