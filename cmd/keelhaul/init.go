@@ -30,7 +30,9 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 			if request.Nodes < 1 {
 				return usagef("--nodes must be at least 1")
 			}
-			request.RetentionMs = retention.Milliseconds()
+			if request.RetentionMs = retention.Milliseconds(); request.RetentionMs == 0 && cmd.Flags().Changed("retention") {
+				return usagef("--retention must be at least 7s") // the request's zero would mean the default
+			}
 			ctx, cancel := context.WithTimeout(cmd.Context(), wait)
 			defer cancel()
 			cluster, err := c.found(ctx, request)
@@ -47,7 +49,7 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 	flags.IntVar(&request.Nodes, "nodes", 0, "how many nodes to wait for")
 	flags.IntVar(&request.Shards, "shards", 0, "how many shards to start with (default: to suit the nodes)")
 	flags.IntVar(&request.Replicas, "replicas", 0, "copies of each shard (default 3)")
-	flags.DurationVar(&retention, "retention", 0, "how long history is kept, and the ids of messages that have ForgetID (default 168h)")
+	flags.DurationVar(&retention, "retention", 0, "how long history is kept, and the ids of messages that have ForgetID; at least 7s (default 168h)")
 	flags.DurationVar(&wait, "wait", 10*time.Minute, "how long to wait for the nodes")
 	_ = cmd.MarkFlagRequired("nodes")
 	return cmd

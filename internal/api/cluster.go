@@ -7,7 +7,7 @@ type Init struct {
 	Nodes    int `json:"nodes"`
 	Shards   int `json:"shards,omitempty"`
 	Replicas int `json:"replicas,omitempty"`
-	// RetentionMs is how long history is kept, and the ids of messages that have ForgetID; 7 days if zero.
+	// RetentionMs is how long history is kept, and the ids of messages that have ForgetID: from 7 s to 100 years, or 7 days if zero.
 	RetentionMs int64 `json:"retention_ms,omitempty"`
 	// Restore founds a cluster that waits to be filled from a backup.
 	Restore *Restore `json:"restore,omitempty"`

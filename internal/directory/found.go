@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -77,6 +78,9 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 		}
 		charter.Backup, charter.Epoch, charter.Ancestor = r.Backup, r.Recoveries, ancestorOf(r)
 	}
+	if err := checkRetention(request); err != nil {
+		return err
+	}
 	if err := charter.Check(); err != nil {
 		return api.Errorf(api.CodeInvalid, "%v", err)
 	}
@@ -99,6 +103,25 @@ func (d *Directory) Init(ctx context.Context, request api.Init) error {
 			return api.Errorf(api.CodeUnavailable, "no cluster was founded: %s", asProblem(err).Detail)
 		}
 	}
+}
+
+// History expires in eras, each a seventh of the retention, and every shard commits eight entries an era to keep time.
+// Eras of under a second would keep an idle cluster busy. The upper limit keeps ages from overflowing.
+const (
+	minRetention = 7 * time.Second
+	maxRetention = 100 * 365 * 24 * time.Hour
+)
+
+// checkRetention lets a restore keep whatever its backup had, since an earlier release took any.
+func checkRetention(request api.Init) error {
+	least, most := minRetention, maxRetention
+	if request.Restore != nil {
+		least, most = 0, math.MaxInt64
+	}
+	if ms := request.RetentionMs; ms != 0 && (ms < least.Milliseconds() || ms > most.Milliseconds()) {
+		return api.Errorf(api.CodeInvalid, "retention must be from %v to 100 years, not %d ms", minRetention, ms)
+	}
+	return nil
 }
 
 // tryFounding makes one attempt. If it fails, it leaves nothing behind.
@@ -190,7 +213,8 @@ func (d *Directory) awaitFounders(ctx context.Context, t *placement.Table) error
 			return nil
 		}
 		if !pause(ctx, enrolPoll, nil, nil) {
-			return api.Errorf(api.CodeUnavailable, "the cluster is founded, but %s did not confirm; they will join it when they can", nameList(t, missing))
+			return api.Errorf(api.CodeUnavailable, "the cluster is founded, but %s did not confirm; they will join it when they can, unless most nodes restarted just now: "+
+				"then empty every data folder and begin again, or run `keelhaul recover`", nameList(t, missing))
 		}
 	}
 }
