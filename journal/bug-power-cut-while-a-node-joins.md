@@ -11,4 +11,4 @@ And an [unsure](bug-snapshot-during-a-cut.md) replica does not wait for a learne
 The test is `TestBugPowerCutWhileANodeJoins`.
 
 The cost: a group of one or two voters no longer waits for a learner that was promoted in writes which an old copy lost, if that learner's disk is lost too.
-The same cut still stops a cluster of one that is growing. Its roster then has two seats and one disk, which is no majority. [Calling a newcomer back](bug-unreachable-newcomers-stop-the-cluster.md) does not help there. That is [an open bug](bug-second-node-dies-as-it-joins.md).
+The same cut still stops a cluster of one that is growing. Its roster then has two seats and one disk, which is no majority. [Calling a newcomer back](bug-unreachable-newcomers-stop-the-cluster.md) does not help there. That is [an open bug](bug-second-node-dies-as-it-joins.md#what-is-left).

@@ -1,12 +1,26 @@
-# A cluster of one stops if its second node dies as it joins
+# A cluster of one stopped if its second node died as it joined
 
-`second_node_dies_as_it_joins`. **Open.** It is what [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) left, and breaks P8, P32 and P46. Nothing is lost.
+`second_node_dies_as_it_joins`. It is what [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) left, and broke P8, P32 and P46. Nothing was lost.
+It is fixed unless the first node restarts too, which is **open** as `both_nodes_die_as_the_second_joins`.
 
-**How it shows.** The second node is admitted, and dies before it has saved its identity. A kill is enough, and the first node need not be touched. The newcomer comes back as another disk.
-The roster has two seats and one of their disks, which is no majority, so nobody can admit the newcomer. It wrongly points to `--advertise`.
-`TestBugSecondNodeDiesAsItJoins` shows that, and also that `keelhaul recover` against the first node ends it, with no shard in its plan and no turn lost.
+**Who found it.** A test.
 
-**Attempts.** Five were built, and none was kept. Each ran 5 times on whole nodes in memory, and the last 10 times, against the bug's test and these stories:
+**How it showed.** The second node was admitted, and died before it had saved its identity. It came back as another disk, and neither node served until an operator ran `keelhaul recover`.
+
+**The cause.** The roster had two seats and one of their disks, which is no majority, so nobody could admit the newcomer.
+
+**The fix.** The first node now makes that recovery by itself (`internal/directory/second.go`). It does so only if its own process admitted the second, the change was never confirmed, an empty disk has come under that name,
+and it is still the only voter of every group. No other disk then has anything that it lacks, and no quorum can do without it. No shard is in the plan.
+
+**Test.** `TestBugSecondNodeDiesAsItJoins`.
+
+**Cost.** The directory counts as recovered, as it did after the operator's command: the log warns of that, and [new shards get numbers of five digits](bug-recovered-table-reuses-a-number.md).
+
+## What is left
+
+After a restart the first node's disk might be a copy from just that moment, of a cluster that has since grown. So it waits for an operator, who runs `keelhaul recover` against it. `TestBugBothNodesDieAsTheSecondJoins` shows that.
+
+To fix that too, the newcomer would have to keep its identity. Five earlier attempts were built, and none was kept. Each ran 5 times on whole nodes in memory, and the last 10 times, against the bug's test and these stories:
 
 - *Cut:* the newcomer lives, but is cut off for 3 s just as it gets its seat.
 - *Power:* both nodes lose power at that moment.
@@ -23,10 +37,6 @@ Without a change, Power fails like the bug's test, and the other three pass.
 | 4. As 2, but a saved identity that already has a seat is used only if that is the unconfirmed second of two. Otherwise the disk is set aside. | passed | Clone left a node unready 2 times of 5. |
 | 5. As 4, with the node's name in the file's. | passed | All four stories passed 10 times of 10, and so did the tests of `internal/directory` and `internal/witness`. In `internal/disk`, `TestIdentityIsKeptOnlyOnceEnrolled` and `TestPageKnowsTheLastMemberThatSynced` failed, and the run was cut short. |
 
-**So a fix probably exists,** and the fifth is the one to take up. It is about 20 lines, in `Disk.load` and `tryJoining`. It was not kept because it changes the folder's format, and ends the rule that a disk which never enrolled starts as a stranger.
+The fifth is about 20 lines, in `Disk.load` and `tryJoining`. It was not kept because it changes the folder's format, and ends the rule that a disk which never enrolled starts as a stranger.
 The second of those failures was not explained: the page that shows a disk to be an old copy gave other verdicts than its test expects. Nor has the simulator run it.
 That risks a wrong answer, to spare one command in a window of one round trip and one sync, once in a cluster's life.
-
-The first node could also replace the seat alone, since no quorum of two can do without it. That needs an exception to the lease, the rule behind promise 5, and was not built.
-
-**Meanwhile.** Found the cluster on three nodes. If it has happened, run `keelhaul recover` against the first.

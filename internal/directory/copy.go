@@ -107,6 +107,7 @@ func (d *Directory) follow() {
 	for pause(d.ctx, d.Env.Pulse.Until(askInterval), d.rumour.wake, nil) {
 		peer := d.rumour.take(d.Table().Version)
 		if peer == 0 && !d.members.InMajority() {
+			d.giveUpLostSecond()
 			peer = d.anyEnrolled()
 		}
 		if peer == 0 {
@@ -218,6 +219,9 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		}
 		if old != nil && old.Seated(d.Self.ID) && !t.Seated(d.Self.ID) {
 			d.vouched.Store(false)
+		}
+		if old != nil && len(old.Members) == 1 && old.Seated(d.Self.ID) {
+			d.second.Store(uint64(t.Changing))
 		}
 		d.table.Store(t)
 		d.store.StopObsolete(d.obsolete)

@@ -81,7 +81,8 @@ type Directory struct {
 	store   *replication.Store
 	started atomic.Bool // set once those two are
 	created time.Time
-	vouched atomic.Bool // see [Directory.Vouch]
+	vouched atomic.Bool   // see [Directory.Vouch]
+	second  atomic.Uint64 // the node that this process last admitted to a cluster of one; see second.go
 
 	table   atomic.Pointer[placement.Table]
 	changed atomic.Pointer[chan struct{}]

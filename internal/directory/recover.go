@@ -26,6 +26,10 @@ import (
 // Carrying out is one write to the table, which the keepers then obey (takeOver),
 // so a crash cannot leave it half done. Its errors are [*api.Error].
 func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recovery, error) {
+	return d.recover(ctx, request, "at an operator's request")
+}
+
+func (d *Directory) recover(ctx context.Context, request api.Recover, why string) (api.Recovery, error) {
 	found, err := d.survey(ctx)
 	if err != nil {
 		return api.Recovery{}, asProblem(err)
@@ -56,7 +60,7 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 		return plan, api.Errorf(api.CodeConflict, "that plan no longer fits the cluster, and nothing was done; ask for a new one")
 	}
 
-	d.Env.Log.Warn("recovering by force at an operator's request", "shards", len(plan.Shards), "directory", plan.Directory, "retiring", nameList(t, salvage.Retire))
+	d.Env.Log.Warn("recovering by force "+why, "shards", len(plan.Shards), "directory", plan.Directory, "retiring", nameList(t, salvage.Retire))
 	if salvage.Forced {
 		version := (lineage(t.Version) + 1) << lineageShift
 		if err = d.adopt(ctx, t.With(version, salvage.Rows.Stamped(version))); err == nil {

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -15,7 +13,9 @@ import (
 )
 
 // A cluster of one admits a second node, which dies before it has saved its identity, and comes back as another.
-func TestBugSecondNodeDiesAsItJoins(t *testing.T) {
+func TestBugSecondNodeDiesAsItJoins(t *testing.T) { secondNodeDies(t, func(*memcluster.Node) {}) }
+
+func secondNodeDies(t *testing.T, meanwhile func(first *memcluster.Node)) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(1, `"shards": 1`)
 		first, second := c.Nodes[0], c.Add()
@@ -30,6 +30,7 @@ func TestBugSecondNodeDiesAsItJoins(t *testing.T) {
 			}
 		}
 		second.Kill()
+		meanwhile(first)
 		c.Net.Heal()
 		second.Start()
 		time.Sleep(time.Minute)
