@@ -184,6 +184,8 @@ func promisedFields(wrote, reader fields) bool {
 			return true // a pointer to zero, which the reader would omit
 		case r.omit == "omitzero" && becomesZero(w.value, r.value.Type()):
 			return true // the same, within a struct that it would omit
+		case r.omit == "omitzero" && w.value.Kind() == reflect.Pointer && !absent(w.value) && onlyDropped(w.value.Elem(), r.value):
+			return true // a pointer to what is zero once its dropped fields are gone
 		default:
 			return !promised(w.value, r.value.Type())
 		}
@@ -201,6 +203,14 @@ func becomesZero(wrote reflect.Value, reader reflect.Type) bool {
 		}
 		r, ok := fieldsOf(reflect.New(reader).Elem()).find(w.id)
 		return !ok || !(optional(w.value) && !optional(r.value) && empty(reflect.Indirect(w.value)) || becomesZero(w.value, r.value.Type()))
+	})
+}
+
+// onlyDropped reports whether a struct holds nothing but what a reader's struct has dropped.
+func onlyDropped(wrote, reader reflect.Value) bool {
+	return kindOf(wrote.Type()) == reflect.Struct && kindOf(reader.Type()) == reflect.Struct && !slices.ContainsFunc(fieldsOf(wrote), func(w field) bool {
+		r, ok := fieldsOf(reader).find(w.id)
+		return !empty(w.value) && !(ok && (r.dropped() || onlyDropped(w.value, r.value)))
 	})
 }
 
