@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -72,7 +73,7 @@ func (p *probe) losses(found divergences) divergences {
 
 // readsAsZero reports whether a member is all read by its field, and leaves that zero, so that omitzero would leave it out.
 // Only a stamp can show that the writer did not have a pointer there. If no field is named like the member, any
-// may be its field, and so the reader must have a place for all that the writer had.
+// may be its field, and so the reader must have a place for all of the writer's that the member could hold.
 func (p *probe) readsAsZero(d divergence) (does bool) {
 	if p.writer == nil {
 		return false
@@ -80,12 +81,21 @@ func (p *probe) readsAsZero(d divergence) (does bool) {
 	data, _ := json.Marshal(d.value) // it came from JSON
 	writer, reader := p.shapesAround(d.at.parent())
 	named := writer.counterpart(d.at.name())
-	if named != nil || covers(reader.pointee(), writer.pointee(), map[[2]*shape]bool{}) {
+	if named != nil || covers(reader.pointee(), writer.pointee(), map[[2]*shape]bool{}) || !mayHoldLacking(data, writer, reader) {
 		eachPair(writer, reader, func(p pair) {
 			does = does || p.is != nil && (named == nil || named == p.was) && p.is.takesForZero(data, p.was)
 		})
 	}
 	return does
+}
+
+// mayHoldLacking reports whether some JSON may have a member for a field that the reader lacks.
+func mayHoldLacking(data []byte, writer, reader *shape) (may bool) {
+	eachPair(writer, reader, func(p pair) {
+		name, _ := json.Marshal(p.was.name)
+		may = may || p.is == nil && (p.was.hidden || bytes.Contains(data, name))
+	})
+	return may
 }
 
 func (f *slot) takesForZero(data []byte, writer *slot) bool {

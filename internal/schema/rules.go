@@ -150,7 +150,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 		}
 		return r.value(dec, inWriter, inReader, name)
 	})
-	return cmp.Or(err, r.fields(writer.bare(), reader.bare(), &seen))
+	return cmp.Or(err, r.fields(writer.bareBeside(reader), reader.bareBeside(writer), &seen))
 }
 
 const (
@@ -173,6 +173,8 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 		case own == nil && !w.hidden && (omitted && w.omits || !writer.code && !reader.code): // rule 1
 			if gained := reader.gainedOver(writer); gained != nil {
 				return errRenamed(reader.typ, w, gained)
+			} else if omitted && w.mayBeOptional(nil) && slices.ContainsFunc(successors(w, writer, reader), func(f *slot) bool { return f.takesUnsetForZero(w) }) {
+				r.wait(w.name, readsNilAsZero) // rule 3, where an unexported field may have the member
 			}
 		case own == nil || !omitted || r.formerZeros[w] && own.omits && own.kind == w.pointee().kind:
 		case w.kind == kindStruct && own.kind == kindStruct:

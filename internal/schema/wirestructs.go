@@ -60,27 +60,40 @@ func namesake(was *slot, writer, reader *shape) *slot {
 // gained. But if as many of its shape have come as have gone, they have only been renamed. And a type that writes no object
 // has no member to omit, so a library may do as it likes within a decimal.
 func successors(was *slot, writer, reader *shape) []*slot {
-	if !was.code && !reader.code || was.cache || was.kind == kindDropped || writer.bare() != writer {
+	if !was.code && !reader.code || was.cache || was.kind == kindDropped || writer.bareBeside(reader) != writer {
 		return nil
 	}
-	gained := slices.DeleteFunc(slices.Clone(reader.bare().fields), func(f *slot) bool {
+	gained := slices.DeleteFunc(slices.Clone(reader.bareBeside(writer).fields), func(f *slot) bool {
 		return f.cache || f.kind == kindDropped || writer.counterpart(f.name) != nil || writer.hiddenLike(f) != nil
 	})
-	if len(gained) == 0 {
-		return nil
-	}
-	unlike := func(f *slot) bool {
-		return !covers(f.shape, was.shape, map[[2]*shape]bool{}) || !covers(was.shape, f.shape, map[[2]*shape]bool{})
-	}
 	gone := slices.DeleteFunc(slices.Clone(writer.fields), func(f *slot) bool {
-		return f.cache || f.kind == kindDropped || unlike(f) || namesake(f, writer, reader) != nil
+		return f.cache || f.kind == kindDropped || namesake(f, writer, reader) != nil
 	})
-	if alike := slices.DeleteFunc(slices.Clone(gained), unlike); len(alike) >= len(gone) {
-		return alike
-	} else if reader.own && !reader.writesObject() { // last, since it calls a marshaler
+	if renamed := shapedLike(was, gained); len(renamed) >= len(shapedLike(was, gone)) {
+		return renamed
+	}
+	others := slices.DeleteFunc(slices.Clone(gained), func(f *slot) bool { // not those that other fields have been renamed to
+		return len(shapedLike(f, []*slot{was})) == 0 && len(shapedLike(f, gone)) >= len(shapedLike(f, gained))
+	})
+	if len(others) > 0 && reader.own && !reader.writesObject() { // last, since it calls a marshaler
 		return nil
 	}
-	return gained
+	return others
+}
+
+// shapedLike returns those of some fields that have the shape of another.
+func shapedLike(f *slot, among []*slot) []*slot {
+	return slices.DeleteFunc(slices.Clone(among), func(other *slot) bool {
+		return !covers(f.shape, other.shape, map[[2]*shape]bool{}) || !covers(other.shape, f.shape, map[[2]*shape]bool{})
+	})
+}
+
+// bareBeside is [shape.bare], unless the other release's struct shows that the only field is one like any other, and is no wrapper's.
+func (s *shape) bareBeside(other *shape) *shape {
+	if s, other = s.pointee(), other.pointee(); len(s.fields) == 1 && other.bare() == other && other.counterpart(s.fields[0].name) != nil {
+		return s
+	}
+	return s.bare()
 }
 
 // writesObject asks the zero of one of this program's types.
