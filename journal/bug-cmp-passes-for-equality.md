@@ -10,7 +10,7 @@
 
 **Test.** `TestBugCmpPassesForEquality`.
 
-**Cost.** A turn that saves a `big.Float` as JSON fails unless it has 64 bits, and the error says to use a `big.Int` or a `big.Rat`. A type with `Cmp` whose fields do not come back exactly needs an `Equal`.
+**Cost.** A turn that saves a `big.Float` as JSON fails if it has over 64 bits ([fewer are kept](bug-runtime-upgrade-stops-a-working-program.md)), and the error says to use a `big.Int` or a `big.Rat`. A type with `Cmp` whose fields do not come back exactly needs an `Equal`.
 
 **What `Equal` may hide.** A decimal whose marshaler trims zeros, and whose `Equal` compares amounts, saves 1.50 and reads 1.5. We tried comparing such types field by field: every turn that saves 1.50 then fails, and so would a type that uses `Equal` to leave out a cache, as the documents advise.
 A type's own `Equal` is therefore still what "the same" means. If the scale matters, keep it in a field of its own.

@@ -14,7 +14,7 @@
 
 **Test.** `TestBugWireStructHidesARetype` in `test/pairs`, and the three in the file of that name in `internal/schema`.
 
-**Cost.** Two bytes for each such string, and a walk of a value that has one. A reader of another shape pairs the fields once more.
+**Cost.** Two bytes for each such string, and a walk of a value that has one. A reader of another shape pairs the fields once more: a struct of seven fields took 11.5 µs to read against 10.2, by the medians of three alternating runs on a busy machine.
 Beneath JSON methods, a release that removes a nil pointer and adds a plain field is now refused, as it is in a plain struct, until the old field is declared `actor.Dropped`.
 
 **What is left.** A field that is tagged `json:"-"`, and stored by a marshaler all the same, is not paired if it is renamed too. Nor is what lies in an interface.

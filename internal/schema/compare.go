@@ -59,7 +59,7 @@ func (c *comparison) differs(different bool) *difference {
 func (c *comparison) unequal(t reflect.Type, different bool) *difference {
 	switch {
 	case different && t == reflect.TypeFor[big.Float]():
-		return &difference{what: "its form must keep a big.Float's precision and rounding mode, which JSON does only for 64 bits and the default mode: use a big.Int or a big.Rat"}
+		return &difference{what: "its form must keep a big.Float's precision and rounding mode, which JSON does only for up to 64 bits, a number that decimal digits give exactly, and the default mode: use a big.Int or a big.Rat"}
 	case different && t.ConvertibleTo(timeType):
 		return &difference{what: "its form must keep the instant, and the offset unless that is UTC's: mend the form, or round the time and convert it to UTC"}
 	}
@@ -106,13 +106,37 @@ func (c *comparison) compare(was, is reflect.Value) *difference {
 	return c.differs(!was.Equal(is))
 }
 
+// nilIsZero reports whether a field of a decimal, or the like, was a nil *big.Int or *big.Rat, and has come back as a 0 that means
+// the same. The type's Cmp must say so, and must also tell a 1 there from them, since it may order by some other field alone.
+func nilIsZero(was, is reflect.Value, field int) bool {
+	var one any
+	switch back := exposed(is.Field(field)).Interface().(type) {
+	case *big.Int:
+		if back != nil && back.Sign() == 0 {
+			one = big.NewInt(1)
+		}
+	case *big.Rat:
+		if back != nil && back.Sign() == 0 {
+			one = big.NewRat(1, 1)
+		}
+	}
+	if one == nil || was.Field(field).Kind() != reflect.Pointer || !was.Field(field).IsNil() {
+		return false
+	}
+	other := reflect.New(is.Type()).Elem()
+	other.Set(is)
+	exposed(other.Field(field)).Set(reflect.ValueOf(one))
+	equal := comparedBy(was.Type(), "Cmp", 0)
+	return equal != nil && equal(was, is) && !equal(was, other)
+}
+
 func (c *comparison) compareFields(was, is reflect.Value) *difference {
 	for i := range was.NumField() {
 		f := was.Type().Field(i)
 		if f.Name == "_" || !c.binary && f.Tag.Get("json") == "-" {
 			continue
 		}
-		if d := c.compare(exposed(was.Field(i)), exposed(is.Field(i))); d != nil {
+		if d := c.compare(exposed(was.Field(i)), exposed(is.Field(i))); d != nil && !nilIsZero(was, is, i) {
 			d.label = cmp.Or(d.label, labelOf(was.Type(), f))
 			return d
 		}
@@ -238,6 +262,7 @@ func sameTime(was, is time.Time) bool {
 }
 
 // sameFloat also compares what decides how later sums are rounded. A precision of 0 is none yet.
+// JSON raises a low one, such as big.NewFloat gives, and a stamp's originals bring that back.
 func sameFloat(was, is *big.Float) bool {
-	return was.Cmp(is) == 0 && (was.Prec() == is.Prec() || was.Prec() == 0) && was.Mode() == is.Mode()
+	return was.Cmp(is) == 0 && (was.Prec() == is.Prec() || was.Prec() == 0 || was.Prec() < jsonPrecision && is.Prec() == jsonPrecision) && was.Mode() == is.Mode()
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // encoding/json compacts a json.RawMessage, escapes its <, > and &, and writes an empty one as null. It writes an empty
-// json.Number as 0, and gives a big.Float a precision if it had none. To refuse those would stop ordinary programs, and
+// json.Number as 0, and gives a big.Float 64 bits if it had fewer. To refuse those would stop ordinary programs, and
 // the JSON cannot change, since the keys of calls are made from it. So the stamp has what it takes to get the originals back:
 //
 //	all:      isPlain or isDeflated (1) | entries
@@ -33,6 +33,9 @@ import (
 
 // byPlace is too short to be an edit.
 const byPlace = "\x00"
+
+// jsonPrecision is that of every big.Float which is read from text.
+const jsonPrecision = 64
 
 var floatType = reflect.TypeFor[big.Float]()
 
@@ -118,6 +121,10 @@ func restoreOriginals(stored []byte, whole reflect.Value, binaryForm bool) error
 			v.SetZero()
 		case v.Type() == rawType:
 			v.SetBytes(text)
+		case v.Type() == floatType:
+			if _, bits, low := bytes.Cut(text, []byte("/")); low && len(bits) == 1 {
+				v.Addr().Interface().(*big.Float).SetPrec(uint(bits[0]))
+			}
 		}
 		return true
 	})
@@ -139,11 +146,15 @@ func textAndJSON(v reflect.Value) (text, written []byte) {
 		}
 		return []byte(*value), []byte(*value)
 	case *big.Float:
-		if value.Sign() == 0 && value.Prec() > 0 {
-			return []byte("0"), []byte("0")
-		} else if value.Sign() == 0 {
-			return nil, []byte("0")
+		if written = []byte("0"); value.Sign() != 0 {
+			written = value.Append(nil, 'p', 0) // which is the same at any precision
 		}
+		if bits := value.Prec(); bits == 0 && value.Sign() == 0 {
+			return nil, written
+		} else if bits > 0 && bits < jsonPrecision {
+			return append(slices.Clone(written), '/', byte(bits)), written
+		}
+		return written, written
 	}
 	return nil, nil
 }
