@@ -20,6 +20,8 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With the fixes that this led to, at 6a94733 | 0 to 2,999 | 156,000 | 13 (3) | 6 (2) | 29,047 |
 | With the omitted struct mended | 20,000 to 25,999 | 311,000 | 68 (12) | 45 (23) | 59,038 |
 | With second structs and zero structs mended | 26,000 to 37,999 | 622,000 | 7 (2) | 9 (1) | 117,753 |
+| With those three pairs mended | 40,000 to 54,999 | 776,000 | 2 (1) | 9 (1) | 149,371 |
+| With those two mended | 60,000 to 80,999 | 1,088,000 | 24 (3) | 82 (8) | 207,857 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 

@@ -3,6 +3,7 @@ package schema
 import (
 	"encoding/json"
 	"reflect"
+	"strings"
 )
 
 // A struct with methods of its own may be an optional, whose zero means "unset". Or its zero may be a value like any
@@ -16,7 +17,8 @@ func (f *slot) tryZero() {
 	if f.optional = written == "null"; f.optional || err != nil || json.Unmarshal(data, reflect.New(f.typ).Interface()) != nil {
 		return
 	}
-	f.optional = !(&slot{shape: f.shape, tag: omitZero}).wouldOmit(data)
+	// One that writes an object has members, whose fields say what is unset. It may well not come back as zero, if it has raw JSON.
+	f.optional = !strings.HasPrefix(written, "{") && !(&slot{shape: f.shape, tag: omitZero}).wouldOmit(data)
 	f.plainZero = !f.optional && (written == zeros[kindText] || written == zeros[kindNumber] || written == zeros[kindFlag])
 }
 

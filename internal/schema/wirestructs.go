@@ -136,7 +136,7 @@ func (f *slot) mayBeOptional(reader *slot) bool {
 }
 
 // mayEraseZero is rule 4, for a member that a type with methods has read and left out. If no field
-// of the writer's is named like it, then any at that place may have written it.
+// of the writer's is named like it, then any at that place may have written it, unless that has another member.
 func (p *probe) mayEraseZero(member path) (may bool) {
 	if !p.reshaped {
 		return false
@@ -146,8 +146,14 @@ func (p *probe) mayEraseZero(member path) (may bool) {
 	if named != nil && reader.counterpart(named.name) == nil { // the reader's field has another name
 		return named.mayBeOptional(nil) && !reader.contains((*shape).tellsNilFromZero, map[*shape]bool{})
 	}
+	shown := map[*slot]bool{} // the fields that have members of their own beside it
+	if owner, _ := p.writer.follow(member.parent()); owner == writer {
+		for name := range member.parent().of(p.given).(map[string]any) {
+			shown[writer.counterpart(name)] = true
+		}
+	}
 	eachPair(writer, reader, func(p pair) {
-		may = may || p.is != nil && (named == nil || named == p.was) && p.was.mayBeOptional(p.is)
+		may = may || p.is != nil && (named == nil && !shown[p.was] || named == p.was) && p.was.mayBeOptional(p.is)
 	})
 	return may
 }
