@@ -2,6 +2,7 @@ package host_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,26 @@ func TestTimeoutComesIfAnAnswerBehindParkedMailIsLost(t *testing.T) {
 		w.skew.Store(int64(time.Hour))
 		time.Sleep(time.Minute)
 		w.wantLines("a", "ask", "no answer came in time")
+	})
+}
+
+// The mail ahead is not yet parked, and its back-off is longer than the time-outs. It must still be tried, and no more often for them.
+func TestAnswersBehindFailingMailKeepTheirPlaces(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.Must(w.send("vessel", note{Line: "poison", Tell: "a", Then: &note{Line: "first", Panic: true}}).err)
+		time.Sleep(4 * time.Second)
+		var asks, answers []string
+		for i := range 100 {
+			asks, answers = append(asks, fmt.Sprint(i)), append(answers, fmt.Sprint("re ", i))
+			w.run("a", asks[i], errand{Ask: "vessel", Query: note{Line: asks[i]}, Within: 200 * time.Millisecond})
+			time.Sleep(300 * time.Millisecond)
+		}
+		if tries := w.node.Metric("keelhaul_host_handler_failures_total"); tries > 20 || w.node.Metric("keelhaul_host_parked") != 1 {
+			t.Errorf("after %v tries, the mail is not parked, or was tried too often", tries)
+		}
+		w.mended = true
+		w.moveTo(w.Nodes[1])
+		time.Sleep(time.Minute)
+		w.wantLines("a", slices.Concat(asks, []string{"first"}, answers)...)
 	})
 }

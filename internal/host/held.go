@@ -37,14 +37,35 @@ type holdUp struct {
 	// The receiver has been told of the answers before the number told, in a pass that began at since.
 	told   uint64
 	since  time.Time
-	untold bool        // there may be more
-	pause  *time.Timer // the back-off, if the mail is parked
+	untold bool // there may be more
+
+	failedAt time.Time
+	pause    *time.Timer // the back-off before the next inquiry
+	hurried  bool        // an answer has cut that short
+}
+
+// holdUp is for a route whose mail has failed at a number.
+func (r *relay) holdUp(rt *route, oldest uint64) {
+	h := &rt.holdUp
+	h.inquire, h.oldest, h.failedAt = true, oldest, time.Now()
+	r.awaitInquiry(rt)
+}
+
+// awaitInquiry backs off, unless there may be answers to tell of.
+func (r *relay) awaitInquiry(rt *route) {
+	h := &rt.holdUp
+	if h.hurried = h.untold; h.hurried {
+		r.enqueue(rt)
+	} else {
+		h.pause = r.retry(rt, nil)
+	}
 }
 
 // hurry has the receiver told of a new answer at once, since its time-out may be short.
 func (r *relay) hurry(rt *route) {
 	h := &rt.holdUp
 	if h.untold = true; h.pause != nil && h.pause.Stop() {
+		h.hurried = true
 		r.setIdle(rt, false)
 		r.enqueue(rt)
 	}
@@ -93,11 +114,13 @@ func (r *relay) settleInquiry(d *delivery, told uint64, receipt Receipt) {
 	} else if receipt.Heard {
 		h.told = told
 	}
-	switch h.inquire = receipt.Held || receipt.Busy; {
+	// Answers must neither hasten the next try at mail that is failing, nor put it off for long.
+	early := receipt.Heard && h.hurried && time.Since(h.failedAt) < lastRetry
+	switch h.inquire = receipt.Held || receipt.Busy || early; {
 	case !receipt.Heard:
 		r.retry(rt, receipt.Futile)
-	case receipt.Held && !h.untold:
-		h.pause = r.retry(rt, nil)
+	case h.inquire:
+		r.awaitInquiry(rt)
 	default:
 		r.enqueue(rt)
 	}

@@ -277,8 +277,9 @@ func (r *relay) settle(d *delivery, receipt Receipt) {
 	case o.closed:
 	case saved == d.pieces:
 		r.proceed(rt)
+	case receipt.Futile == nil && r.version() >= journal.InquiriesVersion:
+		r.holdUp(rt, d.first+uint64(saved))
 	default:
-		rt.holdUp.inquire, rt.holdUp.oldest = receipt.Futile == nil && r.version() >= journal.InquiriesVersion, d.first+uint64(saved)
 		r.retry(rt, receipt.Futile)
 	}
 }
