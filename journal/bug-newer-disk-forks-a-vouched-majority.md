@@ -31,11 +31,11 @@ Three tests of copies' tables had to change their stories, since they vouch for 
 **Cost.** After a vouch a term takes 8 bytes in each entry and message, where it took one, and the table's version jumps by a million. A vouch also costs an election in each shard that it ends a wait in.
 An acknowledgement fills a field that it had left empty, which earlier programs ignore, so nothing waits for a cluster version. The node that returns and the leaders must both have the fix.
 
-**What is left.**
+**What is left.** The leaps were at first [missed by disks that had cleared each other](bug-vouch-after-reboot-is-convicted.md).
 
 - If the history that is given up began with a vouch for the same copies, its boots are not skipped. The returning node may then convict the vouched disks, which are set aside and kept.
   That is `second_vouch_is_convicted`, which is **open**, and showed in 8 runs of 16. To take the boots and the table's version from the clock, as the terms are, is left to try.
   Two such vouches within 17 s, or with a clock that is behind, may not leap far enough from each other for the terms either.
-- If that history had more than one vouch, or the directory's first leader after the vouch dies before its first commit, the returning node's table can still pass for news.
+- If that history had more than one vouch, or before cluster version 7 the directory's first leader after the vouch dies before its first commit, the returning node's table can still pass for news.
 - A shard whose majority was away keeps the newer history, unless those nodes are set aside for other shards. It then needs `keelhaul recover`.
 - A copy that was vouched for among other copies now has later terms than its originals. Moved among them while it runs, it is elected, and they are set aside and kept. Before, their logs forked in silence.

@@ -199,9 +199,9 @@ func (d *Directory) tryReplicas(ctx context.Context, t *placement.Table, request
 	return 0, relays, api.Errorf(api.CodeUnavailable, "the directory, kept by %s, has no leader that can act now", nameList(t, t.Directory.Replicas))
 }
 
-// relayable reports whether a request is one of a move or a drain, which mean the same whoever makes them.
+// relayable reports whether a request is one of a move, a drain or a vouch, which mean the same whoever makes them.
 func relayable(request *pb.Request) bool {
-	return request.GetReport() != nil || request.GetSetState() != nil
+	return request.GetReport() != nil || request.GetSetState() != nil || request.GetLeap() != 0
 }
 
 // relay makes another node's request of the leader. It goes only directly, so none can loop.

@@ -64,6 +64,8 @@ type Config struct {
 	MostReplicas int
 	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom].
 	ReplayVersion uint32
+	// LeapVersion is the cluster version from which the directory's leader can be told of a vouch.
+	LeapVersion uint32
 }
 
 // Load is the work that a node does as a host.
@@ -81,8 +83,11 @@ type Directory struct {
 	store   *replication.Store
 	started atomic.Bool // set once those two are
 	created time.Time
-	vouched atomic.Bool   // see [Directory.Vouch]
 	second  atomic.Uint64 // the node that this process last admitted to a cluster of one; see second.go
+
+	vouched   atomic.Bool   // see [Directory.Vouch]
+	vouchedAt atomic.Uint64 // the table's version at the first vouch
+	vouchNews chan struct{}
 
 	table   atomic.Pointer[placement.Table]
 	changed atomic.Pointer[chan struct{}]
@@ -113,7 +118,7 @@ func New(c Config) (*Directory, error) {
 		c.Disk.Fail(err)
 		return nil, c.Disk.Err()
 	}
-	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1)}
+	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1), vouchNews: make(chan struct{}, 1)}
 	d.rumour.wake, d.rumour.unchecked = make(chan struct{}, 1), map[ident.Node]time.Time{}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.table.Store(t)
@@ -135,6 +140,7 @@ func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.running.Go(d.follow)
 	d.running.Go(d.watchAbsences)
 	d.running.Go(d.tidy)
+	d.running.Go(d.askForLeap)
 	d.running.Go(d.supersedeSetAside)
 	if d.Self.SetAside {
 		d.Env.Log.Warn(d.Waiting())

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -57,6 +58,7 @@ type governor struct {
 	lastAdmitted time.Time
 	cramps       cramps
 	unreached    unreached
+	leapFrom     atomic.Uint64 // a version at which a node was vouched for, or zero
 
 	inbox    sync.Mutex
 	reports  map[ident.Shard]placement.Report // the newest of each
@@ -118,7 +120,7 @@ func (g *governor) load(ctx context.Context) (err error) {
 	case own.Version > versionOf(g.state):
 		return g.commit(ctx, own)
 	case g.lead.FollowsVouch():
-		return g.commit(ctx, g.state.With(g.state.Version+vouchLeap, placement.Rows{}))
+		return g.leap(ctx)
 	}
 	return g.adopt(ctx, g.state)
 }
@@ -144,6 +146,9 @@ func (g *governor) run(ctx context.Context) error {
 		changed := g.members.Changed()
 		next := watchfulRound
 		if g.members.InMajority() {
+			if err := g.leapIfAsked(ctx); err != nil {
+				return err
+			}
 			view := g.members.View()
 			absent := g.absences.observe(g.state, view)
 			g.absences.doubt(absent, time.Since(began), g.state.Directory.Quorate(view.Willing))
@@ -308,6 +313,10 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
 	case *pb.Request_FinishRestore:
 		return g.submit(ctx, finishRestore)
+	case *pb.Request_Leap: // the caller repeats it until it sees the result
+		g.leapFrom.Store(r.Leap)
+		wake.Up(g.wake)
+		return nil
 	}
 	return api.Errorf(api.CodeInvalid, "the directory does not know this request; is the caller of a newer version?")
 }

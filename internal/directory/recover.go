@@ -147,10 +147,6 @@ func (d *Directory) mayCoordinate(living []membership.Member) error {
 	return nil
 }
 
-// Vouch lets this node lead a recovery although it was removed. That ends if it then learns of its
-// removal, of which the operator's word said nothing.
-func (d *Directory) Vouch() { d.vouched.Store(true) }
-
 // mayCoordinateUnseated lets a removed node lead a recovery if no member is left. Those that removed it may have
 // been copies, or be lost in their turn. It cannot tell that they do not work on elsewhere, so that takes a vouch.
 func (d *Directory) mayCoordinateUnseated(t *placement.Table, living []membership.Member) error {

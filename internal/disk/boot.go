@@ -22,7 +22,7 @@ type boots struct {
 	current atomic.Uint64 // saved with the next numbered sync
 	settled atomic.Uint64 // the last for which [Disk.Settle] was called
 
-	runs    Runs                   // as the disk was opened
+	runs    atomic.Pointer[Runs]   // as the disk was opened, and any that has been begun and ended since
 	unsaved atomic.Pointer[uint64] // where a new boot's numbers begin
 	first   atomic.Uint64          // where the latest boot's began; zero if that was not recorded
 }
@@ -43,15 +43,16 @@ const vouchedBoots = 1 << 10
 
 // TrustVouched is [Disk.TrustUnproven] on an operator's word, which may give up whole boots. It skips their
 // numbers. Otherwise a peer that had been away would convict the disk by them, with all that it has taken since.
+// The disk may be trusted already, and in use: peers that were put back with it have nothing against it.
 func (d *Disk) TrustVouched() { d.beginBoot(vouchedBoots) }
 
 func (d *Disk) beginBoot(step uint64) {
-	d.boots.current.Store(d.Syncs()>>bootShift + step)
-	d.boots.unsaved.Store(new(d.Boot()<<bootShift + d.env.Rand.Uint64N(runSpread)))
+	boot := d.boots.current.Add(step)
+	d.boots.unsaved.Store(new(boot<<bootShift + d.env.Rand.Uint64N(runSpread)))
 	d.Trust()
 }
 
-// Boot rises with each start at which the disk could not prove that it had all its writes.
+// Boot rises with each start at which the disk could not prove that it had all its writes, and with a vouch.
 func (d *Disk) Boot() uint64 { return d.boots.current.Load() }
 
 // BootSaved reports whether [Disk.Syncs] belongs to this boot yet.

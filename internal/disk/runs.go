@@ -28,16 +28,21 @@ func (rs Runs) Skipped(syncs uint64) bool {
 		!slices.ContainsFunc(rs, func(r Run) bool { return r.First <= syncs && syncs <= r.Last })
 }
 
-// Runs are those up to when the disk was opened.
-func (d *Disk) Runs() Runs { return d.boots.runs }
+// Runs lack the latest boot, if that was begun since the disk was opened.
+func (d *Disk) Runs() Runs { return *d.boots.runs.Load() }
 
 // Skipped is [Runs.Skipped], with a boot that was begun since the disk was opened.
 func (d *Disk) Skipped(syncs uint64) bool {
-	runs := d.boots.runs
-	if first := d.boots.first.Load(); len(runs) > 0 && first > runs[len(runs)-1].Last {
-		runs = append(slices.Clip(runs), Run{first, first})
+	first := d.boots.first.Load() // before the runs, which then have every boot before it
+	return d.Runs().with(Run{first, first}).Skipped(syncs)
+}
+
+// with adds the run of the latest boot, unless they have it.
+func (rs Runs) with(latest Run) Runs {
+	if latest.First > rs[len(rs)-1].Last {
+		return append(slices.Clip(rs), latest)
 	}
-	return runs.Skipped(syncs)
+	return rs
 }
 
 // Rival reports whether a number is of the disk's latest boot, but below where that began. So another life
@@ -50,7 +55,7 @@ func (d *Disk) Rival(syncs uint64) bool {
 // loadRuns reads the row, which has the first and last number of each earlier boot, and the first of the latest.
 func (bs *boots) loadRuns(d *Disk) error {
 	syncs := d.Syncs()
-	bs.runs = Runs{{BootStart(syncs), syncs}}
+	bs.runs.Store(&Runs{{BootStart(syncs), syncs}})
 	return d.get(runsKey, func(row []byte) error {
 		if len(row)%16 != 8 {
 			return errors.New("it is no list of runs")
@@ -61,7 +66,7 @@ func (bs *boots) loadRuns(d *Disk) error {
 		}
 		// A program before cluster version 4 may have begun boots since, and recorded none.
 		if first := binary.BigEndian.Uint64(row); BootStart(first) == BootStart(syncs) {
-			bs.runs = append(runs, Run{first, syncs})
+			bs.runs.Store(new(append(runs, Run{first, syncs})))
 			bs.first.Store(first)
 		}
 		return nil
@@ -69,13 +74,16 @@ func (bs *boots) loadRuns(d *Disk) error {
 }
 
 // drain adds the row to the batch that takes a new boot's first number, and returns where those begin. For any other it returns zero.
-func (bs *boots) drain(b *Batch) uint64 {
+// last is the number that was used before.
+func (bs *boots) drain(b *Batch, last uint64) uint64 {
 	first := bs.unsaved.Swap(nil)
 	if first == nil {
 		return 0
 	}
+	runs := bs.runs.Load().with(Run{bs.first.Load(), last})
+	bs.runs.Store(&runs)
 	var row []byte
-	for _, r := range bs.runs[max(len(bs.runs)-runsKept, 0):] {
+	for _, r := range runs[max(len(runs)-runsKept, 0):] {
 		row = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(row, r.First), r.Last)
 	}
 	b.Set(runsKey, binary.BigEndian.AppendUint64(row, *first))

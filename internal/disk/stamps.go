@@ -85,7 +85,7 @@ func (d *Disk) Disowns(stamp Stamp) bool {
 
 // used reports whether the disk has surely made a sync of that number.
 func (d *Disk) used(syncs uint64) bool {
-	return BootStart(d.boots.runs[0].First) <= syncs && syncs <= d.Syncs() && !d.Skipped(syncs)
+	return BootStart(d.Runs()[0].First) <= syncs && syncs <= d.Syncs() && !d.Skipped(syncs)
 }
 
 // drain adds the peers' new stamps to a batch.

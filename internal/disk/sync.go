@@ -48,7 +48,7 @@ func (d *Disk) begin(b *Batch, numbered bool) (*Pending, error) {
 	d.homes.drain(b)
 	d.passed.drain(b)
 	if numbered {
-		d.numbered = max(d.numbered, d.boots.drain(b)) + 1
+		d.numbered = max(d.numbered, d.boots.drain(b, d.numbered)) + 1
 		d.lineage.drain(b, d.member.Load())
 		b.Set(syncsKey, binary.BigEndian.AppendUint64(nil, d.numbered))
 		d.stamps.stamp(b, d.numbered, d.env.Now)

@@ -58,6 +58,9 @@ const (
 	// InquiriesVersion has a relay ask whether mail is still parked, and not send it all again.
 	InquiriesVersion = 7
 
+	// LeapVersion has a node that is vouched for tell the directory's leader.
+	LeapVersion = 7
+
 	// bulkVersion has a call that fails keep a large request in a row of its own.
 	bulkVersion = 7
 

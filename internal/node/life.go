@@ -95,6 +95,7 @@ func begin(cfg Config) (*life, error) {
 		RelayVersion:  journal.RelayVersion,
 		MostReplicas:  memory.replicas(),
 		ReplayVersion: journal.ReplayVersion,
+		LeapVersion:   journal.LeapVersion,
 	})
 	if err != nil {
 		l.transport.Close()

@@ -133,7 +133,6 @@ func (g *group) countsVote(from *peer, w *pb.Message) bool {
 func (g *group) tickRecall(now tick) {
 	s := g.store
 	if s.vouched.Load() && !g.mayStand() {
-		g.forgetLeader() // or Raft would not take the new term
 		g.endRecall(&pb.Recalled{Boot: s.Disk.Boot(), Spent: g.termAfterVouch()})
 	}
 	// A question must carry a number of this boot, which the answer's sync then saves.
@@ -266,7 +265,10 @@ func (g *group) endRecall(r *pb.Recalled) {
 	g.recalled, g.answers = r, nil
 	if r.Spent > g.hard.term {
 		// Raft takes a term only from a message. It refuses this request, and the refusal goes nowhere.
-		_ = g.raft.Step(&raftpb.Message{Type: new(raftpb.MsgVote), From: new(uint64(math.MaxInt64)), To: new(g.id), Term: new(r.Spent)})
+		// A replica that is vouched for may have a leader, or be one, and would ignore any request but a hand-over's.
+		_ = g.raft.Step(&raftpb.Message{
+			Type: new(raftpb.MsgVote), From: new(uint64(math.MaxInt64)), To: new(g.id), Term: new(r.Spent), Context: []byte("CampaignTransfer"),
+		})
 	}
 	g.advance()
 	g.writing++

@@ -74,6 +74,7 @@ type Witness struct {
 	evidence evidence
 	owed     int // answers, to the latest round
 	waiting  string
+	vouched  bool
 }
 
 // New makes a witness, which asks nothing until [Witness.Check].
@@ -189,21 +190,29 @@ func (w *Witness) Waiting() string {
 
 // Vouch trusts the disk on an operator's word. That stands in for missing
 // evidence, but not against evidence: a disk known to be stale is refused.
+//
+// It begins a boot even on a disk that is trusted already. The peers that cleared it may
+// have been put back with it, and then a node that was away has marks of the boots that are given up.
+// All the disk's replicas are unsure in that boot, and so all take the operator's word.
 func (w *Witness) Vouch() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.cfg.Disk.Trusted() {
+	t, trusted := w.cfg.Table(), w.cfg.Disk.Trusted()
+	if w.vouched || trusted && t == nil { // a new disk has no past
 		return nil
 	}
-	if proof := w.evidence.against(); proof != nil {
-		return proof
-	}
-	if t := w.cfg.Table(); t != nil {
-		if proof := w.evidence.forked(t); proof != nil {
+	if !trusted {
+		if proof := w.evidence.against(); proof != nil {
 			return proof
 		}
+		if t != nil {
+			if proof := w.evidence.forked(t); proof != nil {
+				return proof
+			}
+		}
 	}
-	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_waiting", w.waiting)
+	w.cfg.Env.Log.Warn("an operator vouched for this node's disk", "was_trusted", trusted, "was_waiting", w.waiting)
+	w.vouched = true
 	w.cfg.Disk.TrustVouched()
 	w.cfg.Disk.SyncSoon()
 	wake.Up(w.news)

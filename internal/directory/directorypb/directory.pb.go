@@ -658,9 +658,10 @@ type Request struct {
 	//	*Request_SetState
 	//	*Request_Amend
 	//	*Request_FinishRestore
+	//	*Request_Leap
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
-	// From cluster version 7 on, for report and set_state: the caller cannot reach the leader, so call it in its stead.
+	// From cluster version 7 on, for report, set_state and leap: the caller cannot reach the leader, so call it in its stead.
 	Relay         bool `protobuf:"varint,31,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -820,6 +821,15 @@ func (x *Request) GetFinishRestore() bool {
 	return false
 }
 
+func (x *Request) GetLeap() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Leap); ok {
+			return x.Leap
+		}
+	}
+	return 0
+}
+
 func (x *Request) GetPage() *Cursor {
 	if x != nil {
 		return x.Page
@@ -892,6 +902,10 @@ type Request_FinishRestore struct {
 	FinishRestore bool `protobuf:"varint,10,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
 
+type Request_Leap struct {
+	Leap uint64 `protobuf:"varint,22,opt,name=leap,proto3,oneof"` // from cluster version 7 on: the caller was vouched for when its table had this version
+}
+
 func (*Request_Pull) isRequest_Kind() {}
 
 func (*Request_Nudge) isRequest_Kind() {}
@@ -917,6 +931,8 @@ func (*Request_SetState) isRequest_Kind() {}
 func (*Request_Amend) isRequest_Kind() {}
 
 func (*Request_FinishRestore) isRequest_Kind() {}
+
+func (*Request_Leap) isRequest_Kind() {}
 
 type Entries struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1694,7 +1710,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xdc\x04\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xf2\x04\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1709,7 +1725,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
 	"\x05amend\x18\t \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\x05amend\x12'\n" +
 	"\x0efinish_restore\x18\n" +
-	" \x01(\bH\x00R\rfinishRestore\x12.\n" +
+	" \x01(\bH\x00R\rfinishRestore\x12\x14\n" +
+	"\x04leap\x18\x16 \x01(\x04H\x00R\x04leap\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relayB\x06\n" +
 	"\x04kind\">\n" +
@@ -1853,6 +1870,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 		(*Request_SetState)(nil),
 		(*Request_Amend)(nil),
 		(*Request_FinishRestore)(nil),
+		(*Request_Leap)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

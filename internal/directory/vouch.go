@@ -1,0 +1,50 @@
+package directory
+
+import (
+	"context"
+
+	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+// Vouch has the table's version leap: see [vouchLeap]. It also lets this node lead a recovery although it
+// was removed. That ends if it then learns of its removal, of which the operator's word said nothing.
+func (d *Directory) Vouch() {
+	d.vouched.Store(true)
+	if t := d.Table(); t != nil {
+		d.vouchedAt.CompareAndSwap(0, t.Version)
+		wake.Up(d.vouchNews)
+	}
+}
+
+// askForLeap waits for a vouch, and then asks the directory's leader for the leap until this node's table shows it.
+// The leader cannot always tell by itself: its own replicas may have been put back together, and wait for no vouch.
+func (d *Directory) askForLeap() {
+	select {
+	case <-d.ctx.Done():
+		return
+	case <-d.vouchNews:
+	}
+	for from := d.vouchedAt.Load(); pause(d.ctx, askInterval/4, nil, nil); {
+		t := d.Table()
+		if !leadsTo(from, t.Version) || t.ClusterVersion < d.LeapVersion {
+			return
+		}
+		if _, err := d.callLeader(d.ctx, t, &pb.Request{Kind: &pb.Request_Leap{Leap: from}}); err != nil {
+			d.Env.Log.Debug("could not tell the directory of a vouch", "error", err)
+		}
+	}
+}
+
+// leapIfAsked does nothing for a version that another vouch's leap has left behind.
+func (g *governor) leapIfAsked(ctx context.Context) error {
+	if from := g.leapFrom.Swap(0); from != 0 && leadsTo(from, g.state.Version) {
+		return g.leap(ctx)
+	}
+	return nil
+}
+
+func (g *governor) leap(ctx context.Context) error {
+	return g.commit(ctx, g.state.With(g.state.Version+vouchLeap, placement.Rows{}))
+}
