@@ -105,6 +105,8 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 		return r, err
 	}
 
+	note := sh.Quarantine.Note(&w.call)
+	defer note.End()
 	w.shard, w.owner = sh, owner
 	if w.alarm == nil {
 		w.alarm = time.AfterFunc(sh.TurnTimeout, w.overrun)
@@ -123,7 +125,7 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 			w.forget()
 		}
 	}()
-	r, err = sh.Quarantine.Run(ctx, &w.call)
+	r, err = note.Run(ctx)
 	returned = true
 	return r, err
 }

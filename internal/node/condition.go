@@ -196,7 +196,7 @@ func (s *supervisor) watchCatchUp(fit, unsure bool) {
 }
 
 func (s *supervisor) watchDisk() {
-	stalled := s.disk.Stalled()
+	stalled := s.quarantine.Stalled() || s.disk.Stalled()
 	switch was := s.stalled.Swap(stalled); {
 	case stalled && !was:
 		s.stallSince = time.Now()

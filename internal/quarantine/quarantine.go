@@ -114,6 +114,7 @@ type Quarantine struct {
 	pool     *sandbox.Pool // nil if there is no sandbox
 	archive  archive
 	recorder recorder
+	writes   stallWatch    // to the recorder
 	overran  chan struct{} // a call has been abandoned
 	proved   chan struct{} // there is proof that peers may lack
 	hung     chan struct{} // a call has been abandoned, or has returned after all
@@ -227,11 +228,31 @@ func (q *Quarantine) learn(deaths ...*pb.Death) {
 	q.wary.Store(q.suspects.any())
 }
 
-// Run makes a call in the node, on this goroutine, as [sandbox.Program.Run] does. It is
-// for a call that [Quarantine.Vet] has passed.
-func (q *Quarantine) Run(ctx context.Context, c *Call) (sandbox.Return, error) {
+// A Note says in the recorder that a call is running. To make it and to end it may wait for
+// the disk, so neither must count toward the call's time, or sound code would be blamed for a stall.
+type Note struct {
+	q    *Quarantine
+	call *Call
+	id   callID
+	slot *slot
+}
+
+// Note is for a call that [Quarantine.Vet] has passed. The caller runs it, and then ends it.
+func (q *Quarantine) Note(c *Call) Note {
+	defer q.writes.end(q.writes.begin())
 	id := c.id()
-	defer q.recorder.leave(q.recorder.enter(id), id)
+	return Note{q, c, id, q.recorder.enter(id)}
+}
+
+// End takes the note back.
+func (n Note) End() {
+	defer n.q.writes.end(n.q.writes.begin())
+	n.q.recorder.leave(n.slot, n.id)
+}
+
+// Run makes the call in the node, on this goroutine, as [sandbox.Program.Run] does.
+func (n Note) Run(ctx context.Context) (sandbox.Return, error) {
+	q, c, id := n.q, n.call, n.id
 	r, err := q.runSigned(ctx, c, [2]uint64{id.code, id.call})
 	if q.wary.Load() {
 		q.mu.Lock()
@@ -296,7 +317,7 @@ func (q *Quarantine) tell(finding *pb.Death) {
 }
 
 // Await makes a call if it may run, and gives up on it after the timeout. It costs
-// a goroutine, which a turn avoids by using [Quarantine.Vet] and [Quarantine.Run] itself.
+// a goroutine, which a turn avoids by using [Quarantine.Vet] and [Quarantine.Note] itself.
 func (q *Quarantine) Await(ctx context.Context, c *Call, timeout time.Duration) (sandbox.Return, error) {
 	if err := q.Vet(ctx, c, timeout); err != nil {
 		return sandbox.Return{}, err
@@ -306,7 +327,9 @@ func (q *Quarantine) Await(ctx context.Context, c *Call, timeout time.Duration) 
 		err      error = sandbox.ErrGoexit // unless the call returns
 		returned       = make(chan struct{})
 	)
+	note := q.Note(c)
 	go func() {
+		defer note.End()
 		defer close(returned)
 		ctx := ctx
 		if c.Role == sandbox.Provider {
@@ -314,7 +337,7 @@ func (q *Quarantine) Await(ctx context.Context, c *Call, timeout time.Duration) 
 			ctx, cancel = context.WithTimeout(ctx, q.program.Services[c.Name].Timeout)
 			defer cancel()
 		}
-		r, err = q.Run(ctx, c)
+		r, err = note.Run(ctx)
 	}()
 	overrun := time.NewTimer(timeout)
 	defer overrun.Stop()

@@ -153,3 +153,10 @@ func TestAfterADeathAPeerCountsOnlyOnceItIsWarned(t *testing.T) {
 		t.Error("the warning does not make the peer suspect the call")
 	}
 }
+
+// Run notes a call, and makes it.
+func (q *Quarantine) Run(ctx context.Context, c *Call) (sandbox.Return, error) {
+	note := q.Note(c)
+	defer note.End()
+	return note.Run(ctx)
+}

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/env"
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
 )
 
@@ -34,7 +35,16 @@ type recorder struct {
 	history  []byte
 }
 
-type slot struct{ call, code atomic.Uint64 } // free while call is zero
+type slot struct{ call, code word } // free while call is zero
+
+// word is an atomic number in the file. A write may wait for the disk, and must not hold up other goroutines meanwhile.
+type word struct{ value uint64 }
+
+func (w *word) Load() uint64 { return atomic.LoadUint64(&w.value) }
+
+func (w *word) Store(value uint64) { env.StoreMapped(&w.value, value) }
+
+func (w *word) CompareAndSwap(old, value uint64) bool { return env.SwapMapped(&w.value, old, value) }
 
 func newRecorder(memory []byte) recorder {
 	return recorder{
@@ -103,7 +113,6 @@ func (r recorder) load() *pb.History {
 // save stores a history of at most historyBytes.
 func (r recorder) save(h *pb.History) {
 	data := codec.Encode(h)
-	copy(r.history[historyHeader:], data)
-	binary.LittleEndian.PutUint32(r.history, uint32(len(data)))
-	binary.LittleEndian.PutUint32(r.history[4:], crc32.ChecksumIEEE(data))
+	header := binary.LittleEndian.AppendUint32(nil, uint32(len(data)))
+	env.CopyMapped(r.history, append(binary.LittleEndian.AppendUint32(header, crc32.ChecksumIEEE(data)), data...))
 }
