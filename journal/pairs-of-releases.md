@@ -22,14 +22,16 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With second structs and zero structs mended | 26,000 to 37,999 | 622,000 | 7 (2) | 9 (1) | 117,753 |
 | With those three pairs mended | 40,000 to 54,999 | 776,000 | 2 (1) | 9 (1) | 149,371 |
 | With those two mended | 60,000 to 80,999 | 1,088,000 | 24 (3) | 82 (8) | 207,857 |
+| With those eleven mended | 90,000 to 107,999 | 933,000 | 4 (1) | 9 (2) | 177,772 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
 **What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct:
-[a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), [an omitted struct](bug-omitted-struct-erases-explicit-zero.md)
-and [an empty one](bug-null-is-read-as-empty-struct.md). No fault is excused now: any fails the test.
+[a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), [an omitted struct](bug-omitted-struct-erases-explicit-zero.md),
+[an empty one](bug-null-is-read-as-empty-struct.md) and [a rename in gob](bug-gob-rename-reads-nil-as-zero.md). No fault is excused now: any fails the test.
+Each of the last five rows has new seeds, and each still found something, in the end in one pair of 6,000. So expect more from a long run. All that they found is mended, or was the oracle's mistake (72349), but for [one false refusal](bug-wire-struct-hides-a-retype.md).
 
-**Cost.** CI plays 300 pairs, and some 35 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
+**Cost.** CI plays 300 pairs, and some 45 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 
 **What it does not cover.** It runs handlers through the registry as a host does, and not on real nodes. Every value has a stamp.
 There are no handwritten binary forms, arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.

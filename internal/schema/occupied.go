@@ -13,12 +13,14 @@ import (
 // package's unexported fields, as a big.Int's does. A reader that lacks such a field would drop it unseen. Nor does a
 // digest tell a nil pointer from a zero. So the stamp lists those fields, each after the ones that it lies in:
 //
-//	depth (1) | checksum of its name (4) | occupiedBit + nilBit + how many fields its struct has, if it is unexported (4)
+//	depth (1) | checksum of its name (4) | occupiedBit + nilBit + unexportedBit + how many fields its struct has (4)
 //
-// An unexported field may be renamed, so the reader need only have as many.
+// An unexported field may be renamed, so the reader need only have as many. If it lacks an exported one that leads to a nil,
+// and yet has as many, it has gained another, which may be that field without its pointer.
 const (
-	occupiedBit = 1 << 31 // it holds something that no digest covers, or a field within it does
-	nilBit      = 1 << 30 // it is a pointer, and is nil somewhere
+	occupiedBit   = 1 << 31 // it holds something that no digest covers, or a field within it does
+	nilBit        = 1 << 30 // it is a pointer, and is nil somewhere
+	unexportedBit = 1 << 29
 )
 
 // occupiedIn returns that list for a state.
@@ -47,7 +49,7 @@ func (c *column) occupied(key uint32, depth, siblings int, loose bool) (entries 
 	if word == 0 && len(entries) == 0 {
 		return nil, false
 	}
-	word |= bitIf(c.unexported, uint64(siblings))
+	word |= bitIf(c.unexported, unexportedBit) | uint64(siblings)
 	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{byte(depth)}, key), uint32(word)), entries...), occupied
 }
 
@@ -83,10 +85,12 @@ func checkOccupied(t reflect.Type, list []byte) error {
 			continue
 		}
 		parts := partsOf(reflect.New(outer).Elem(), t.PkgPath())
-		siblings := int(word &^ (occupiedBit | nilBit))
+		siblings, exported := int(word%unexportedBit), word&unexportedBit == 0
 		switch i := slices.Index(keysOf(parts), key); {
-		case i < 0 && word&occupiedBit != 0 && (siblings == 0 || len(parts) < siblings):
+		case i < 0 && word&occupiedBit != 0 && (exported || len(parts) < siblings):
 			return errNoPlace(t)
+		case i < 0 && exported && len(parts) >= siblings:
+			return &UnknownField{In: t, because: "lacks a field that is stored with a nil in its binary form, and has a new one, as if it were renamed"}
 		case i < 0 || parts[i].ignored:
 		case word&nilBit != 0 && !nullable(parts[i].value.Type()):
 			return &UnknownField{Name: parts[i].name, In: t, because: fmt.Sprintf(readsNilAsZero, parts[i].name)}
@@ -120,7 +124,7 @@ func checkFilled(state Binary, form, list []byte) error {
 			continue
 		}
 		chain = append(chain, c)
-		if _, occupied := c.occupied(key, 0, 0, true); word&^nilBit == occupiedBit && !occupied {
+		if _, occupied := c.occupied(key, 0, 0, true); word&(occupiedBit|unexportedBit) == occupiedBit && !occupied {
 			if again, err := marshalBinary(state); err != nil || len(again) != len(form) {
 				return fmt.Errorf("%v reads the stored %s as empty, as if it were renamed or moved", v.Type(), c.name)
 			}
