@@ -34,6 +34,8 @@ func (f *fitting) opaque(n *node) error {
 	} else if f.from == request {
 		if tamed := withSmallExponents(data); tamed != nil && c.reads(tamed) {
 			data = tamed
+		} else if tamed != nil {
+			return f.unwritten(data, c)
 		}
 	}
 	return f.rewrite(data, marked, c)
