@@ -46,7 +46,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	var advice advice
 	err := c.hail(n, upload, cutOffs)
 	if err == nil {
-		advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt, func(answer []byte) error {
+		advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt, doubtAges(calls), func(answer []byte) error {
 			return decodeResults(answer, outcomes)
 		})
 	}

@@ -55,6 +55,9 @@
 // give up its order with [Client.Forget]. A handler that fails or hangs blocks nothing:
 // the cluster bars the earlier copies, and the message is then certainly not applied.
 //
+// A message with ForgetID is given up once it has been in doubt for the cluster's retention, since
+// to send it again could then apply it twice. A caller who still waits gets [CodeExpired] and [ErrUnknown].
+//
 // # How it works
 //
 // A message joins its actor's line (line.go), which keeps the order and backs off

@@ -1,6 +1,10 @@
 package client
 
 import (
+	"strconv"
+	"strings"
+	"time"
+
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
@@ -16,11 +20,15 @@ import (
 // After any other rejection, the message can neither leave its line nor be sent in a loop, for it
 // may be rejected for ever. So it blocks the line: every caller there gets an error, and
 // nothing is sent until the actor's next message has it tried once more.
+//
+// The id of a message with ForgetID expires, and a repeat would then be applied again. So each request says
+// how old its doubts are. The cluster answers "expired" for one that is too old, and the Client gives that up.
 
 // reject handles an answer that ends a call without taking the actor's turn.
 func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 	l := k.line
 	l.caution.noteRejection()
+	k.forgotten = k.forgotten || rejection.Code == api.CodeExpired
 	k.answer(Ack{}, k.failure(rejection), out)
 	switch {
 	case k.droppable():
@@ -32,6 +40,24 @@ func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 		l.cursor = l.head
 		l.failures = max(l.failures, 1)
 	}
+}
+
+// doubtAges returns the value of [api.HeaderDoubt] for a batch, or "" if it needs none.
+func doubtAges(calls []*call) string {
+	var ages []string
+	for i, k := range calls {
+		if !k.uncertain {
+			continue
+		}
+		// The monotonic clock stands still while a machine sleeps, and the wall clock may be set back.
+		if age := max(time.Since(k.doubtSince), time.Since(k.doubtSince.Round(0))); age >= time.Second {
+			for len(ages) < i {
+				ages = append(ages, "0")
+			}
+			ages = append(ages, strconv.FormatInt(int64(age/time.Second), 10))
+		}
+	}
+	return strings.Join(ages, ",")
 }
 
 // block stops a line whose head is in doubt and rejected, and answers the calls behind that.

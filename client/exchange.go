@@ -58,7 +58,7 @@ func adviceOf(h http.Header) advice {
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, attempt api.Attempt, decode func([]byte) error) (advice, error) {
+func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, attempt api.Attempt, doubts string, decode func([]byte) error) (advice, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := c.patience(n)
@@ -88,6 +88,9 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	if body != nil {
 		req.Header.Set("Content-Type", "application/json")
 		req.Header.Set(api.HeaderAttempt, attempt.String())
+	}
+	if doubts != "" {
+		req.Header.Set(api.HeaderDoubt, doubts)
 	}
 	resp, err := c.roundTrip(n, req)
 	if errors.Is(err, errCrossed) {
@@ -170,7 +173,7 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any) (retryAfter time.Duration, err error) {
-	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, 0, api.Attempt{}, func(answer []byte) error {
+	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, 0, api.Attempt{}, "", func(answer []byte) error {
 		reflect.ValueOf(document).Elem().SetZero() // of whatever an earlier attempt left there
 		return api.DecodeAnswer(answer, document)
 	})

@@ -32,10 +32,11 @@ type call struct {
 	after           string // the predecessor that the attempt in flight names
 	uncertain       bool   // some past attempt may have been applied, or may yet be
 	repeat          bool   // it was taken while an earlier call with its id was unsettled
-	forgotten       bool   // its caller has given up its order; see [Client.Forget]
+	forgotten       bool   // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
 	handlerFailures int
 	cutOffs         int // see [uploadTime]
 	attempts        int
+	doubtSince      time.Time // when the attempt left that made it uncertain
 	lastErr         error
 }
 
@@ -287,6 +288,9 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
 		c.reject(k, problem, out)
 	default:
+		if o.uncertain && !k.uncertain {
+			k.doubtSince = time.Now().Add(-o.took)
+		}
 		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
 		l.cursor = l.head
 		if k.droppable() {

@@ -8,6 +8,10 @@ import (
 // HeaderAttempt carries an [Attempt].
 const HeaderAttempt = "Keelhaul-Attempt"
 
+// HeaderDoubt says for how many whole seconds each send of a request has been in doubt, in their order and with commas
+// between them. It is 0 for one that is not. Nodes of earlier releases pass it over.
+const HeaderDoubt = "Keelhaul-Doubt-Seconds"
+
 // Attempt says which request of which client a send came in, so that a copy which
 // has been lying in a paused node can be told from one that is sent anew. It may be zero.
 type Attempt struct {

@@ -62,6 +62,8 @@ type Config struct {
 	Browser  Browser
 	Monitor  Monitor
 	Backups  Backups
+	// Retention is the cluster's, or zero until the node knows it. It is asked only about messages that have ForgetID.
+	Retention func() time.Duration
 	// Keys is nil if the node is insecure, and then anyone may do anything.
 	Keys Keys
 	// Hosts are the names by which a browser may call a node without keys.

@@ -164,6 +164,7 @@ func begin(cfg Config) (*life, error) {
 		Env: e, Types: cfg.Types, Actors: l.actors(), Receipts: l.router, Cluster: cluster{l.directory, l}, Operator: l.directory, Parking: l.router, Browser: l.router,
 		Monitor: l.monitor, Backups: l.backups, Keys: cfg.gatewayKeys(), Hosts: cfg.apiHosts(), Origins: cfg.apiOrigins(), Queue: l.queue, Self: d.Node(),
 		Memory: admission.NewBudget(memory.share(requestsShare)), Watchers: cfg.maxWatchers(),
+		Retention: l.retention,
 	})
 
 	l.transport.Start()
@@ -171,6 +172,14 @@ func begin(cfg Config) (*life, error) {
 	l.wired.Store(true)
 	e.Log.Info("started", "id", d.Node(), "api", cfg.URL, "gossip", cfg.Advertise, "data", cfg.Data)
 	return l, nil
+}
+
+// retention is zero until the node has a table.
+func (l *life) retention() time.Duration {
+	if table := l.directory.Table(); table != nil {
+		return table.Retention
+	}
+	return 0
 }
 
 // live returns nil once ctx has ended and the shards are handed over, and an

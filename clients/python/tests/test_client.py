@@ -116,6 +116,28 @@ class ClientTest(unittest.TestCase):
         actor.send("m", id="d")
         self.assertEqual("".join(self.ids), "aaaaacd")
 
+    def test_a_doubt_that_has_outlived_its_id_is_given_up(self) -> None:
+        ages = list[str | None]()
+
+        def noted(step: Step) -> Step:
+            def note(h: BaseHTTPRequestHandler) -> None:
+                ages.append(h.headers["Keelhaul-Doubt-Seconds"])
+                step(h)
+
+            return note
+
+        lost, busy = problem(503, "unavailable"), problem(429, "overloaded", "60")
+        actor = self.serve(lost, busy, busy, noted(problem(410, "expired")), noted(OK))
+        with self.assertRaises(keelhaul.Unknown):
+            actor.send("m", id="a")
+        with mock.patch("time.time", return_value=time.time() + 604_800):
+            with self.assertRaises(keelhaul.Unknown):
+                actor.send("m", id="a")  # which does not make the doubt young again
+            actor.send("m", id="b")
+        self.assertEqual("".join(self.ids), "aaaab")
+        self.assertGreaterEqual(int(ages[0] or 0), 604_799)
+        self.assertIsNone(ages[1])
+
     def test_no_rejection_ends_a_doubt(self) -> None:
         for status, code, attempts in [
             (500, "handler_failed", 3),

@@ -109,6 +109,7 @@ export class Batcher {
     const body = `{"sends":[${waiters.map(({ entry }) => entry).join()}]}`;
     const number = Math.min(...waiters.map(({ request }) => request.number!));
     const batch: Request = { path: "/v1/batch", body, number, headers: { "Content-Type": "application/json" } };
+    batch.doubts = waiters.map(({ request }) => request.doubts?.[0] ?? 0);
     const ms = Math.min(...waiters.map(({ patience }) => patience.ms));
     const deadline = Math.min(...waiters.map(({ patience }) => patience.deadline ?? Infinity));
     try {

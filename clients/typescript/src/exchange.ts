@@ -40,6 +40,17 @@ export interface Request {
   number?: number;
   /** It goes alone, and if its handler fails the cluster is to bar its earlier attempts. */
   settle?: boolean;
+  /** When the attempt left that put it in doubt, by both clocks. */
+  began?: { monotonicMs: number; wallMs: number };
+  /** For how many seconds each of its sends has been in doubt, at the present attempt. */
+  doubts?: number[];
+}
+
+/** Call before each attempt at a send. One clock stands still while a machine sleeps, and the other may go back. */
+export function timeDoubt(request: Request): void {
+  const now = { monotonicMs: performance.now(), wallMs: Date.now() };
+  const began = (request.began = (request.uncertain && request.began) || now);
+  request.doubts = [Math.floor(Math.max(now.monotonicMs - began.monotonicMs, now.wallMs - began.wallMs) / 1000)];
 }
 
 let sender: string | undefined;
@@ -114,6 +125,7 @@ export class Node {
     const echo = (headers[echoHeader] = crypto.randomUUID());
     if (request.body === undefined) headers["Cache-Control"] = "no-cache"; // nodes of earlier releases do not say no-store
     if (request.number) headers["Keelhaul-Attempt"] = `${sender} ${request.number}${request.settle ? " settle" : ""}`;
+    if (request.doubts?.some(Boolean)) headers["Keelhaul-Doubt-Seconds"] = request.doubts.join();
     const token = this.token();
     if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
     if (this.identity.cluster) headers[clusterHeader] = this.identity.cluster;

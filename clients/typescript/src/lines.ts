@@ -4,6 +4,9 @@
 // after its successors when it wakes. So a message in doubt stays at the head of its actor's line, and the next send
 // to that actor settles it first. A rejection does not settle it: the delayed copy may meet another token, program or
 // state than the attempt that was rejected. Only where the handler fails does the cluster bar that copy, if asked to.
+//
+// The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old its
+// doubt is. The cluster answers "expired" if that is too old, and the message is then given up.
 
 import { Blocked, Problem, Unavailable } from "./errors.js";
 import type { ActorRequest, Limit, Nodes } from "./nodes.js";
@@ -54,6 +57,7 @@ export class Lines {
       const { doubt } = line;
       if (doubt && same(doubt, request)) {
         request.uncertain = true; // the caller is settling it
+        request.began = doubt.began;
       } else if (doubt) {
         await this.#settle(line, doubt, limit).catch((error) => {
           // With a bad token, this message would have got the same.
@@ -90,15 +94,17 @@ export class Lines {
   }
 
   async #settle<T>(line: Line, request: Send, limit: Limit): Promise<T> {
+    let expired = false;
     try {
       const ack = await this.nodes.document<T>(request, limit);
       request.uncertain = false;
       return ack;
     } catch (error) {
       if (error instanceof Problem && final.includes(error.code)) request.uncertain = request.repeat = false;
+      expired = error instanceof Problem && error.code === "expired";
       throw error;
     } finally {
-      line.doubt = request.uncertain ? request : undefined;
+      line.doubt = request.uncertain && !expired ? request : undefined;
     }
   }
 }

@@ -2,7 +2,7 @@
 
 import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
-import { answerWithin, nextNumber, type Node, type Patience, Rejected, type Request } from "./exchange.js";
+import { answerWithin, nextNumber, type Node, type Patience, Rejected, type Request, timeDoubt } from "./exchange.js";
 import { type Host, type Routes, standingPath } from "./routes.js";
 import { Stream } from "./stream.js";
 
@@ -68,7 +68,10 @@ export class Nodes {
           });
           patience.ms = Math.min(patience.ms, deadline - performance.now());
         }
-        if (request.entry) request.number = nextNumber();
+        if (request.entry) {
+          request.number = nextNumber();
+          timeDoubt(request);
+        }
         const answer = await (request.entry && !alone
           ? this.#batcher(host, node, retry).send(request, request.entry, patience)
           : node.document(request, patience));

@@ -76,6 +76,23 @@ test("a message in doubt is settled before the next", async (t) => {
   assert.equal(ids.join(""), "aaaaacd");
 });
 
+test("a doubt that has outlived its id is given up", async (t) => {
+  const ages: unknown[] = [];
+  const noted = (step: Step) => (response: ServerResponse) => {
+    ages.push(response.req.headers["keelhaul-doubt-seconds"]);
+    step(response);
+  };
+  const { actor, ids } = await serve(t, [lost, busy, busy, noted(problem(410, "expired")), noted(ok)]);
+  await assert.rejects(actor.send("m", {}, { id: "a" }), Unknown);
+  const later = Date.now() + 604_800_000;
+  t.mock.method(Date, "now", () => later);
+  await assert.rejects(actor.send("m", {}, { id: "a" }), Unknown); // which does not make the doubt young again
+  await actor.send("m", {}, { id: "b" });
+  assert.equal(ids.join(""), "aaaab");
+  assert.ok(Number(ages[0]) >= 604_799);
+  assert.equal(ages[1], undefined);
+});
+
 test("no rejection ends a doubt", async (t) => {
   for (const [status, code, attempts] of [
     [500, "handler_failed", 3],

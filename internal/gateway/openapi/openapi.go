@@ -81,7 +81,7 @@ func (d *document) addActor(t *app.Type) {
 		if h.Reply != nil {
 			reply = d.define(t.Name+".Reply."+name, schemaOf(h.Reply))
 		}
-		send := operation(t, "Send."+name, "Apply "+name+" exactly once", carrying[api.Ack]("reply", reply), "ID", "After", "Attempt", "Cluster", "Timeout")
+		send := operation(t, "Send."+name, "Apply "+name+" exactly once", carrying[api.Ack]("reply", reply), "ID", "After", "Attempt", "Doubt", "Cluster", "Timeout")
 		send["requestBody"] = object{"required": true, "content": content(message)}
 		d.add("post", path+"/"+name, namingHost(send))
 	}

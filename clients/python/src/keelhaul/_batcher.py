@@ -55,7 +55,7 @@ class Batcher:
             return self._node.fetch(request, patience)  # one in a hurry cannot wait for others
 
         was_uncertain, request.uncertain = request.uncertain, True  # once it joins, it cannot be taken back
-        batch, index = self._join(request.entry, patience)
+        batch, index = self._join(request, patience)
         if index == 0:
             with self._turn(batch):
                 if len(batch.entries) == 1:
@@ -78,11 +78,12 @@ class Batcher:
         request.uncertain = was_uncertain or rejected.uncertain
         raise rejected
 
-    def _join(self, entry: bytes, patience: float) -> tuple[_Batch, int]:
+    def _join(self, request: Request, patience: float) -> tuple[_Batch, int]:
         with self._changed:
             batch = self._gathering = self._gathering or _Batch()
-            batch.entries.append(entry)
-            batch.size, batch.patience = batch.size + len(entry), min(batch.patience, patience)
+            batch.entries.append(request.entry)
+            batch.request.doubts += request.doubts
+            batch.size, batch.patience = batch.size + len(request.entry), min(batch.patience, patience)
             if len(batch.entries) == MAX_SENDS or batch.size >= FULL_BYTES:
                 self._gathering = None
                 self._changed.notify_all()

@@ -28,6 +28,7 @@ ACK = ("position", "token", "duplicate", "reply")
 MAX_INTERIM_ANSWERS = 32
 
 ATTEMPT = "Keelhaul-Attempt"
+DOUBT = "Keelhaul-Doubt-Seconds"
 _names: dict[int, str] = {}  # by process
 _numbers = itertools.count(1)
 if hasattr(os, "register_at_fork"):  # a process may have the pid of an ancestor
@@ -54,6 +55,15 @@ class Request:
     uncertain: bool = False  # an attempt may have been applied, or may yet be
     undeniable: bool = False  # "not applied" may be untrue anyway, as when it repeats an id that is unsettled
     settle: bool = False  # it goes alone, and if its handler fails the cluster is to bar its earlier attempts
+    began: tuple[float, float] = (0, 0)  # the attempt that left it in doubt, by the monotonic and the wall clock
+    doubts: tuple[int, ...] = ()  # for how many seconds each of its sends has been in doubt, at the present attempt
+
+    def time_doubt(self) -> None:
+        """Call before each attempt at a send. One clock stands still while a machine sleeps; the other may go back."""
+        now = time.monotonic(), time.time()
+        if not self.uncertain:
+            self.began = now
+        self.doubts = (int(max(now[0] - self.began[0], now[1] - self.began[1])),)
 
 
 class Answer(NamedTuple):
@@ -134,6 +144,8 @@ class Node:
             headers["Cache-Control"] = b"no-cache"  # nodes of earlier releases do not say no-store
         if request.id:
             headers[ATTEMPT] = next_attempt() + (b" settle" if request.settle else b"")
+        if any(request.doubts):
+            headers[DOUBT] = ",".join(map(str, request.doubts)).encode()
         if token := self._token():
             headers["Authorization"] = b"Bearer " + token.strip().encode()
         if cluster := self.identity.cluster:

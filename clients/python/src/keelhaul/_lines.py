@@ -5,6 +5,9 @@ it after its successors when it wakes. So a message in doubt stays at the head o
 next send to that actor settles it first. A rejection does not settle it: the delayed copy may meet another
 token, program or state than the attempt that was rejected. Only where the handler fails does the cluster
 bar that copy, if it is asked to.
+
+The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old
+its doubt is. The cluster answers "expired" if that is too old, and the message is then given up.
 """
 
 import threading
@@ -44,7 +47,7 @@ class Lines:
         with self._line(actor, deadline, request) as line:
             if doubt := line.doubt:
                 if (doubt.path, doubt.headers, doubt.body) == (request.path, request.headers, request.body):
-                    request.uncertain = True  # the caller is settling it
+                    request.uncertain, request.began = True, doubt.began  # the caller is settling it
                 else:
                     try:
                         self._settle(line, doubt, deadline)
@@ -62,6 +65,7 @@ class Lines:
                 line.doubt = None
 
     def _settle(self, line: _Line, request: Request, deadline: float) -> Any:
+        expired = False
         try:
             ack = self._nodes.document(request, deadline)
             request.uncertain, request.undeniable = False, True  # whatever is raised from here on, it is applied
@@ -69,9 +73,10 @@ class Lines:
         except Problem as problem:
             if problem.code in FINAL:
                 request.uncertain = request.undeniable = False
+            expired = problem.code == "expired"
             raise
         finally:  # on KeyboardInterrupt too
-            line.doubt = request if request.uncertain else None
+            line.doubt = request if request.uncertain and not expired else None
 
     @contextmanager
     def _line(self, actor: str, deadline: float, request: Request | None = None) -> Iterator[_Line]:

@@ -77,6 +77,8 @@ class Nodes:
                     with suppress(Rejected):  # it is for the send to get a verdict
                         node.fetch(Request(STANDING), min(self._attempt_timeout, patience))
                     patience = min(patience, max(deadline - time.monotonic(), 0.001))
+                if request.id:
+                    request.time_doubt()
                 if alone:
                     answer = node.fetch(request, patience)
                 else:
