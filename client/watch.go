@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -30,7 +31,7 @@ const watchBeat = 3 * time.Second
 // [Error] of status 503, since to begin later could skip turns. One from a position keeps trying.
 //
 // The sequence ends only with an error: that of ctx, say, or one with
-// [CodeExpired] if the history no longer has the next turn.
+// [CodeExpired] if the history no longer has the next turn, or a forced recovery has lost the last.
 func (c *Client) Watch(ctx context.Context, actorType, key string, from uint64) iter.Seq2[Turn, error] {
 	return func(yield func(Turn, error) bool) {
 		of := ident.Actor{Type: actorType, Key: key}
@@ -59,6 +60,7 @@ type watch struct {
 	*Client
 	path    string
 	next    uint64 // if zero, it only asks where "now" is, and stops
+	token   string // of the turn before next, if that is known
 	yield   func(Turn, error) bool
 	stopped bool // by the caller
 }
@@ -82,6 +84,9 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	if w.next > 0 {
 		req.Header.Set(api.HeaderLastEvent, strconv.FormatUint(w.next-1, 10))
 	}
+	if w.token != "" {
+		req.Header.Set(api.HeaderLastToken, w.token)
+	}
 	resp, err := w.roundTrip(n, req)
 	if err != nil {
 		return 0, err
@@ -92,6 +97,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 		return adviceOf(resp.Header).retryAfter, w.failureOf(n, resp, answer)
 	}
 
+	w.token = cmp.Or(w.token, resp.Header.Get(api.HeaderLastToken))
 	err = w.events(watchedReader{resp.Body, watchdog, patience}, watchdog)
 	if _, told := err.(*api.Error); err != nil && !told {
 		err = fmt.Errorf("the stream from %s broke off: %w", base, err)
@@ -146,7 +152,7 @@ func (w *watch) dispatch(id, event string, data []byte) error {
 		if uint64(turn.Position) != w.next || w.next == 0 {
 			return fmt.Errorf("it sent turn %d in place of %d", turn.Position, w.next)
 		}
-		w.next++
+		w.next, w.token = w.next+1, strconv.FormatUint(uint64(turn.Token), 10)
 		w.stopped = !w.yield(turn, nil)
 	case id != "" && w.next == 0:
 		last, err := strconv.ParseUint(id, 10, 63)

@@ -12,6 +12,8 @@ const MaxListed = 1000
 // The names in the stream of GET /v1/actors/{type}/{key}/watch.
 const (
 	HeaderLastEvent = "Last-Event-Id"
+	// HeaderLastToken has the token of the turn before a watch's first, in its request and its answer, if that is known.
+	HeaderLastToken = "Keelhaul-Last-Token"
 	EventTurn       = "turn"    // its data is a Turn, and its id the position
 	EventProblem    = "problem" // its data is an Error, and it is the last
 )

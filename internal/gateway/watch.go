@@ -31,8 +31,8 @@ const (
 )
 
 // watcher is one stream of an actor's turns. Its whole state is the position to
-// send next, which the client has too, as the last event's id. So any node can
-// take a stream up where another left off.
+// send next, which the client has too, as the last event's id, and the token
+// of the turn before it (rewound.go). So any node can take a stream up where another left off.
 //
 // It fetches a page only when the client has taken the last. A slow client falls
 // behind in the history, not in anyone's memory.
@@ -41,6 +41,7 @@ type watcher struct {
 	x       *exchange
 	silence time.Duration
 	next    ident.Position
+	token   ident.Token    // of the turn before next, or zero if that is not known
 	reached ident.Position // by the actor, as last heard
 	limit   int            // of the next page
 }
@@ -51,6 +52,10 @@ func (g *Gateway) watch(x *exchange) error {
 		return err
 	}
 	next, bad := watchStart(x.r)
+	if bad != nil {
+		return bad
+	}
+	token, bad := lastTokenOf(x.r.Header)
 	if bad != nil {
 		return bad
 	}
@@ -68,7 +73,7 @@ func (g *Gateway) watch(x *exchange) error {
 	x.r = x.r.WithContext(ctx)
 	w := &watcher{
 		Gateway: g, x: x, silence: min(max(x.work.Sub(x.start), minSilence), maxSilence),
-		next: next, limit: maxWatchPage,
+		next: next, token: token, limit: maxWatchPage,
 	}
 
 	// What goes wrong from the start is told by the status.
@@ -80,6 +85,9 @@ func (g *Gateway) watch(x *exchange) error {
 	header := x.w.Header()
 	header.Set("Content-Type", "text/event-stream")
 	header.Set("X-Accel-Buffering", "no") // or nginx holds events back
+	if w.token != 0 {
+		header.Set(api.HeaderLastToken, fmt.Sprint(w.token))
+	}
 	// An id without an event lets a client resume even if it has seen no turn.
 	if w.write(fmt.Appendf(nil, "id: %d\n\n", w.next-1)) && x.r.Method != http.MethodHead {
 		w.stream(turns)
@@ -122,11 +130,8 @@ func watchStart(r *http.Request) (ident.Position, *api.Error) {
 func (w *watcher) open() (turns []api.Turn, err error) {
 	ctx, cancel := w.x.workContext()
 	defer cancel()
-	if w.reached, err = w.Browser.Await(ctx, w.x.actor, 0); err != nil {
+	if err := w.locate(ctx); err != nil {
 		return nil, err
-	}
-	if w.next == 0 {
-		w.next = w.reached + 1
 	}
 	return w.fetch(ctx)
 }
@@ -162,7 +167,10 @@ func (w *watcher) await() ([]api.Turn, error) {
 	defer cancel()
 	if w.reached < w.next {
 		var err error
-		if w.reached, err = w.Browser.Await(ctx, w.x.actor, w.next); err != nil {
+		if w.reached, err = w.Browser.Await(ctx, w.x.actor, w.next); err == nil && w.token != 0 && w.reached < w.next-1 {
+			err = w.locate(ctx)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -178,6 +186,11 @@ func (w *watcher) fetch(ctx context.Context) ([]api.Turn, error) {
 	page, err := w.Actors.History(ctx, w.x.actor, w.next, w.limit)
 	if err != nil {
 		return nil, err
+	}
+	if w.token != 0 && (len(page.Turns) == 0 || page.Turns[0].Token != w.token) { // another host may have another history
+		if err := w.locate(ctx); err != nil || w.reached < w.next {
+			return nil, err
+		}
 	}
 	if err := w.x.reauthorize(); err != nil { // after all waiting, so that it sees no turn that came after its revocation
 		return nil, err
@@ -223,7 +236,7 @@ func (w *watcher) send(turns []api.Turn) (ok bool) {
 			return false
 		}
 		events = fmt.Appendf(events, "id: %d\nevent: %s\ndata: %s\n", turn.Position, api.EventTurn, data)
-		w.next = turn.Position + 1
+		w.next, w.token = turn.Position+1, turn.Token
 	}
 	clear(turns)
 	w.x.memory.setBulk(len(events))

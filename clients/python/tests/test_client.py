@@ -182,6 +182,20 @@ class ClientTest(unittest.TestCase):
             next(turns)
         self.assertEqual(self.paths, ["/watch?peek=true", "/watch?from=7", "/watch?from=8", "/watch?from=9"])
 
+    def test_a_watch_names_its_last_token(self) -> None:
+        tokens = list[str | None]()
+
+        def stream(text: str) -> Step:
+            def step(h: BaseHTTPRequestHandler) -> None:
+                tokens.append(h.headers["Keelhaul-Last-Token"])
+                h.wfile.write(f"HTTP/1.0 200 OK\r\nKeelhaul-Last-Token: 5\r\n\r\n{text}".encode())
+
+            return step
+
+        turns = self.serve(stream("id: 6\n\n"), stream(event(7)), stream(event(8))).watch(7)
+        self.assertEqual([turn.position for turn in islice(turns, 2)], [7, 8])
+        self.assertEqual(tokens, [None, "5", "1"])
+
     def test_retry_after_is_spread_up_to_twice_as_long(self) -> None:
         actor = self.serve(*[problem(429, "overloaded", "3")] * 30, OK)
         with mock.patch("time.sleep") as sleep:

@@ -6,7 +6,7 @@ import { parse, stringify } from "./json.js";
 import { checkSizes } from "./limits.js";
 import type { Lines, Send } from "./lines.js";
 import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
-import type { Stream } from "./stream.js";
+import { lastTokenHeader, type Stream } from "./stream.js";
 
 export interface CallOptions {
   /** How long to keep trying, in place of the client's time-out. */
@@ -103,14 +103,21 @@ export class Actor<T extends ActorType = ActorType> {
    * fails, since to begin later could skip turns.
    *
    * It ends only with an error: `Unavailable` for that, or if no node can be reached within the time-out; the signal's;
-   * or the `Problem` "expired".
+   * or the `Problem` "expired", if the history no longer has the next turn, or a forced recovery has lost the last.
    */
   async *watch({ from, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
     if (from === undefined) from = await this.nodes.nextTurn(this.#get("/watch?peek=true"), options.signal);
-    for (;;) {
-      const stream: Stream = await this.nodes.stream(this.#get(`/watch?from=${from}`), from, this.#limit(options));
+    for (let token: string | null = null; ; ) {
+      const request = this.#get(`/watch?from=${from}`);
+      if (token) request.headers = { [lastTokenHeader]: token };
+      const stream: Stream = await this.nodes.stream(request, from, this.#limit(options));
+      token ??= stream.lastToken;
       for await (const { event, data = "" } of stream) {
-        if (event === "turn") yield parse(data) as Turn;
+        if (event === "turn") {
+          const turn = parse(data) as Turn;
+          token = String(turn.token);
+          yield turn;
+        }
         const problem = event === "problem" && problemOf(data);
         // A verdict on the stream's token may not hold for the current one.
         if (problem && !retryable(problem) && ![401, 403].includes(problem.status)) throw problem;

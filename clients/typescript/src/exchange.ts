@@ -119,7 +119,7 @@ export class Node {
   async open(
     request: Request,
     { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal }: Patience,
-  ): Promise<Answer<AsyncIterable<string>>> {
+  ): Promise<Answer<AsyncIterable<string>> & { headers: Headers }> {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
     const echo = (headers[echoHeader] = crypto.randomUUID());
@@ -184,7 +184,9 @@ export class Node {
     }
     const number = (header: string) => Number(response.headers.get(header)) || 0;
     const retryAfterMs = Math.min(1000 * number("Retry-After"), longestRetryAfterMs);
-    if (response.status === 200) return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs };
+    if (response.status === 200) {
+      return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs, headers: response.headers };
+    }
     const rejected = new Rejected(response.status, await whole(body()), retryAfterMs);
     const { failure } = rejected;
     request.uncertain = (wasUncertain && !(failure instanceof Problem && failure.settled)) || rejected.uncertain;

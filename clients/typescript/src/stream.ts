@@ -4,22 +4,29 @@ import type { Node, Patience, Request } from "./exchange.js";
 
 type Event = Record<string, string | undefined>;
 
+/** Has the token of the turn before a stream, by which a node knows if that has been lost. */
+export const lastTokenHeader = "Keelhaul-Last-Token";
+
 /** A stream that a node has begun. */
 export class Stream {
   private constructor(
     /** The position of the turn to come. */
     public next: number,
+    readonly lastToken: string | null,
     private readonly first: Event,
     private readonly rest: AsyncGenerator<Event, void>,
   ) {}
 
   /** Makes one attempt, as far as the first event. Only that tells a node's stream from any other 200. */
   static async open(node: Node, request: Request, patience: Patience, from?: number): Promise<Stream> {
-    const rest = events((await node.open(request, patience)).body);
+    const { body, headers } = await node.open(request, patience);
+    const rest = events(body);
     const first = (await rest.next()).value || {};
     const begins = nextBefore(first);
     // A position may have come from a document, and so be a bigint.
-    if (begins !== undefined && begins === Number(from ?? begins)) return new Stream(begins, first, rest);
+    if (begins !== undefined && begins === Number(from ?? begins)) {
+      return new Stream(begins, headers.get(lastTokenHeader), first, rest);
+    }
     await rest.return();
     throw new Error("got 200, and not the stream that was asked for");
   }

@@ -149,6 +149,19 @@ test("a watch resumes after its last whole event", async (t) => {
   assert.deepEqual(paths, ["/watch?peek=true", "/watch?from=7", "/watch?from=8", "/watch?from=9"]);
 });
 
+test("a watch names its last token", async (t) => {
+  const tokens: unknown[] = [];
+  const stream = (text: string) => (response: ServerResponse) => {
+    tokens.push(response.req.headers["keelhaul-last-token"]);
+    response.writeHead(200, { "Keelhaul-Last-Token": "5" }).end(text);
+  };
+  const seventh = `id: 7\nevent: turn\ndata: {"position": 7, "token": 9007199254740993}\n\n`;
+  const turns = (await serve(t, ["id: 6\n\n", seventh, event(8)].map(stream))).actor.watch({ from: 7 });
+  for (const position of [7, 8]) assert.equal((await turns.next()).value?.position, position);
+  await turns.return();
+  assert.deepEqual(tokens, [undefined, "5", "9007199254740993"]);
+});
+
 /** A client whose requests stay under way until the test answers them. */
 function held() {
   const open: ((response: Response) => void)[] = [];

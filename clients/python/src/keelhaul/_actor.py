@@ -15,6 +15,7 @@ from ._hash import slice_of
 from ._limits import check_sizes
 from ._nodes import FIRST_PAUSE, RETRYABLE
 from ._process import PerProcess
+from ._stream import LAST_TOKEN
 
 # HTTP would trim a space at either end, and so make two ids one.
 _UNFIT_FOR_A_HEADER = re.compile(r"^ | $|[\x00-\x1f\x7f]")
@@ -98,17 +99,23 @@ class Actor:
         attempt the watch fails, since to begin later could skip turns.
 
         It ends only with an error: Unavailable for that, or if no node can be reached within the time-out; or
-        the Problem "expired".
+        the Problem "expired", if the history no longer has the next turn, or a forced recovery has lost the last.
         """
         if start is None:
             start = self._process.get().nodes.next_turn(self._get("/watch?peek=true"))
+        token = ""
         while True:
-            local = self._process.get()
-            stream = local.nodes.stream(self._get(f"/watch?from={start}"), start, self._deadline(timeout))
+            local, request = self._process.get(), self._get(f"/watch?from={start}")
+            if token:
+                request.headers[LAST_TOKEN] = token.encode()
+            stream = local.nodes.stream(request, start, self._deadline(timeout))
+            token = token or stream.last_token
             with closing(stream):
                 for event in stream:
                     if event.get("event") == "turn":
-                        yield decode(Turn, json.loads(event["data"]))
+                        turn = decode(Turn, json.loads(event["data"]))
+                        token = str(turn.token)
+                        yield turn
                         if self._process.get() is not local:  # the stream is the parent's
                             break
                     elif event.get("event") == "problem":

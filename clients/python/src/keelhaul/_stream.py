@@ -7,6 +7,7 @@ from itertools import chain
 from ._exchange import BROKEN, Node, Request
 
 Event = dict[str, str]
+LAST_TOKEN = "Keelhaul-Last-Token"  # of the turn before a stream, by which a node knows if that has been lost
 
 
 class Stream:
@@ -25,6 +26,7 @@ class Stream:
             self.close()
             raise
         self.next = begins  # the position of the turn to come
+        self.last_token = self._response.getheader(LAST_TOKEN, "")
         self._events = chain([first], events)
 
     def __iter__(self) -> Iterator[Event]:
