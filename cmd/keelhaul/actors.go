@@ -30,10 +30,15 @@ func (c *cli) withActor(ctx context.Context, arg string, f func(context.Context,
 		return err
 	}
 	// The client would wait for a cluster to appear. A person who mistyped an
-	// address would rather be told. All nodes are asked at once, since a watch must not begin late.
+	// address would rather be told. All nodes are asked at once, so that a silent one costs no time.
 	if err := c.read(ctx, "/healthz", nil, 0); err != nil {
 		return err
 	}
+	return c.withClient(ctx, actor, f)
+}
+
+// withClient is withActor without the health check.
+func (c *cli) withClient(ctx context.Context, actor ident.Actor, f func(context.Context, *client.Client, ident.Actor) error) error {
 	cluster, err := c.newClient()
 	if err != nil {
 		return err

@@ -63,7 +63,7 @@ func (c *cli) watchCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context() // without --timeout
-			return c.withActor(ctx, args[0], func(_ context.Context, cluster *client.Client, of ident.Actor) error {
+			show := func(_ context.Context, cluster *client.Client, of ident.Actor) error {
 				for turn, err := range cluster.Watch(ctx, of.Type, of.Key, from) {
 					if err == nil {
 						err = c.writeTurn(turn)
@@ -73,7 +73,16 @@ func (c *cli) watchCommand() *cobra.Command {
 					}
 				}
 				return nil
-			})
+			}
+			if from > 0 {
+				return c.withActor(ctx, args[0], show)
+			}
+			// Any wait before it asks where the actor is could skip turns. That question fails soon by itself.
+			of, err := parseActor(args[0])
+			if err != nil {
+				return err
+			}
+			return c.withClient(ctx, of, show)
 		},
 	}
 	cmd.Flags().Uint64Var(&from, "from", 0, "the first position to show (default: the next turn)")
