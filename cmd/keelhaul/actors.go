@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 	"unicode/utf16"
 
@@ -69,6 +72,8 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 			if id == "" {
 				id = rand.Text()
 			}
+			// A write to a closed pipe must fail like any other, and not end the process before it has named the id.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, to ident.Actor) error {
 				ack, err := cluster.Send(ctx, client.Message{Type: to.Type, Key: to.Key, Name: args[1], ID: id, Body: body})
 				if errors.Is(err, client.ErrUnknown) {

@@ -47,7 +47,11 @@ type cli struct {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	interruptions := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // to ask for it would undo nohup
+		interruptions = append(interruptions, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), interruptions...)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	c := &cli{in: os.Stdin, out: os.Stdout, log: os.Stderr}
 	os.Exit(c.run(ctx, os.Args[1:]))

@@ -1,0 +1,50 @@
+package main
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/test/must"
+)
+
+// Signals are the process's, so the test runs itself as the command.
+func TestBugSendDiesOfAClosedPipe(t *testing.T) {
+	if url := os.Getenv("SEND_TO"); url != "" {
+		os.Args = []string{"keelhaul", "send", "shipment/a", "payment", "--timeout", "1h", "--url", url}
+		main()
+	}
+	send := func(handle http.HandlerFunc, started func(*os.Process)) {
+		t.Helper()
+		reader, out, err := os.Pipe()
+		must.Do(t, err)
+		reader.Close()
+		defer out.Close()
+		var log strings.Builder
+		cmd := exec.Command(os.Args[0], "-test.run=^TestBugSendDiesOfAClosedPipe$")
+		cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), "SEND_TO="+scripted(t, handle)), out, &log
+		must.Do(t, cmd.Start())
+		started(cmd.Process)
+		if err := cmd.Wait(); cmd.ProcessState.ExitCode() != exitUnavailable || !strings.Contains(log.String(), "--id") {
+			t.Errorf("it ended with %v: %s", err, &log)
+		}
+	}
+	send(saying(200, `{"results": [{"status": 200, "position": 1}]}`), func(*os.Process) {})
+
+	if signal.Ignored(syscall.SIGHUP) {
+		return // and so does the command
+	}
+	process := make(chan *os.Process, 1)
+	send(func(_ http.ResponseWriter, r *http.Request) {
+		select {
+		case p := <-process:
+			_ = p.Signal(syscall.SIGHUP)
+		case <-r.Context().Done():
+		}
+		<-r.Context().Done()
+	}, func(p *os.Process) { process <- p })
+}
