@@ -8,6 +8,7 @@ import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
 from typing import Any
@@ -415,6 +416,14 @@ class ClientTest(unittest.TestCase):
             clock.monotonic = lambda: now[0]
             keelhaul.Client("http://node", timeout=10**9).actor("t", "k").send("m", "x" * 10**6)
         self.assertLess(now[0], healed + 7)
+
+    def test_a_long_integer_is_read(self) -> None:
+        digits = "7" * 5000
+        turn = event(1).replace('"body": {}', f'"body": [{digits}, 1]')
+        ack = f'{{"position": 1, "token": 1, "duplicate": false, "reply": {digits}}}'
+        actor = self.serve(answer(200, ack), answer(200, turn))
+        self.assertEqual(actor.send("m").reply, Decimal(digits))
+        self.assertEqual(next(actor.watch(1)).body, [Decimal(digits), 1])
 
     def test_mistakes(self) -> None:
         with self.assertRaisesRegex(ValueError, "in the clear"):

@@ -8,7 +8,7 @@ from contextlib import closing
 from typing import Any
 from urllib.parse import quote
 
-from ._documents import Ack, Snapshot, Turn, decode
+from ._documents import Ack, Snapshot, Turn, decode, parse
 from ._errors import Unknown, problem_of
 from ._exchange import ACK, Request
 from ._hash import slice_of
@@ -113,7 +113,7 @@ class Actor:
             with closing(stream):
                 for event in stream:
                     if event.get("event") == "turn":
-                        turn = decode(Turn, json.loads(event["data"]))
+                        turn = decode(Turn, parse(event["data"]))
                         token = str(turn.token)
                         yield turn
                         if self._process.get() is not local:  # the stream is the parent's

@@ -1,6 +1,8 @@
 """What the cluster answers with."""
 
+import json
 from dataclasses import dataclass, fields
+from decimal import Decimal
 from typing import Any, TypeVar
 
 
@@ -48,3 +50,18 @@ def decode(kind: type[_D], document: dict[str, Any]) -> _D:
     """Take the fields that we know, and leave any that a newer node has added."""
     names = {f.name.rstrip("_"): f.name for f in fields(kind)}
     return kind(**{names[key]: value for key, value in document.items() if key in names})
+
+
+def parse(text: str | bytes) -> Any:
+    """Read JSON. An integer with more digits than Python's `int` will read, 4,300 by default, becomes a Decimal."""
+    try:
+        return json.loads(text)
+    except ValueError:  # the hook would slow every other document down
+        return json.loads(text, parse_int=_integer)
+
+
+def _integer(digits: str) -> int | Decimal:
+    try:
+        return int(digits)
+    except ValueError:
+        return Decimal(digits)

@@ -14,6 +14,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
+from ._documents import parse
 from ._errors import Problem, verdict_of
 from ._identity import HEADER, Identity
 
@@ -125,7 +126,7 @@ class Node:
         """Make one attempt, and read all of its answer."""
         connection, response = self.open(request, patience, answer_within or patience * ANSWER_WITHIN)
         try:
-            document = json.loads(response.read())
+            document = parse(response.read())
             if not has_members(document, request.members):
                 raise HTTPException("got 200, and not from a Keelhaul node")
         except BaseException:
