@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/keelhaul/keelhaul/client"
@@ -54,11 +55,25 @@ func (c *cli) connect() (err error) {
 
 func (c *cli) use(credentials api.Credentials) {
 	c.credentials = credentials
-	c.http = credentials.Client(&http.Transport{Proxy: http.ProxyFromEnvironment})
+	c.http = credentials.Client(&http.Transport{Proxy: c.proxy})
 }
 
 func (c *cli) newClient() (*client.Client, error) {
-	return client.New(client.Config{URLs: c.urls, TLS: c.credentials.TLS, Token: c.credentials.Token})
+	config := client.Config{URLs: c.urls, TLS: c.credentials.TLS, Token: c.credentials.Token}
+	if slices.ContainsFunc(c.urls, c.proxied) { // the client's own transport knows no proxy
+		config.Transport = &http.Transport{Proxy: c.proxy, TLSClientConfig: c.credentials.TLS}
+	}
+	return client.New(config)
+}
+
+// proxied reports whether the environment names a proxy for an address.
+func (c *cli) proxied(base string) bool {
+	to, err := url.Parse(base)
+	if err != nil || c.proxy == nil {
+		return false
+	}
+	proxy, _ := c.proxy(&http.Request{URL: to})
+	return proxy != nil
 }
 
 // noAnswer explains why a request to base failed. It is errUnreachable unless

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"os/signal"
 	"syscall"
@@ -41,6 +42,7 @@ type cli struct {
 	caFile, tokenFile string
 	credentials       api.Credentials
 	http              *http.Client // with the credentials
+	proxy             func(*http.Request) (*url.URL, error)
 
 	in       io.Reader
 	out, log io.Writer
@@ -53,7 +55,7 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), interruptions...)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
-	c := &cli{in: os.Stdin, out: os.Stdout, log: os.Stderr}
+	c := &cli{in: os.Stdin, out: os.Stdout, log: os.Stderr, proxy: http.ProxyFromEnvironment}
 	os.Exit(c.run(ctx, os.Args[1:]))
 }
 
