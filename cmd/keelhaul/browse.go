@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
 	"time"
 
@@ -32,7 +31,7 @@ func (c *cli) listCommand() *cobra.Command {
 			for more := true; more; more = list.Next != "" && len(list.Actors) < limit {
 				var page api.ActorList
 				path := fmt.Sprintf("/v1/actors/%s?after=%s&limit=%d", url.PathEscape(args[0]), url.QueryEscape(list.Next), limit-len(list.Actors))
-				if err := c.call(cmd.Context(), http.MethodGet, path, nil, &page); err != nil {
+				if err := c.get(cmd.Context(), path, &page); err != nil {
 					return err
 				}
 				list.Actors, list.Next = append(list.Actors, page.Actors...), page.Next

@@ -73,7 +73,7 @@ func (c *cli) listStuck(ctx context.Context, kind string, limit int) (all api.St
 	all.Messages = []api.Stuck{}
 	for after := ""; ; {
 		var page api.StuckList
-		if err := c.call(ctx, http.MethodGet, "/v1/"+kind+"?after="+url.QueryEscape(after), nil, &page); err != nil {
+		if err := c.get(ctx, "/v1/"+kind+"?after="+url.QueryEscape(after), &page); err != nil {
 			return all, false, err
 		}
 		all.Messages, all.Unreachable = append(all.Messages, page.Messages...), append(all.Unreachable, page.Unreachable...)
@@ -110,7 +110,7 @@ func (c *cli) parkedShow() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			var m api.Stuck
 			query := url.Values{"actor": {args[0]}, "id": {args[1]}}
-			if err := c.call(cmd.Context(), http.MethodGet, "/v1/parked/message?"+query.Encode(), nil, &m); err != nil {
+			if err := c.get(cmd.Context(), "/v1/parked/message?"+query.Encode(), &m); err != nil {
 				return err
 			}
 			return c.print(m, func(w io.Writer) {

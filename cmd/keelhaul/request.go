@@ -14,10 +14,14 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // headStart is how long one --url node may stay silent before a read is put to the next as well.
 const headStart = time.Second
+
+// askAgainAfter is the pause between the rounds of [cli.get].
+const askAgainAfter = 500 * time.Millisecond
 
 // call makes a request of the first --url node that answers. It sends in as
 // JSON unless that is nil, and decodes the answer into out unless that is nil.
@@ -46,6 +50,25 @@ func (c *cli) call(ctx context.Context, method, path string, in, out any) error 
 		return fmt.Errorf("%w\nIt may have been done all the same. The next node said: %v", doubt, err)
 	}
 	return err
+}
+
+// get reads a document that the shards must give, and asks again for up to --timeout while nodes say that they cannot.
+// If none answers at all it fails at once, since the address is most likely wrong.
+func (c *cli) get(ctx context.Context, path string, out any) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	var said error
+	for {
+		err := c.read(ctx, path, out, headStart)
+		if _, fromNode := err.(*api.Error); err == nil || !transient(err) || !fromNode && said == nil {
+			return err
+		} else if fromNode {
+			said = err
+		}
+		if wake.After(ctx, askAgainAfter); ctx.Err() != nil {
+			return said
+		}
+	}
 }
 
 // read gets a document from the first --url node that has it. It turns to the next when one fails in a way
