@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
 
 // caution decides whether a line sends one call at a time after a rejection.
 //
@@ -29,5 +33,36 @@ func (c *caution) noteTurn(k *call, took, wait time.Duration) {
 	}
 	if c.spent += took; c.spent > wait || time.Duration(c.gap)*c.fastest > wait {
 		c.alone = false
+	}
+}
+
+// idleCautions keeps the caution of lines that have emptied while they sent one call at a time. Most lines
+// empty between two messages, and would otherwise meet each rejection as if it were their first.
+type idleCautions map[ident.Actor]idleCaution
+
+type idleCaution struct {
+	caution
+	until time.Time
+}
+
+const (
+	maxIdleCautions = 4096
+	idleCautionTime = 5 * time.Second // so that a burst long after a rejection is not slowed
+)
+
+func (m idleCautions) keep(l *line) {
+	if !l.caution.alone {
+		return
+	} else if len(m) >= maxIdleCautions {
+		clear(m)
+	}
+	m[l.actor] = idleCaution{l.caution, time.Now().Add(idleCautionTime)}
+}
+
+func (m idleCautions) restore(l *line) {
+	if idle, found := m[l.actor]; found {
+		if delete(m, l.actor); time.Now().Before(idle.until) {
+			l.caution = idle.caution
+		}
 	}
 }

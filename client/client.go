@@ -87,6 +87,7 @@ type Client struct {
 	lines      map[*line]struct{} // every line that is not empty
 	unsettled  map[messageID]int  // how many calls in those each message has
 	doubted    doubted
+	cautions   idleCautions
 	pending    int              // bytes in all lines
 	stalled    int              // of which, in stalled lines
 	blocked    int              // lines that are; see doubt.go
@@ -117,6 +118,7 @@ func New(config Config) (*Client, error) {
 		ordered:        map[ident.Actor]*line{},
 		lines:          map[*line]struct{}{},
 		unsettled:      map[messageID]int{},
+		cautions:       idleCautions{},
 		routing:        newRouting(),
 		nodes:          map[string]*node{},
 	}

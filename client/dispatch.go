@@ -108,10 +108,11 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 	now, f := time.Now(), feedback{waited: waited}
 	lines := make([]*line, len(b.calls))
 	var failed []*shard
+	trip := s.plainTrip(b, took)
 	for i, o := range outcomes {
 		lines[i] = b.calls[i].line
 		sh := c.routing.find(lines[i].slice)
-		o.took = took
+		o.took, o.trip = took, trip
 		c.land(b.calls[i], o, &out)
 		switch problem, _ := o.err.(*api.Error); {
 		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:

@@ -181,6 +181,7 @@ func (c *Client) enqueue(k *call, to ident.Actor, slice ident.Slice) {
 		c.lines[l] = struct{}{}
 		if k.Ordering != AnyOrder {
 			c.ordered[to] = l
+			c.cautions.restore(l)
 		}
 	}
 	l.push(k)
@@ -233,6 +234,7 @@ func (c *Client) settle(k *call, ack Ack, err error, out *results) {
 		delete(c.lines, l)
 		if c.ordered[l.actor] == l {
 			delete(c.ordered, l.actor)
+			c.cautions.keep(l)
 		}
 	}
 }
@@ -265,6 +267,7 @@ type outcome struct {
 	cutOffs    int  // of its batch, in a row
 	retryAfter time.Duration
 	took       time.Duration // by its request
+	trip       time.Duration // of that, what was no wait for a predecessor; see [sender.plainTrip]
 }
 
 // land takes in the outcome of a call's attempt. The caller wakes the line.
@@ -282,7 +285,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	case o.err == nil, problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeIDReused):
 		// The journal has spoken for this id, and so for every earlier attempt too.
 		l.failures = 0
-		l.caution.noteTurn(k, o.took, c.attemptTimeout)
+		l.caution.noteTurn(k, o.trip, c.attemptTimeout)
 		c.setStalled(l, false)
 		c.settle(k, o.ack, o.err, out)
 	case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):

@@ -55,6 +55,7 @@ type sender struct {
 	window window.Window
 	waited time.Duration // in the host's queue, by its latest answer
 	trip   time.Duration // the rest of a round trip, smoothed
+	plain  time.Duration // see [sender.plainTrip]
 	paced  time.Time     // when what has been sent would have left, at an even rate
 
 	shards  []*shard // those with lines to send, in turn
@@ -296,6 +297,15 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 	}
 	s.waited = f.waited
 	s.window.Answered(len(b.calls), b.inFlight, f.waited, now)
+}
+
+// plainTrip returns how long a batch would have taken if no send in it had named a predecessor. Such a send may wait
+// at the host, and the whole batch with it. So that is the time of the latest batch without any, or of a quicker one since.
+func (s *sender) plainTrip(b *batch, took time.Duration) time.Duration {
+	if s.plain == 0 || took < s.plain || !slices.ContainsFunc(b.calls, func(k *call) bool { return k.after != "" }) {
+		s.plain = took
+	}
+	return s.plain
 }
 
 // noteTrip follows a rise slowly and a fall at once, since what looked like distance may
