@@ -26,7 +26,5 @@ Each takes up to three more look-ups at the receiver. The time is not measured. 
 
 These rows do not count against a turn's 8 MiB, and go in the room beside it. The fullest turn fits with 2 MiB of bodies (`TestFullestTurnHasRoomForItsScopes`). With a third MiB, an answer of that size, it may fail as too large.
 
-**What is left.** Mail behind [receivers whose scopes change](bug-generated-key-pays-twice.md#what-is-left) is known only by its cause, so behind a made-up key it is still applied twice.
-That is open as `recovery_repeats_mail_behind_made_up_keys` (`TestBugRecoveryRepeatsMailBehindMadeUpKeys`, `TestBugRecoveryRepeatsMailOfAGeneratedActor`).
-Such mail cannot be dropped, since it may be another actor's. It could be parked, if mail said which client's message it goes back to and which recoveries its path has seen. That has not been tried.
-A piece is also applied twice whose path and body have both changed, if another has overtaken it. That other one is parked.
+**What is left.** Mail behind [receivers whose scopes change](bug-generated-key-pays-twice.md#what-is-left) is known [by its trail](bug-recovery-repeats-mail-behind-made-up-keys.md), and parked.
+A piece is applied twice whose path and body have both changed, if another has overtaken it. That other one is parked.

@@ -13,4 +13,4 @@ That was a guess that the key had been made up. It also changed the scope of a r
 
 **Test.** `TestBugSoleReceiversShareAScope` and `TestBugRestoreLeavesOneReceiverOfTwo`.
 
-**Cost.** `generated_key_pays_twice` is open again, and its entry shows why both cannot be fixed. After a recovery, mail by way of one actor with a made-up key is [applied twice](bug-recovery-repeats-mail-of-named-timer.md) again, where it was parked.
+**Cost.** `generated_key_pays_twice` is open again, and its entry shows why both cannot be fixed. After a recovery, mail by way of one actor with a made-up key was applied twice again, until it was [known by its trail](bug-recovery-repeats-mail-behind-made-up-keys.md).

@@ -67,7 +67,7 @@ func Park(p *pb.Stuck) Aside {
 			_, err := d.actor.lookup(kindReceived, from, &count)
 			count.Parked = true
 			d.put(kindReceived, from, &count)
-			return err
+			return cmp.Or(err, d.noteParked(Piece{Record: p.Record, Scope: p.Scope}))
 		}
 		timer, err := d.actor.Timer(string(p.Timer))
 		if timer != nil {

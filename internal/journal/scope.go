@@ -31,10 +31,15 @@ type outgoing struct {
 	continues bool
 	// opens says that the scope has had no turn before this one, and so has no tallies.
 	opens bool
+	// trails are those of the turn's mail so far.
+	trails map[string][]*pb.Hop
 }
 
 func (d *Draft) outgoingOf(t *Turn) *outgoing {
 	o := &outgoing{d: d, scope: t.Scope, sends: t.Output.Sends, opens: t.Record.Id != "" && !t.Cause.Random()}
+	if trail := t.Scope.GetTrail(); len(trail) > 1 && !t.Output.HasRoomForTrails() {
+		o.scope = &pb.Scope{Id: t.Scope.Id, Trail: trail[:1]}
+	}
 	for _, timer := range t.Output.Timers {
 		if timer.Message != "" {
 			o.continues = true
@@ -53,7 +58,7 @@ func (o *outgoing) stays() *pb.Scope {
 	if o.scope == nil {
 		return nil
 	}
-	return &pb.Scope{Id: o.scope.Id}
+	return &pb.Scope{Id: o.scope.Id, Trail: o.scope.Trail}
 }
 
 // mail has a scope for each of the turn's messages. An answer needs none, since its sequel has one.
@@ -63,6 +68,7 @@ func (o *outgoing) mail() ([]*pb.Scope, error) {
 		return scopes, nil
 	}
 	tallies := &tallies{actor: o.d.actor, none: o.opens}
+	o.trails = map[string][]*pb.Hop{}
 	for i := range o.sends {
 		m := &o.sends[i]
 		if m.Ending != 0 {
@@ -71,8 +77,9 @@ func (o *outgoing) mail() ([]*pb.Scope, error) {
 			scopes[i] = o.stays()
 			continue
 		}
-		id := app.Cause(o.scope.Id).Then(0, "scope", m.To.Type, m.Message).Then(0, m.To.Key)
-		scopes[i] = tallies.countSent(id, m)
+		keyless := app.Cause(o.scope.Id).Then(0, "scope", m.To.Type, m.Message)
+		scopes[i] = tallies.countSent(keyless.Then(0, m.To.Key), m)
+		scopes[i].Trail = o.trailFor(tallies, keyless)
 	}
 	if !o.opens || o.continues { // or else no turn will read them
 		tallies.save(o.d)

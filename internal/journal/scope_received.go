@@ -32,6 +32,8 @@ func (d *Draft) tallyReceived(p Piece) error {
 	}
 	tallies := &tallies{actor: d.actor}
 	all := tallies.change(p.tallyName())
+	all.StandsIn = tallies.standsIn(p, all) && !p.News
+	tallies.noteHops(p)
 	if all.Pieces == 0 && p.Scope.EarlierAlike == 0 {
 		all.First = bodyDigest(p.Body)
 	} else {
@@ -73,13 +75,14 @@ func (a *Actor) ScopeOf(p Piece) (*pb.Scope, error) {
 		return p.Scope, nil
 	}
 	tallies := &tallies{actor: a}
-	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(p.gap(tallies.get(p.tallyName())))}, tallies.err
+	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(p.gap(tallies.get(p.tallyName()))), Trail: p.Scope.Trail}, tallies.err
 }
 
 // arrival is how a piece stands with the tally of its scope. It is zero for one that has no scope.
 type arrival struct {
 	behind    bool // as many pieces have come as it says went before it, and more
 	alikeCame bool // so have as many with its body
+	standsIn  bool // see [tallies.standsIn]
 	// unbroken says that pieces have come, and that the sender remembers them all.
 	unbroken bool
 }
@@ -90,10 +93,10 @@ func (a *Actor) arrivalOf(p Piece) (arrival, error) {
 	}
 	tallies := &tallies{actor: a}
 	all := tallies.get(p.tallyName())
+	r := arrival{behind: p.Scope.Earlier < all.Pieces, standsIn: tallies.standsIn(p, all)}
 	if all.Pieces == 0 {
-		return arrival{}, tallies.err
+		return r, tallies.err
 	}
-	r := arrival{behind: p.Scope.Earlier < all.Pieces}
 	if r.unbroken = !r.behind && !all.WentBack; !r.unbroken {
 		r.alikeCame = p.Scope.EarlierAlike == 0 && bytes.Equal(all.First, bodyDigest(p.Body)) || tallies.get(p.alikeName()).Pieces > 0
 	}
@@ -120,7 +123,7 @@ func (a *Actor) Resent(p Piece) (Likeness, error) {
 		return Same, err
 	case arrived.alikeCame && recovered && !p.Cause.Random():
 		return Same, err
-	case byCause == Same || arrived.alikeCame || arrived.behind:
+	case byCause == Same || arrived.alikeCame || arrived.behind || arrived.standsIn:
 		return Doubtful, err
 	}
 	return Fresh, err

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -13,5 +11,15 @@ func TestBugRecoveryRepeatsMailBehindMadeUpKeys(t *testing.T) {
 	recoveredAndSentAgain(t, true, func(ledger string) []flow {
 		one := hop{By: byNewActor, Rest: flow{Book: []int{1}, Ledger: actor.Key[flowLedger](ledger)}}
 		return []flow{{Next: []hop{one, one}}}
+	})
+}
+
+func TestMailBehindManyMadeUpKeysIsParkedAfterARecovery(t *testing.T) {
+	recoveredAndSentAgain(t, true, func(ledger string) []flow {
+		return []flow{
+			withoutCalls(chain(ledger, byTimer, byNewActor, bySelf)),
+			withoutCalls(chain(ledger, byNewActor, byMail, byQuestion)),
+			withoutCalls(chain(ledger, byNewActor, byNewActor, byNewActor, byTimer, byNewActor, byNewActor)),
+		}
 	})
 }

@@ -1242,6 +1242,13 @@ var safeguards = []safeguard{
 		unseen: "it never recovers by force",
 	},
 	{
+		name: "or parked if it has come by way of another actor",
+		file: "internal/journal/scope_received.go",
+		find: "|| arrived.standsIn:", put: "|| !BROKEN && arrived.standsIn:",
+		pkg: "test/memcluster", test: "TestBugRecoveryRepeatsMailBehindMadeUpKeys",
+		unseen: "it never recovers by force",
+	},
+	{
 		name: "or parked if it has changed",
 		file: "internal/host/screen.go",
 		find: "case likeness == journal.Doubtful:", put: "case !BROKEN && likeness == journal.Doubtful:",

@@ -1582,6 +1582,7 @@ type Scope struct {
 	// In mail: how many pieces the scope was sent before this one, and how many of those had the same body.
 	Earlier       uint64 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
+	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"` // oldest first; see scope_trail.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1637,22 +1638,154 @@ func (x *Scope) GetEarlierAlike() uint64 {
 	return 0
 }
 
+func (x *Scope) GetTrail() []*Hop {
+	if x != nil {
+		return x.Trail
+	}
+	return nil
+}
+
+// Hop is a turn whose mail led to a scope.
+type Hop struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`      // a digest of that turn's scope, the mail's name, and its receiver's type
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of that turn's shard
+	Turn          uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`   // how many hops had that id before
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hop) Reset() {
+	*x = Hop{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hop) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hop) ProtoMessage() {}
+
+func (x *Hop) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hop.ProtoReflect.Descriptor instead.
+func (*Hop) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Hop) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Hop) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Hop) GetTurn() uint64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
+// HopsSeen are the lowest and highest Hop.turn that a receiver has seen of one id and epoch.
+type HopsSeen struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HopsSeen) Reset() {
+	*x = HopsSeen{}
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HopsSeen) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HopsSeen) ProtoMessage() {}
+
+func (x *HopsSeen) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HopsSeen.ProtoReflect.Descriptor instead.
+func (*HopsSeen) Descriptor() ([]byte, []int) {
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *HopsSeen) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HopsSeen) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *HopsSeen) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // Tally is what an actor remembers of the mail of a scope.
 type Tally struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Pieces uint64                 `protobuf:"varint,1,opt,name=pieces,proto3" json:"pieces,omitempty"` // that were sent, or one more than the highest Scope.earlier that has come
 	First  []byte                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`    // a digest of the first piece's body
 	// At the receiver.
-	Gap           uint64 `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`                           // the Scope.earlier of the last piece that came before its predecessor had
-	WentBack      bool   `protobuf:"varint,4,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a piece has come whose Scope.earlier had been passed
-	InDoubt       bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`    // no operator has said of a piece since the gap that it is news
+	Gap      uint64 `protobuf:"varint,3,opt,name=gap,proto3" json:"gap,omitempty"`                           // the Scope.earlier of the last piece that came before its predecessor had
+	WentBack bool   `protobuf:"varint,4,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"` // a piece has come whose Scope.earlier had been passed
+	InDoubt  bool   `protobuf:"varint,5,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`    // no operator has said of a piece since the gap that it is news
+	StandsIn bool   `protobuf:"varint,6,opt,name=stands_in,json=standsIn,proto3" json:"stands_in,omitempty"` // the sender may be doing again what another actor did for a lost turn
+	// In the row of a hop, which has nothing else.
+	Seen          []*HopsSeen `protobuf:"bytes,7,rep,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1664,7 +1797,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[18]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1677,7 +1810,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{18}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Tally) GetPieces() uint64 {
@@ -1715,6 +1848,20 @@ func (x *Tally) GetInDoubt() bool {
 	return false
 }
 
+func (x *Tally) GetStandsIn() bool {
+	if x != nil {
+		return x.StandsIn
+	}
+	return false
+}
+
+func (x *Tally) GetSeen() []*HopsSeen {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
 type Timer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	DueMs   int64                  `protobuf:"varint,1,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`
@@ -1741,7 +1888,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1900,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[19]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1913,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{19}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Timer) GetDueMs() int64 {
@@ -1899,7 +2046,7 @@ type Stuck struct {
 
 func (x *Stuck) Reset() {
 	*x = Stuck{}
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2058,7 @@ func (x *Stuck) String() string {
 func (*Stuck) ProtoMessage() {}
 
 func (x *Stuck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[20]
+	mi := &file_internal_journal_journalpb_journal_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2071,7 @@ func (x *Stuck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stuck.ProtoReflect.Descriptor instead.
 func (*Stuck) Descriptor() ([]byte, []int) {
-	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{20}
+	return file_internal_journal_journalpb_journal_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stuck) GetRecord() *Record {
@@ -2119,17 +2266,28 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
 	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
 	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"V\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\x83\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12#\n" +
-	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\"\x7f\n" +
+	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
+	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\"?\n" +
+	"\x03Hop\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
+	"\x04turn\x18\x03 \x01(\x04R\x04turn\"J\n" +
+	"\bHopsSeen\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\x04R\x04last\"\xcc\x01\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06pieces\x18\x01 \x01(\x04R\x06pieces\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\fR\x05first\x12\x10\n" +
 	"\x03gap\x18\x03 \x01(\x04R\x03gap\x12\x1b\n" +
 	"\twent_back\x18\x04 \x01(\bR\bwentBack\x12\x19\n" +
-	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\"\xce\x03\n" +
+	"\bin_doubt\x18\x05 \x01(\bR\ainDoubt\x12\x1b\n" +
+	"\tstands_in\x18\x06 \x01(\bR\bstandsIn\x12.\n" +
+	"\x04seen\x18\a \x03(\v2\x1a.keelhaul.journal.HopsSeenR\x04seen\"\xce\x03\n" +
 	"\x05Timer\x12\x15\n" +
 	"\x06due_ms\x18\x01 \x01(\x03R\x05dueMs\x12\x15\n" +
 	"\x06set_at\x18\x02 \x01(\x04R\x05setAt\x12\x18\n" +
@@ -2181,7 +2339,7 @@ func file_internal_journal_journalpb_journal_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_journal_journalpb_journal_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_journal_journalpb_journal_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(Padding)(0),      // 0: keelhaul.journal.Padding
 	(Outcome)(0),      // 1: keelhaul.journal.Outcome
@@ -2203,9 +2361,11 @@ var file_internal_journal_journalpb_journal_proto_goTypes = []any{
 	(*Count)(nil),     // 17: keelhaul.journal.Count
 	(*Mail)(nil),      // 18: keelhaul.journal.Mail
 	(*Scope)(nil),     // 19: keelhaul.journal.Scope
-	(*Tally)(nil),     // 20: keelhaul.journal.Tally
-	(*Timer)(nil),     // 21: keelhaul.journal.Timer
-	(*Stuck)(nil),     // 22: keelhaul.journal.Stuck
+	(*Hop)(nil),       // 20: keelhaul.journal.Hop
+	(*HopsSeen)(nil),  // 21: keelhaul.journal.HopsSeen
+	(*Tally)(nil),     // 22: keelhaul.journal.Tally
+	(*Timer)(nil),     // 23: keelhaul.journal.Timer
+	(*Stuck)(nil),     // 24: keelhaul.journal.Stuck
 }
 var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	5,  // 0: keelhaul.journal.Entry.fence:type_name -> keelhaul.journal.Fence
@@ -2221,15 +2381,17 @@ var file_internal_journal_journalpb_journal_proto_depIdxs = []int32{
 	1,  // 10: keelhaul.journal.Record.outcome:type_name -> keelhaul.journal.Outcome
 	15, // 11: keelhaul.journal.Record.result:type_name -> keelhaul.journal.Result
 	19, // 12: keelhaul.journal.Mail.scope:type_name -> keelhaul.journal.Scope
-	19, // 13: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
-	15, // 14: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
-	14, // 15: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
-	19, // 16: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	20, // 13: keelhaul.journal.Scope.trail:type_name -> keelhaul.journal.Hop
+	21, // 14: keelhaul.journal.Tally.seen:type_name -> keelhaul.journal.HopsSeen
+	19, // 15: keelhaul.journal.Timer.scope:type_name -> keelhaul.journal.Scope
+	15, // 16: keelhaul.journal.Timer.result:type_name -> keelhaul.journal.Result
+	14, // 17: keelhaul.journal.Stuck.record:type_name -> keelhaul.journal.Record
+	19, // 18: keelhaul.journal.Stuck.scope:type_name -> keelhaul.journal.Scope
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_journal_journalpb_journal_proto_init() }
@@ -2243,7 +2405,7 @@ func file_internal_journal_journalpb_journal_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_journal_journalpb_journal_proto_rawDesc), len(file_internal_journal_journalpb_journal_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,29 @@
+# After a forced recovery, mail by way of an actor with a made-up key was applied twice
+
+`recovery_repeats_mail_behind_made_up_keys`.
+
+**Who found it.** A test.
+
+**How it showed.** A turn started an actor under a random key, which mailed a ledger. A recovery lost the turn, and the client sent again. Another actor was started, the ledger had 20 entries for 10, and nothing was parked.
+
+**The cause.** A receiver knew a repeat by its [cause and its scope](bug-recovery-repeats-mail-of-named-timer.md). Both have the keys of the actors on the way in them, [as they must](bug-sole-receivers-share-a-scope.md).
+
+**The fix.** Mail also carries a *trail*: for up to four of the turns that led to it, the turn's scope and kind of mail without the receiver's key, its number among such turns, and its shard's epoch (`internal/journal/scope_trail.go`).
+A receiver remembers the numbers that it has seen in each epoch. If a later epoch uses a number again, a turn was really lost. The mail of a new sender with that trail is then parked, until an operator calls a piece of it news.
+It is not dropped, since the second actor may have been chosen for other work. Numbers never go back without a lost turn, so nothing is parked after a restore, or a recovery that lost nothing. No key of a call changes.
+
+**Not taken.** *One count of the recoveries on the path.* Sound mail from two actors would differ in that for ever after the shard of one had been recovered.
+
+**Test.** `TestBugRecoveryRepeatsMailBehindMadeUpKeys`, `TestBugRecoveryRepeatsMailOfAGeneratedActor`, `TestMailBehindManyMadeUpKeysIsParkedAfterARecovery`, and `TestMailIsDoubtedOnlyIfItsTrailOverlapsThatOfAnotherEpoch` with the others in its file.
+
+**Cost.** Cluster version 7. Mail and timers take 11 to 19 bytes for each hop. A piece takes a look-up at its receiver for each hop but the last, and may leave a row for each, for the actor's life. Mail straight from a client's turn, as Parcelwise's fees are, takes none.
+A scope that goes on keeps one more row for each kind of mail that it sends. The time is not measured. After a recovery, a sound first piece is parked if it comes of a turn that was taken again, and another actor's mail came of the lost one.
+
+## What is left
+
+The receiver sees nothing amiss in two cases, which are open as `recovery_repeats_mail_off_its_trail`:
+
+- The lost turn is no longer on the trail. That keeps the first hop and the last three, or only the first and the last in a turn with over 16,384 messages and timers. `TestBugRecoveryRepeatsMailOffItsTrail` shows it.
+- The recovered actor now takes more turns with such mail before this one, so that its number is new. That looks just like new work.
+
+The calls of an actor with a made-up key still [get new keys](bug-generated-key-pays-twice.md).
