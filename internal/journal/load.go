@@ -35,6 +35,10 @@ func Load(ctx context.Context, log Log, l api.Cargo) error {
 const restoredEra = ringEras
 
 // load writes all of the rows, or rejects them all.
+//
+// But a forced recovery may restart a part of a shard, which then applies the rest of the whole shard's log. It must
+// take its own rows from each page, since nobody will send them again. It is its group's only replica until it has
+// done so, so none can differ from it. If somebody does await the verdict, they send the same rows again.
 func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 	if meta.Token != 0 {
 		return ErrHosted
@@ -46,9 +50,14 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 		case !ok || !slices.Contains(kinds, kind(row.Key[0])) || isFeedKey(row.Key) || len(row.Key)+len(row.Value) > limits.Row:
 			return ErrRows
 		case !tx.Descriptor.Range.Contains(row.Slice()):
-			return ErrMoved
+			rejection = ErrMoved
+		default:
+			rows = append(rows, row)
 		}
-		rows, rest = append(rows, row), after
+		rest = after
+	}
+	if recovering := tx.Descriptor.Epoch > 0 && len(tx.Descriptor.Replicas) == 1; rejection != nil && !recovering {
+		return rejection
 	}
 	for _, row := range rows {
 		if kind(row.Key[0]) == kindRefused && len(row.Key) > sliceKeyLen+4 { // its era was another shard's
@@ -58,5 +67,5 @@ func load(tx *replication.Tx, meta *pb.Meta, l *pb.Load) (rejection error) {
 	}
 	meta.AgeMs, meta.Restored = l.AgeMs, &pb.Restored{AgeMs: l.AgeMs}
 	meta.OldestEra, meta.Era = restoredEra-erasBack, restoredEra
-	return nil
+	return rejection
 }
