@@ -95,7 +95,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 		g.observe(Observer.Elected)
 	}
 	for _, p := range g.peers {
-		p.feed, p.failedTrials = feed{window: firstWindow, check: true}, 0
+		p.feed, p.failedTrials, p.round = feed{window: firstWindow, check: true}, 0, learnerRound{}
 	}
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
@@ -245,6 +245,9 @@ func (g *group) tickLeader(now tick) {
 	}
 	if g.lead != nil {
 		g.lead.barriers.expire(time.Now())
+	}
+	if now%roundTime == 0 {
+		g.nextRound()
 	}
 	g.watchGait(now)
 	g.reviewOrder(now)

@@ -77,6 +77,7 @@ type peer struct {
 	change  entryID // the last that this replica proposed to its place in the group
 	ballot  ballot
 	offer   offer
+	round   learnerRound // while it is a learner, and this replica leads it
 
 	willVoteIn uint64 // the term for which it has granted a pre-vote or handed over, until it votes; see [group.awaitsVote]
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
@@ -39,7 +40,7 @@ func (l *Lead) reshape(target []ident.Node, swaps []Swap) (settled bool) {
 		switch wanted := slices.Contains(target, r.Node); {
 		case r.Learner && !wanted:
 			return l.change(raftpb.ConfChangeRemoveNode, r, d.without(r.Node))
-		case r.Learner && g.keepsUp(r, now):
+		case r.Learner && (g.keepsUp(r, now) || g.peers[r.ID].round.met && g.responsive(r.ID, now)):
 			ready = append(ready, r)
 		case r.Learner:
 			learning = append(learning, r)
@@ -68,6 +69,27 @@ func (l *Lead) reshape(target []ident.Node, swaps []Swap) (settled bool) {
 		return l.remove(leaving[0])
 	}
 	return len(learning)+len(leaving)+len(gone) == 0
+}
+
+// roundTime covers two syncs that are just short of a stall, and the news of them.
+const roundTime = maxStanding + 2*beat
+
+// A learnerRound gives a learner that long to sync and apply what was committed at its start. One with a slow disk trails
+// by a constant time, and under load never has the last moments of the log. It would be kept as a voter, so it may become one.
+type learnerRound struct {
+	goal uint64 // zero before the first
+	met  bool   // the one before was
+}
+
+// nextRound runs on a leader, every roundTime.
+func (g *group) nextRound() {
+	for _, r := range g.desc.Replicas {
+		if pr, ok := g.progress(r.ID); ok && r.Learner && r.ID != g.id {
+			p := g.peers[r.ID]
+			met := p.round.goal != 0 && pr.State == tracker.StateReplicate && min(pr.Match, p.applied) >= p.round.goal
+			p.round = learnerRound{goal: g.hard.commit, met: met}
+		}
+	}
 }
 
 // remove takes a voter out, provided that those who stay can carry on.
