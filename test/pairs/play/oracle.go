@@ -182,7 +182,7 @@ func promisedFields(wrote, reader fields) bool {
 			return true
 		case optional(w.value) && !optional(r.value) && r.omit != "" && !absent(w.value) && empty(reflect.Indirect(w.value)):
 			return true // a pointer to zero, which the reader would omit
-		case r.omit == "omitzero" && becomesZero(w.value, r.value.Type()):
+		case r.omit == "omitzero" && !absent(w.value) && becomesZero(reflect.Indirect(w.value), r.value.Type()):
 			return true // the same, within a struct that it would omit
 		case r.omit == "omitzero" && w.value.Kind() == reflect.Pointer && !absent(w.value) && onlyDropped(w.value.Elem(), r.value):
 			return true // a pointer to what is zero once its dropped fields are gone
