@@ -131,7 +131,7 @@ func (p *probe) mayHideField(at path) bool {
 		return false
 	}
 	writer, reader := p.shapesAround(at)
-	return writer != unknownShape && !covers(reader.bare(), writer.bare(), map[[2]*shape]bool{})
+	return writer != unknownShape && !covers(reader.bareBeside(writer), writer.bareBeside(reader), map[[2]*shape]bool{})
 }
 
 // shapesAround returns the innermost shapes that a part is known to lie in.

@@ -144,7 +144,7 @@ func (p *probe) mayEraseZero(member path) (may bool) {
 	writer, reader := p.shapesAround(member.parent())
 	named := writer.counterpart(member.name())
 	if named != nil && reader.counterpart(named.name) == nil { // the reader's field has another name
-		return named.mayBeOptional(nil) && !reader.contains((*shape).tellsNilFromZero, map[*shape]bool{})
+		may = named.mayBeOptional(nil) && !reader.contains((*shape).tellsNilFromZero, map[*shape]bool{})
 	}
 	shown := map[*slot]bool{} // the fields that have members of their own beside it
 	if owner, _ := p.writer.follow(member.parent()); owner == writer {
