@@ -24,13 +24,14 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With those two mended | 60,000 to 80,999 | 1,088,000 | 24 (3) | 82 (8) | 207,857 |
 | With those eleven mended | 90,000 to 107,999 | 933,000 | 4 (1) | 9 (2) | 177,772 |
 | With two of those mended | 110,000 to 121,999 | 622,000 | 3 (1) | 2 (2) | 118,642 |
+| With those mended | 130,000 to 134,499 | 234,000 | 1 (1) | 0 | 44,011 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
 **What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct:
 [a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), [an omitted struct](bug-omitted-struct-erases-explicit-zero.md),
 [an empty one](bug-null-is-read-as-empty-struct.md) and [a rename in gob](bug-gob-rename-reads-nil-as-zero.md). No fault is excused now: any fails the test.
-Each of the last six rows has new seeds, and each still found something, in the end in about one pair of 5,000. So expect more from a long run. All that they found is mended, or was the oracle's mistake (72349 and 119141), but for [one false refusal](bug-wire-struct-hides-a-retype.md).
+Each of the last seven rows has new seeds, and each still found something, in the end in about one pair of 5,000. So expect more from a long run. All that they found is mended, or was the oracle's mistake (72349 and 119141), but for [one false refusal](bug-wire-struct-hides-a-retype.md).
 
 **Cost.** CI plays 300 pairs, and some 45 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 

@@ -51,7 +51,7 @@ func mayConfuse(writer, reader *shape) bool {
 	case reader.kind == kindRaw:
 		return (writer.kind == kindText || writer.kind == kindBytes) && !writer.own
 	case reader.kind == kindBytes:
-		return writer.kind == kindText || writer.kind == kindNumber || writer.kind == kindFlag
+		return writer.kind == kindText || writer.kind == kindNumber || writer.kind == kindFlag || writer.kind == kindRaw
 	}
 	return reader.kind == kindText && writer.kind == kindBytes && !writer.own
 }
