@@ -70,12 +70,22 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 		amendment := encodeRows(salvage.Rows)
 		amendment.Base = t.Version
 		err = d.order(ctx, t, &pb.Request{Kind: &pb.Request_Amend{Amend: amendment}})
+		if waiting := d.votelessInDirectory(t); transient(err) && len(waiting) > 0 {
+			err = api.Errorf(api.CodeUnavailable, "%s, and no vote from %s; see /readyz there, and if it waits for disks that are gone for good, "+
+				"and its own is no old copy, run `keelhaul vouch` against it first", asProblem(err).Detail, nameList(t, waiting))
+		}
 	}
 	if err != nil {
 		return plan, asProblem(err)
 	}
 	plan.Done = true
 	return plan, nil
+}
+
+// votelessInDirectory lists the directory's replicas that run, but do not vote, as after a reboot. A plan counts on them all the same.
+func (d *Directory) votelessInDirectory(t *placement.Table) []ident.Node {
+	view := d.members.View()
+	return slices.DeleteFunc(slices.Clone(t.Directory.Replicas), func(n ident.Node) bool { return !view.Alive(n) || view.Votes(n, ident.Directory) })
 }
 
 // findings is what the living nodes of a cluster have.
