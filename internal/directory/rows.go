@@ -31,6 +31,11 @@ func leadsTo(base, version uint64) bool {
 	return lineage(base) == lineage(version) && version < base+vouchLeap/2
 }
 
+// leapt reports whether a vouch lies between two versions of a lineage.
+func leapt(base, version uint64) bool {
+	return lineage(base) == lineage(version) && !leadsTo(base, version)
+}
+
 func versionOf(t *placement.Table) uint64 {
 	if t == nil {
 		return 0

@@ -269,6 +269,9 @@ func (d *Directory) supersedeSetAside() {
 //
 // The store's table does not show that by itself: a disk that was given up saves the new one
 // before it finds out. Its replicas do.
+//
+// Likewise after a vouch, which may have given up turns that only this store has. Its table is then
+// from before the leap, or it has saved the new one, and a leader has contradicted it.
 func descendsFrom(t *placement.Table, store disk.Condemned) bool {
 	remains, err := store.Open()
 	if err != nil {
@@ -280,6 +283,9 @@ func descendsFrom(t *placement.Table, store disk.Condemned) bool {
 	missedOne := func(r replication.Descriptor) bool {
 		return slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch != r.Epoch })
 	}
-	return then != nil && then.Cluster == t.Cluster && err == nil && !slices.ContainsFunc(replicas, missedOne) &&
+	if then == nil || store.GivenUp() || leapt(then.Version, t.Version) {
+		return false
+	}
+	return then.Cluster == t.Cluster && err == nil && !slices.ContainsFunc(replicas, missedOne) &&
 		!slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Epoch != then.Locate(s.Range.Start).Epoch })
 }

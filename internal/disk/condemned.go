@@ -73,6 +73,9 @@ func (c Condemned) Doubted() bool { return c.Stale() && !c.excused }
 // Forked reports whether the store was condemned with [ErrForked].
 func (c Condemned) Forked() bool { return strings.Contains(c.Reason, ErrForked.Error()) }
 
+// GivenUp reports whether the store was condemned with [ErrGivenUp].
+func (c Condemned) GivenUp() bool { return strings.Contains(c.Reason, ErrGivenUp.Error()) }
+
 // SetAside lists the stores that this node has set aside, oldest first.
 func (d *Disk) SetAside() ([]Condemned, error) {
 	stores, err := ListCondemned(d.env.FS, d.folder.dir)

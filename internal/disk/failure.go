@@ -18,6 +18,9 @@ var (
 // ErrForked is [ErrStale] for a disk whose history is not the cluster's. Its text is saved as a reason, and must not change.
 var ErrForked = fmt.Errorf("%w: it is a copy that has run elsewhere", ErrStale)
 
+// ErrGivenUp is [ErrStale] for a disk that is newer than those which the cluster goes on with. Its text must not change either.
+var ErrGivenUp = fmt.Errorf("%w: it has entries that were given up when an operator vouched for older disks", ErrStale)
+
 // ErrReverted says that the machine has gone back in time, page and all. The disk may have
 // lost nothing, so it is kept. But its page is no proof at the next [Open], as after a reboot.
 var ErrReverted = errors.New("this machine has been reverted with its memory")

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"errors"
-	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -81,7 +80,7 @@ func (g *group) checkNotGivenUp(w *pb.Message) error {
 	}
 	// Terms never fall along a log, which says something even of an entry that is truncated.
 	if own, err := g.entries.Term(w.Index); w.LogTerm > committed || err == nil && w.LogTerm != own {
-		return fmt.Errorf("%w: it has entries that were given up when an operator vouched for older disks", disk.ErrStale)
+		return disk.ErrGivenUp
 	}
 	return nil
 }
