@@ -22,6 +22,7 @@ func TestBugSecondVouchIsConvicted(t *testing.T) {
 			for _, n := range c.Nodes {
 				n.Kill()
 			}
+			time.Sleep(time.Second) // or a packet that is still under way tells the copies of later syncs
 			for i, files := range copies {
 				c.Nodes[i].FS = files
 				c.Nodes[i].Start()
