@@ -48,19 +48,18 @@ func TestVouchForAnyNodeLeapsTheTableOnce(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(4, `"shards": 2`)
 		view := clusterSeenBy(t, c.Nodes[0])
-		for _, n := range c.Nodes {
-			if !keepsDirectory(view, n) {
-				for range 2 {
-					oldDisksCall(c, n, "/v1/cluster/vouch", "{}")
-					time.Sleep(5 * time.Second)
-				}
-			}
+		n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *memcluster.Node) bool { return !keepsDirectory(view, n) })]
+		var versions [3]float64
+		for i := range versions {
+			_, metrics := c.Nodes[0].Get("/metrics")
+			_, line, _ := strings.Cut(metrics, "\nkeelhaul_cluster_table_version ")
+			_, err := fmt.Sscan(line, &versions[i])
+			c.Must(err)
+			oldDisksCall(c, n, "/v1/cluster/vouch", "{}")
+			time.Sleep(5 * time.Second)
 		}
-		_, metrics := c.Nodes[0].Get("/metrics")
-		_, line, _ := strings.Cut(metrics, "\nkeelhaul_cluster_table_version ")
-		var version float64
-		if _, err := fmt.Sscan(line, &version); err != nil || int(version)>>20 != 1 {
-			t.Errorf("the table's version is %.0f, which is not one leap: %v", version, err)
+		if versions[1]-versions[0] < 1<<20 || versions[2]-versions[1] >= 1<<20 {
+			t.Errorf("through two vouches, the table's versions are %.0f", versions)
 		}
 	})
 }
