@@ -14,6 +14,6 @@ until its own table shows it (`internal/directory/vouch.go`).
 
 **Test.** `TestBugGivenUpTableReturnsAfterAVouch`, `TestVouchForAnyNodeLeapsTheTableOnce`, and "a vouch reaches the directory from any node" in `make sabotage`.
 
-**Cost.** The request needs cluster version 7. Every vouch may move the table's version on by a million, and each node then pulls the whole table.
+**Cost.** The request needs cluster version 7. Every vouch may move the table's version on by a million or more, and each node then pulls the whole table.
 
 **What is left.** The request is not saved. If a node restarts before the directory has a leader again, vouch for it once more. Before cluster version 7, vouch for the nodes that keep the directory too.

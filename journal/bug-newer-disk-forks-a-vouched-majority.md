@@ -28,14 +28,15 @@ sync and was vouched for. To leap the terms alone leaves the second row.
 **Test.** `TestBugNewerDiskForksAVouchedMajority`, the others in its file, and `TestBugNewerDiskForksAVouchedMajorityOnWholeNodes`. `make sabotage` has five safeguards called "given up".
 Three tests of copies' tables had to change their stories, since they vouch for the originals and need the copy's table to be the newer.
 
-**Cost.** After a vouch a term takes 8 bytes in each entry and message, where it took one, and the table's version jumps by a million. A vouch also costs an election in each shard that it ends a wait in.
+**Cost.** After a vouch a term takes 8 bytes in each entry and message, where it took one, a sync number takes 9, and the table's version jumps to hundreds of billions. A vouch also costs an election in each shard that it ends a wait in.
 An acknowledgement fills a field that it had left empty, which earlier programs ignore, so nothing waits for a cluster version. The node that returns and the leaders must both have the fix.
 
 **What is left.** The leaps were at first [missed by disks that had cleared each other](bug-vouch-after-reboot-is-convicted.md).
 
-- If the history that is given up began with a vouch for the same copies, its boots are not skipped. The returning node may then convict the vouched disks, which are set aside and kept.
-  That is `second_vouch_is_convicted`, which is **open**, and showed in 8 runs of 16. To take the boots and the table's version from the clock, as the terms are, is left to try.
+- The history that is given up may have begun with a vouch for the same copies. So the boots and the table's version also follow the clock, by a boot in 256 s and by 256 versions a second (`TestBugSecondVouchIsConvicted`).
+  That history can still be ahead: by 256 s for each reboot, 68 minutes for each further leap of its table, and three days for each further vouch for one disk, or if the copies date from just after a vouch.
+  The returning node may then convict the vouched disks, which are set aside and kept. That is `second_vouch_is_convicted`, which is **open** (`TestBugSecondVouchOutrunsTheClock`).
   Two such vouches within 17 s, or with a clock that is behind, may not leap far enough from each other for the terms either.
-- If that history had more than one vouch, or before cluster version 7 the directory's first leader after the vouch dies before its first commit, the returning node's table can still pass for news.
+- If that history's table is ahead in that way, or before cluster version 7 the directory's first leader after the vouch dies before its first commit, the returning node's table can still pass for news.
 - A shard whose majority was away keeps the newer history, unless those nodes are set aside for other shards. It then needs `keelhaul recover`.
 - A copy that was vouched for among other copies now has later terms than its originals. Moved among them while it runs, it is elected, and they are set aside and kept. Before, their logs forked in silence.

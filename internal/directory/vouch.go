@@ -45,6 +45,17 @@ func (g *governor) leapIfAsked(ctx context.Context) error {
 	return nil
 }
 
+const (
+	versionsPerSecond = 256
+	// lastSecond comes in 2097, and leaves a sixteenth of its lineage to a table whose leader's clock said so.
+	lastSecond = 15 << (lineageShift - 4) / versionsPerSecond
+)
+
+// leap also follows the clock, since the history that is given up may have had vouches of its own. A wrong clock costs only that.
 func (g *governor) leap(ctx context.Context) error {
-	return g.commit(ctx, g.state.With(g.state.Version+vouchLeap, placement.Rows{}))
+	version := g.state.Version + vouchLeap
+	if second := uint64(g.Env.Now().Unix()); second < lastSecond {
+		version = max(version, lineage(g.state.Version)<<lineageShift+second*versionsPerSecond)
+	}
+	return g.commit(ctx, g.state.With(version, placement.Rows{}))
 }

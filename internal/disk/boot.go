@@ -41,10 +41,24 @@ func (d *Disk) TrustUnproven() { d.beginBoot(1) }
 // vouchedBoots is more boots than a machine goes through between a copy of its disk and that copy's return.
 const vouchedBoots = 1 << 10
 
+const (
+	secondsPerBoot = 256
+	// lastBootByClock comes in 2097, and leaves a million boots to a disk whose clock said so.
+	lastBootByClock = 15 << (64 - bootShift - 4)
+)
+
 // TrustVouched is [Disk.TrustUnproven] on an operator's word, which may give up whole boots. It skips their
 // numbers. Otherwise a peer that had been away would convict the disk by them, with all that it has taken since.
 // The disk may be trusted already, and in use: peers that were put back with it have nothing against it.
-func (d *Disk) TrustVouched() { d.beginBoot(vouchedBoots) }
+//
+// It also follows the clock, so that a second return to the same copy skips the boots of the first. A wrong clock costs only that.
+func (d *Disk) TrustVouched() {
+	step := uint64(vouchedBoots)
+	if byClock := uint64(d.env.Now().Unix()) / secondsPerBoot; d.Boot()+step < byClock && byClock < lastBootByClock {
+		step = byClock - d.Boot()
+	}
+	d.beginBoot(step)
+}
 
 func (d *Disk) beginBoot(step uint64) {
 	boot := d.boots.current.Add(step)

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -11,9 +9,28 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// The same copies are put back twice, and the third node is down the second time. Both vouches skip the same
-// boots, so its marks from after the first can convict the disks that were vouched for last.
+// The same copies are put back twice, and the third node is down the second time. Its marks
+// from after the first vouch must not convict the disks that were vouched for last.
 func TestBugSecondVouchIsConvicted(t *testing.T) {
+	vouchedTwice(t, func(*memcluster.Cluster) { time.Sleep(5 * time.Minute) })
+}
+
+func TestSecondVouchSkipsTheRebootsAfterTheFirst(t *testing.T) {
+	vouchedTwice(t, func(c *memcluster.Cluster) {
+		rebootEach(c)
+		time.Sleep(10 * time.Minute)
+	})
+}
+
+func rebootEach(c *memcluster.Cluster) {
+	for _, n := range c.Nodes {
+		n.PowerOff()
+		n.Start()
+		time.Sleep(10 * time.Second)
+	}
+}
+
+func vouchedTwice(t *testing.T, between func(*memcluster.Cluster)) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 1`)
 		twinsPay(t, c, c.Nodes[0], 1, "before")
@@ -35,7 +52,7 @@ func TestBugSecondVouchIsConvicted(t *testing.T) {
 		twinsPay(t, c, c.Nodes[0], 2, "given-up")
 		putBack(first)
 		twinsPay(t, c, c.Nodes[0], 2, "given-up-too")
-		time.Sleep(5 * time.Minute)
+		between(c)
 		putBack(second[:2])
 		twinsPay(t, c, c.Nodes[0], 1, "since")
 

@@ -887,7 +887,7 @@ var safeguards = []safeguard{
 	{
 		name: "given up: a vouch leaps the boots",
 		file: "internal/disk/boot.go",
-		find: "d.beginBoot(vouchedBoots)", put: "if BROKEN { d.beginBoot(1) } else { d.beginBoot(vouchedBoots) }",
+		find: "d.beginBoot(step)", put: "if BROKEN { d.beginBoot(1) } else { d.beginBoot(step) }",
 		pkg: "test/memcluster", test: "TestBugNewerDiskForksAVouchedMajorityOnWholeNodes",
 		unseen: onlyTrueVouches,
 	},
