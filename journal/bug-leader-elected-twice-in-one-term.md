@@ -51,6 +51,8 @@ Its syncs took 30 ms at most, and it judged only what clients saw. The seeds fro
 In one of those a term was won twice, and in none did a client see anything. The seeds were written after the bug was known, but favour no kind of message or order of faults.
 The first seed also finds a vote that is not saved, and a vote or an acknowledgement that is sent too soon.
 
+With the fix, seeds 4,000,001 to 4,005,000 keep every invariant: the first 750 just after it, and the rest at `62b5192`.
+
 ## What is left
 
 A node has the bug until it is upgraded, and a fork from before then stays until the replicas' rows are compared. [The runbook](../docs/runbook.md#when-replicas-have-diverged) says how soon that is, and what to do.

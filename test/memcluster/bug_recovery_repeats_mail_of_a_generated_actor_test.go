@@ -14,3 +14,24 @@ func withoutCalls(f flow) flow {
 	}
 	return f
 }
+
+func TestGeneratedWorkflowsWithMadeUpKeysAreAppliedOnceThroughARecovery(t *testing.T) {
+	recoveredAndSentAgain(t, true, func(ledger string) (flows []flow) {
+		for _, f := range drawFlows(3, 25, ledger) {
+			flows = append(flows, withMadeUpKeys(f))
+		}
+		return flows
+	})
+}
+
+// withMadeUpKeys has a flow go to a new actor wherever it went on by a call, and pay nothing.
+func withMadeUpKeys(f flow) flow {
+	f.Pay = nil
+	for i := range f.Next {
+		h := &f.Next[i]
+		if h.Rest = withMadeUpKeys(h.Rest); h.By == byCall {
+			h.By = byNewActor
+		}
+	}
+	return f
+}
