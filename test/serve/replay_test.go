@@ -1,6 +1,7 @@
 package serve_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -27,6 +28,13 @@ func TestLogOfADamagedDiskIsReplayed(t *testing.T) {
 	must.Do(t, damaged.Start())
 
 	eventually(t, func() error { return behind.Post(t.Context(), "/v1/cluster/vouch", struct{}{}, nil) })
+	eventually(t, func() error { // a plan takes a node for lost that gossip has yet to tell of
+		var view api.Cluster
+		if err := behind.Get(t.Context(), "/v1/cluster", &view); err != nil || slices.Contains(view.SetAside, damaged.Name) {
+			return err
+		}
+		return errors.New("it has not heard of the damaged node")
+	})
 	var plan api.Recovery
 	eventually(t, func() error { return behind.Post(t.Context(), "/v1/cluster/recover", api.Recover{}, nil) })
 	op.confirm(behind, &plan, "recover")
