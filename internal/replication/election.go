@@ -95,7 +95,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 		g.observe(Observer.Elected)
 	}
 	for _, p := range g.peers {
-		p.feed, p.failedTrials, p.round = feed{window: firstWindow, check: true}, 0, learnerRound{}
+		p.feed, p.failedTrials, p.round, p.misses = feed{window: firstWindow, check: true}, 0, learnerRound{}, misses{}
 	}
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
@@ -270,7 +270,7 @@ func (g *group) tickLeader(now tick) {
 	case now%beat != 0:
 	case g.store.reach.isolated(now, g.store.slack()):
 		g.yieldToBetterLinked(now)
-	case len(g.silentLearners(now, learnerPatience)) > 0:
+	case len(g.unreachedLearners(now, learnerPatience)) > 0:
 		g.gait.decline.renew(now) // or the shard would come straight back
 		g.yieldToBetterLinked(now)
 	default:

@@ -73,6 +73,7 @@ type peer struct {
 	copying bool    // a snapshot is on its way to it
 	copyAt  tick    // the earliest time for another
 	catchUp catchUp // from its last snapshot
+	misses  misses  // of snapshots, while this replica leads it
 	feed    feed    // of entries, while this replica leads it
 	change  entryID // the last that this replica proposed to its place in the group
 	ballot  ballot

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"net"
@@ -36,7 +37,8 @@ const (
 
 	// isolatedAfter leaves the followers time for two rounds of their own, and to say how those went.
 	isolatedAfter tick = 60
-	// learnerPatience is the silence after which a learner is out of reach. Gossip gives up on a dead one sooner.
+	// learnerPatience is for how long a learner may be silent, or miss snapshots, before it is out of reach.
+	// Gossip gives up on a dead one sooner.
 	learnerPatience tick = 80
 )
 
@@ -233,12 +235,32 @@ func (g *group) outOfReach(now tick) bool {
 	})
 }
 
-// silentLearners lists those that gossip shows alive, and that have said nothing to this leader for that long.
-// Only a leader feeds a learner, so if their link is cut, the move can end only under another.
-func (g *group) silentLearners(now, silence tick) (nodes []ident.Node) {
+// misses is a run of snapshots to one peer that ended without its verdict: when the first did, and the last.
+// It grows only by another miss, so a long snapshot that is getting through is not given up for one that failed before.
+type misses struct{ first, last tick }
+
+// note takes the result of a snapshot. A refusal, too, shows that the link works.
+func (m *misses) note(err error, now tick) {
+	switch {
+	case err == nil || errors.Is(err, errSnapshotRefused):
+		*m = misses{}
+	case m.first == 0:
+		*m = misses{now, now}
+	default:
+		m.last = now
+	}
+}
+
+// unreachedLearners lists those that gossip shows alive, and that for so long have said nothing to this leader, or missed
+// its snapshots. Only a leader feeds a learner, so if their link is at fault, the move can end only under another.
+func (g *group) unreachedLearners(now, patience tick) (nodes []ident.Node) {
 	s := g.store
 	for _, r := range g.desc.Replicas {
-		if r.Learner && r.ID != g.id && now-max(g.peers[r.ID].reached, g.roleSince) > silence+s.slack() &&
+		if !r.Learner || r.ID == g.id {
+			continue
+		}
+		p := g.peers[r.ID]
+		if silence := now - max(p.reached, g.roleSince); max(silence, p.misses.last-p.misses.first) > patience+s.slack() &&
 			s.Advisor.Willing(r.Node) && !s.Transport.Refused(r.Node) && !s.starved.Load() {
 			nodes = append(nodes, r.Node)
 		}
@@ -248,7 +270,7 @@ func (g *group) silentLearners(now, silence tick) (nodes []ident.Node) {
 
 // Unreached lists the learners that this leader cannot reach, although it has had time to hand over to a voter that might.
 func (l *Lead) Unreached() (nodes []ident.Node) {
-	l.do(func() { nodes = l.g.silentLearners(l.g.store.now(), learnerPatience+4*beat) })
+	l.do(func() { nodes = l.g.unreachedLearners(l.g.store.now(), learnerPatience+4*beat) })
 	return nodes
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 
 	"go.etcd.io/raft/v3"
 
@@ -13,6 +14,8 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
+
+var errSnapshotRefused = errors.New("refused")
 
 // copyIfNeeded follows Raft's cue for a snapshot. Raft knows nothing of one that was sent because
 // the replica was missing, and would send the shard again. It is made to probe the log instead.
@@ -41,12 +44,14 @@ func (g *group) copyTo(id uint64) {
 	began := s.now()
 	s.tasks.Go(func() {
 		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(p.node); err != nil {
+		err := g.sendSnapshot(p.node)
+		if err != nil {
 			status = raft.SnapshotFailure
 			g.log.Debug("snapshot not delivered", "to", p.node, "err", err)
 		}
 		g.do(func() {
 			p.copying, p.copyAt = false, s.now()+beat
+			p.misses.note(err, s.now())
 			if status == raft.SnapshotFinish {
 				p.catchUp = beginCatchUp(s.now(), s.now()-began)
 			}
@@ -122,7 +127,7 @@ func ask(st *stream, m codec.Message) (needless bool, err error) {
 		return false, err
 	}
 	if v.Refusal != "" {
-		return false, errors.New(v.Refusal)
+		return false, fmt.Errorf("%w: %s", errSnapshotRefused, v.Refusal)
 	}
 	return v.Needless, nil
 }
