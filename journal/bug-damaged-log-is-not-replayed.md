@@ -17,7 +17,7 @@ beyond that entry, which a later leader may have overwritten, gives way.
 An earlier prototype wrote the entries into the keeper's running replica, and was not landed, for three reasons. These are the answers to them:
 
 - *The old group might come back, and count entries from a condemned disk.* Nothing moves until the plan is confirmed and the keeper's replica has stopped for good. The entries go into the new group's log.
-- *A second bad block might take away what the plan had promised.* Then the shard waits, and `keelhaul recover` offers a plan that says what it forgoes. So it does if the donor is lost.
+- *A second bad block might take away what the plan had promised.* Then the shard waits, and `keelhaul recover` offers a plan that says what it forgoes. So it does if the donor is lost. At first that held [only for some damage](bug-second-bad-block-empties-actors.md).
 - *Cutting back the keeper's log might destroy the only sound copy.* Its rows and entries stay as they are until the whole log is on its disk. One write then makes the new replica.
 
 A disk that was set aside as out of date is neither keeper nor donor of a replay. If the two logs have different entries of one index and term, the shard waits too, and the keeper's log says why.

@@ -70,6 +70,7 @@ func encodeShard(s placement.Shard) *pb.Shard {
 		Stamp: s.Stamp, Id: uint32(s.ID), Start: uint32(s.Range.Start), End: uint32(s.Range.End),
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: encodeNodes(s.Replicas), Target: encodeNodes(s.Target),
 		SplitTo: uint32(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: uint64(s.StandIn), LogFrom: uint64(s.LogFrom),
+		Promised: encodePromise(s.Promised),
 	}
 }
 
@@ -78,6 +79,21 @@ func decodeShard(s *pb.Shard) placement.Shard {
 		Stamp: s.Stamp, ID: ident.Shard(s.Id), Range: ident.Range{Start: ident.Slice(s.Start), End: ident.Slice(s.End)},
 		Generation: s.Generation, Epoch: s.Epoch, Replicas: decodeNodes(s.Replicas), Target: decodeNodes(s.Target),
 		SplitTo: ident.Shard(s.SplitTo), Recovering: s.Recovering, FromSetAside: s.FromSetAside, StandIn: ident.Node(s.StandIn), LogFrom: ident.Node(s.LogFrom),
+		Promised: decodePromise(s.Promised),
+	}
+}
+
+func encodePromise(p placement.Promise) *pb.Promise {
+	if p == (placement.Promise{}) {
+		return nil
+	}
+	return &pb.Promise{Shard: uint32(p.Shard), Epoch: p.Epoch, LastIndex: p.Last.Index, LastTerm: p.Last.Term, Unreadable: uint32(p.Unreadable)}
+}
+
+func decodePromise(p *pb.Promise) placement.Promise {
+	return placement.Promise{
+		Shard: ident.Shard(p.GetShard()), Epoch: p.GetEpoch(),
+		Last: ident.Entry{Index: p.GetLastIndex(), Term: p.GetLastTerm()}, Unreadable: int(p.GetUnreadable()),
 	}
 }
 

@@ -62,7 +62,7 @@ type Config struct {
 	RelayVersion uint32
 	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
 	MostReplicas int
-	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom].
+	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom] and [placement.Shard.Promised].
 	ReplayVersion uint32
 	// LeapVersion is the cluster version from which the directory's leader can be told of a vouch.
 	LeapVersion uint32

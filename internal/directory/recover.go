@@ -39,6 +39,11 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 		withoutLogs(found.survivors)
 	}
 	salvage := t.Salvage(found.survivors, d.Self.ID, found.successors...)
+	if t.ClusterVersion < d.ReplayVersion {
+		for i := range salvage.Rows.Shards {
+			salvage.Rows.Shards[i].Promised = placement.Promise{}
+		}
+	}
 	next := t.With(t.Version, salvage.Rows)
 	if !next.Seated(d.Self.ID) {
 		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s has no seat in the cluster; ask a node that has", d.Self.Name)

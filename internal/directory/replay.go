@@ -20,7 +20,7 @@ import (
 func (d *Directory) replay(t *placement.Table, row *placement.Shard) error {
 	err := errors.New("that node is not running")
 	if d.members.View().Alive(row.LogFrom) {
-		err = d.store.RecoverWithLog(row.LogFrom, row.ID, row.Range, row.Generation, row.Epoch)
+		err = d.store.RecoverWithLog(row.LogFrom, row.ID, row.Range, row.Generation, row.Epoch, row.Promised.Last)
 	}
 	if err != nil {
 		return fmt.Errorf("replaying the log that %s has set aside: %w; if that disk is lost, or either is a copy that has run elsewhere, "+
@@ -64,6 +64,9 @@ func (d *Directory) findDonor(ctx context.Context, replay replication.Replay) (*
 		return nil, replication.Salvageable{}, errors.New("it has set aside no disk with a log that fits")
 	}
 	remains, err := best.store.Open()
+	if disk.IsDamage(err) {
+		d.surveyor.forget()
+	}
 	return remains, best.Salvageable, err
 }
 

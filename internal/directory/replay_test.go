@@ -20,6 +20,7 @@ type mishap struct {
 	*testCluster
 	keeper, donor, lost *testNode
 	missed              []ident.Slice // the marks in the bad block that the keeper lacks
+	early               int           // how many of all the marks it has
 }
 
 // withMishap calls whileCutOff with the keeper cut off, while it still leads.
@@ -37,7 +38,7 @@ func withMishap(t *testing.T, whileCutOff func(keeper *testNode), test func(mish
 		m.keeper.kill()
 		c.net.Heal()
 
-		early := len(c.marked)
+		m.early = len(c.marked)
 		c.mark()
 		for range 4 { // so that the log takes several pieces
 			for _, n := range c.running() {
@@ -47,7 +48,7 @@ func withMishap(t *testing.T, whileCutOff func(keeper *testNode), test func(mish
 				}
 			}
 		}
-		m.missed = slices.DeleteFunc(slices.Clone(c.marked[early:]), func(s ident.Slice) bool { return !badBlock.Contains(s) })
+		m.missed = slices.DeleteFunc(slices.Clone(c.marked[m.early:]), func(s ident.Slice) bool { return !badBlock.Contains(s) })
 		time.Sleep(time.Second)
 		m.lost.kill()
 		c.condemn(m.donor)

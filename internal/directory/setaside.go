@@ -51,7 +51,7 @@ func (r keptReplica) holding() placement.Holding {
 }
 
 // surveyor takes the inventory when it is first needed. That reads every row, which may take
-// far longer than a call. The result holds for as long as the same stores are there.
+// far longer than a call. The result holds for as long as the same stores are there, and no read finds more damage.
 type surveyor struct {
 	mu     sync.Mutex
 	latest *inventory
@@ -204,25 +204,30 @@ func (im *importer) bringIn(row *placement.Shard) error {
 	}
 	var best *keptReplica
 	for _, r := range inv.replicas {
-		if h := r.holding(); h.Covers(row) && (best == nil || h.Better(new(best.holding()), row.Range)) {
+		if h := r.holding(); row.MayRestartFrom(&h) && (best == nil || h.Better(new(best.holding()), row.Range)) {
 			best = &r
 		}
 	}
 	if best == nil {
-		return errors.New("the disk that it was to be salvaged from is no longer in the data folder; put it back")
+		return errors.New("the disk that it was to be salvaged from is no longer in the data folder, or has lost more than the plan said; " +
+			"put it back, or run `keelhaul recover` again")
 	}
 	rows, err := im.rows(best.store)
-	if err != nil {
-		return err
+	if err == nil {
+		err = d.store.Import(rows, best.Salvageable, row.Range)
 	}
-	return d.store.Import(rows, best.Salvageable, row.Range)
+	// The next plan must know of the damage. But without a promise, the next try would take whatever is left.
+	if errors.Is(err, replication.ErrMoreDamage) && row.Promised != (placement.Promise{}) {
+		d.surveyor.forget()
+	}
+	return err
 }
 
 func (im *importer) rows(store disk.Condemned) (*disk.Store, error) {
 	if im.open[store.Path] == nil {
 		remains, err := store.Open()
 		if err != nil {
-			return nil, err
+			return nil, replication.AsMoreDamage(err)
 		}
 		im.open[store.Path] = remains
 	}

@@ -3,6 +3,11 @@ package ident
 // An Entry names one entry of a Raft log.
 type Entry struct{ Index, Term uint64 }
 
+// Later reports whether a log that ends with e would beat one that ends with the other in an election.
+func (e Entry) Later(other Entry) bool {
+	return e.Term > other.Term || e.Term == other.Term && e.Index > other.Index
+}
+
 // An Outline gives the term of every entry in a stretch of a Raft log. It lists the stretch's
 // first entry, the first of each later term, and the last. It is nil if nothing is known.
 type Outline []Entry
@@ -21,10 +26,7 @@ func (o Outline) Add(e Entry) Outline {
 func (o Outline) Last() Entry { return o[len(o)-1] }
 
 // Later reports whether o would beat the other in an election. Neither may be nil.
-func (o Outline) Later(other Outline) bool {
-	a, b := o.Last(), other.Last()
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
-}
+func (o Outline) Later(other Outline) bool { return o.Last().Later(other.Last()) }
 
 func (o Outline) termAt(index uint64) (term uint64) {
 	for _, e := range o {

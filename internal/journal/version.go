@@ -53,7 +53,7 @@ const (
 	// and has a shard's leader report a newcomer that it cannot reach.
 	RelayVersion = 7
 
-	// ReplayVersion lets a forced recovery replay the log of a damaged replica.
+	// ReplayVersion lets a forced recovery replay the log of a damaged replica, and note what its plan keeps of one.
 	ReplayVersion = 7
 	// InquiriesVersion has a relay ask whether mail is still parked, and not send it all again.
 	InquiriesVersion = 7

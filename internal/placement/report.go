@@ -45,7 +45,7 @@ func (t *Table) Absorb(r Report) []Shard {
 	}
 
 	s := *old
-	s.Generation, s.Epoch, s.Recovering, s.FromSetAside, s.LogFrom = r.Generation, r.Epoch, false, false, 0
+	s.Generation, s.Epoch, s.Recovering, s.FromSetAside, s.LogFrom, s.Promised = r.Generation, r.Epoch, false, false, 0, Promise{}
 	s.Replicas = s.rank(r.Voters)
 	switch {
 	case r.Learners && s.Target == nil:

@@ -105,7 +105,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 		}
 		parts := sources(s.Range, usable)
 		for i, p := range parts {
-			r := p.rescue(holders[s.ID], mayKeep)
+			r := p.rescue(s.withPromised(holders[s.ID], coordinator), mayKeep)
 			r.Shard, r.Lost, r.Keeper = s.ID, lost, cmp.Or(r.Keeper, Host(s, survives), coordinator)
 			r.Overwrites = slices.DeleteFunc(r.Overwrites, func(n ident.Node) bool { return !survives(n) })
 			if s.ID == ident.Directory {
@@ -127,7 +127,7 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 			plan.Rescues = append(plan.Rescues, r)
 			plan.Rows.Shards = append(plan.Rows.Shards, Shard{
 				ID: r.Shard, Range: p.slices, Generation: s.Generation + generationLeap, Epoch: s.Epoch + 1,
-				Replicas: []ident.Node{r.Keeper}, Recovering: true, FromSetAside: r.From != nil && r.From.SetAside, LogFrom: r.LogFrom,
+				Replicas: []ident.Node{r.Keeper}, Recovering: true, FromSetAside: r.From != nil && r.From.SetAside, LogFrom: r.LogFrom, Promised: p.promise(),
 			})
 		}
 	}
@@ -177,7 +177,7 @@ func (t *Table) toGiveUp(survives, implicated func(ident.Node) bool) []Member {
 func (s *Shard) canElect(usable []survivor, survives func(ident.Node) bool) (voters []ident.Node, ok bool) {
 	voters = slices.Clone(s.Replicas)
 	if s.Recovering {
-		return voters, s.Quorate(survives) && !s.awaitsLostLog(usable)
+		return voters, s.Quorate(survives) && !s.awaitsWhatIsLost(usable)
 	}
 	var newest *Holding
 	var running []ident.Node
@@ -203,17 +203,6 @@ func (s *Shard) canElect(usable []survivor, survives func(ident.Node) bool) (vot
 		return slices.Contains(running, n) || survives(n) && slices.Contains(s.Replicas, n)
 	}
 	return voters, s.Quorate(survives) && 2*count(newest.Voters, votes) > len(newest.Voters)
-}
-
-// awaitsLostLog reports whether the keeper has yet to replay a log, and will not get it.
-func (s *Shard) awaitsLostLog(usable []survivor) bool {
-	if s.LogFrom == 0 {
-		return false
-	}
-	donors := slices.DeleteFunc(slices.Clone(usable), func(f survivor) bool { return f.node != s.LogFrom })
-	return !slices.ContainsFunc(usable, func(f survivor) bool {
-		return f.node == s.Replicas[0] && (f.Epoch >= s.Epoch || donorFor(f, donors).Holding != nil)
-	})
 }
 
 // shardNumbers gives out the numbers of new shards. It has those that are taken.
@@ -262,7 +251,7 @@ func (t *Table) caughtUp(all []survivor, numbers shardNumbers) (_ *Table, guesse
 				continue
 			}
 			lower := *row
-			lower.SplitTo, lower.Recovering, lower.FromSetAside, lower.LogFrom = 0, false, false, 0
+			lower.SplitTo, lower.Recovering, lower.FromSetAside, lower.LogFrom, lower.Promised = 0, false, false, 0, Promise{}
 			upper := lower
 			lower.Range.End, upper.Range.Start = at, at
 			if i := slices.IndexFunc(replicas, func(o survivor) bool { return o.Range.Start == at && t.Shard(o.Shard) == nil && o.Compare(row) >= 0 }); i >= 0 {

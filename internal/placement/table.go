@@ -131,6 +131,8 @@ type Shard struct {
 	FromSetAside bool
 	// LogFrom, unless zero, adds that it is to replay the rest of its log from a store which that node has set aside.
 	LogFrom ident.Node
+	// Promised is the least that it may take from those stores.
+	Promised Promise
 	// StandIn, unless zero, is the replica that hosts in place of the first, which
 	// is slow or busy. See [HostBalancer].
 	StandIn ident.Node

@@ -130,8 +130,8 @@ func (s Salvageable) entriesAfter(from *disk.Store, index uint64, visit func(*pb
 }
 
 // RecoverWithLog is [Store.Recover] from a remnant, with the rest of its log from a donor.
-// If it cannot get all of that, it fails and changes nothing.
-func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Range, generation uint64, epoch uint32) error {
+// If it cannot get all of that, at least up to the promised entry, it fails and changes nothing.
+func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Range, generation uint64, epoch uint32, promised ident.Entry) error {
 	own, err := s.remnantOver(r)
 	if err != nil {
 		return err
@@ -168,6 +168,9 @@ func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Rang
 		b := s.Disk.DB.NewBatch()
 		defer b.Close()
 		last, err := s.stageLog(shard, now, first, st)
+		if err == nil && promised.Later(ident.Entry{Index: last.Index, Term: last.Term}) {
+			err = fmt.Errorf("the donor's log now ends at entry %d, and not at %d", last.Index, promised.Index)
+		}
 		if err != nil {
 			clearLog(b, shard)
 			purgeSpans(b, disk.EntrySpan(shard))

@@ -21,6 +21,17 @@ import (
 // importBytes is how much of such a replica is copied by one write.
 const importBytes = 4 << 20
 
+// ErrMoreDamage says that a store which was set aside has lost something since its [Survey].
+var ErrMoreDamage = errors.New("the disk that was set aside has more damage than before")
+
+// AsMoreDamage classifies the error of a read that the survey had found possible.
+func AsMoreDamage(err error) error {
+	if disk.IsDamage(err) {
+		return fmt.Errorf("%w: %w", ErrMoreDamage, err)
+	}
+	return err
+}
+
 // Salvageable is a replica of a shard of actors on a store that was set aside.
 type Salvageable struct {
 	Descriptor
@@ -102,8 +113,20 @@ func Descriptors(r *disk.Store) (found []Descriptor, err error) {
 	return found, err
 }
 
-// read finds the replica or remnant again.
+// read finds the replica or remnant again. It fails if less of the log is left than the survey found.
 func (s Salvageable) read(from *disk.Store) (remnant, error) {
+	remains, err := s.find(from)
+	if err != nil {
+		return remains, AsMoreDamage(err)
+	}
+	surveyed, last := ident.Entry{Index: s.LastIndex, Term: s.LastTerm}, remains.lastEntry()
+	if surveyed.Later(ident.Entry{Index: last.index, Term: last.term}) {
+		return remains, fmt.Errorf("%w: shard %d's log now ends at entry %d, and not at %d", ErrMoreDamage, s.Shard, last.index, s.LastIndex)
+	}
+	return remains, nil
+}
+
+func (s Salvageable) find(from *disk.Store) (remnant, error) {
 	if !s.Remnant {
 		return readRemnant(from, s.Shard)
 	}
@@ -217,6 +240,13 @@ func (s *Store) Import(from *disk.Store, source Salvageable, part ident.Range) e
 		if err != nil {
 			return err
 		}
+		if old, err := s.remnants(part); err != nil {
+			return s.fatal(err)
+		} else if len(old) > 0 { // perhaps an earlier import, which is all that is left if the source has failed since
+			if err := source.scan(from, s.Actors, part, func(_, _ []byte) error { return s.ctx.Err() }); err != nil {
+				return err
+			}
+		}
 		if err := s.fatal(s.dropRemnants(part)); err != nil {
 			return err
 		}
@@ -224,20 +254,35 @@ func (s *Store) Import(from *disk.Store, source Salvageable, part ident.Range) e
 		b := s.Disk.DB.NewBatch()
 		defer b.Close()
 		clearSpans(b, s.Actors.Spans(d)...)
-		for _, d.Range = range source.readable(part) {
-			var stopped error
-			err := scan(from, s.Actors.Spans(d), nil, func(key, value []byte) bool {
-				if b.Set(key, value); b.Len() >= importBytes {
-					stopped = errors.Join(s.ctx.Err(), s.Disk.Sync(b))
-					b.Reset()
-				}
-				return stopped == nil
-			})
-			if err := errors.Join(err, stopped); err != nil {
-				return err
+		err = source.scan(from, s.Actors, part, func(key, value []byte) error {
+			if b.Set(key, value); b.Len() < importBytes {
+				return nil
 			}
+			defer b.Reset()
+			return errors.Join(s.ctx.Err(), s.Disk.Sync(b))
+		})
+		if err != nil { // another node may be the next keeper, and then nothing would describe these rows
+			clearSpans(b, s.Actors.Spans(d)...)
+			purgeSpans(b, s.Actors.Spans(d)...)
+			return errors.Join(err, s.Disk.Sync(b))
 		}
 		remains.save(b, part)
 		return s.Disk.Sync(b)
 	})
+}
+
+// scan visits the rows of the readable slices within a range, until visit fails.
+func (s Salvageable) scan(from *disk.Store, m Machine, within ident.Range, visit func(key, value []byte) error) error {
+	d := s.Descriptor
+	for _, d.Range = range s.readable(within) {
+		var stopped error
+		err := scan(from, m.Spans(d), nil, func(key, value []byte) bool {
+			stopped = visit(key, value)
+			return stopped == nil
+		})
+		if err := errors.Join(AsMoreDamage(err), stopped); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -371,6 +371,7 @@ type Shard struct {
 	StandIn       uint64                 `protobuf:"fixed64,11,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`
 	FromSetAside  bool                   `protobuf:"varint,12,opt,name=from_set_aside,json=fromSetAside,proto3" json:"from_set_aside,omitempty"`
 	LogFrom       uint64                 `protobuf:"fixed64,13,opt,name=log_from,json=logFrom,proto3" json:"log_from,omitempty"`
+	Promised      *Promise               `protobuf:"bytes,14,opt,name=promised,proto3" json:"promised,omitempty"` // from cluster version 7 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,89 @@ func (x *Shard) GetLogFrom() uint64 {
 	return 0
 }
 
+func (x *Shard) GetPromised() *Promise {
+	if x != nil {
+		return x.Promised
+	}
+	return nil
+}
+
+type Promise struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm      uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	Unreadable    uint32                 `protobuf:"varint,5,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Promise) Reset() {
+	*x = Promise{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Promise) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Promise) ProtoMessage() {}
+
+func (x *Promise) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Promise.ProtoReflect.Descriptor instead.
+func (*Promise) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Promise) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Promise) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Promise) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Promise) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *Promise) GetUnreadable() uint32 {
+	if x != nil {
+		return x.Unreadable
+	}
+	return 0
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -512,7 +596,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +608,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +621,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -605,7 +689,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +701,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +714,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reports) GetReports() []*Report {
@@ -669,7 +753,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +765,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +778,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -943,7 +1027,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1039,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1052,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Entries) GetEntries() []*Entry {
@@ -989,7 +1073,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1085,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1098,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entry) GetShard() uint32 {
@@ -1049,7 +1133,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1145,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1158,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cursor) GetStamp() uint64 {
@@ -1101,7 +1185,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1197,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1210,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StateChange) GetName() string {
@@ -1161,7 +1245,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1257,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1270,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Answer) GetCode() string {
@@ -1275,7 +1359,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1371,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1384,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -1364,7 +1448,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1460,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1473,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -1433,7 +1517,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1529,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1542,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1548,7 +1632,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1644,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1657,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -1600,7 +1684,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1696,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1709,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1678,7 +1762,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05state\x18\t \x01(\rR\x05state\x12\x1a\n" +
 	"\badmitted\x18\n" +
 	" \x01(\x04R\badmitted\x12\x1a\n" +
-	"\bresolved\x18\x15 \x01(\aR\bresolved\"\xd6\x02\n" +
+	"\bresolved\x18\x15 \x01(\aR\bresolved\"\x8f\x03\n" +
 	"\x05Shard\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x14\n" +
@@ -1697,7 +1781,17 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"recovering\x12\x19\n" +
 	"\bstand_in\x18\v \x01(\x06R\astandIn\x12$\n" +
 	"\x0efrom_set_aside\x18\f \x01(\bR\ffromSetAside\x12\x19\n" +
-	"\blog_from\x18\r \x01(\x06R\alogFrom\"\xce\x01\n" +
+	"\blog_from\x18\r \x01(\x06R\alogFrom\x127\n" +
+	"\bpromised\x18\x0e \x01(\v2\x1b.keelhaul.directory.PromiseR\bpromised\"\x91\x01\n" +
+	"\aPromise\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x05 \x01(\rR\n" +
+	"unreadable\"\xce\x01\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\rR\x05start\x12\x10\n" +
@@ -1803,52 +1897,54 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
 	(*Member)(nil),      // 2: keelhaul.directory.Member
 	(*Shard)(nil),       // 3: keelhaul.directory.Shard
-	(*Report)(nil),      // 4: keelhaul.directory.Report
-	(*Reports)(nil),     // 5: keelhaul.directory.Reports
-	(*Request)(nil),     // 6: keelhaul.directory.Request
-	(*Entries)(nil),     // 7: keelhaul.directory.Entries
-	(*Entry)(nil),       // 8: keelhaul.directory.Entry
-	(*Cursor)(nil),      // 9: keelhaul.directory.Cursor
-	(*StateChange)(nil), // 10: keelhaul.directory.StateChange
-	(*Answer)(nil),      // 11: keelhaul.directory.Answer
-	(*Counters)(nil),    // 12: keelhaul.directory.Counters
-	(*Tally)(nil),       // 13: keelhaul.directory.Tally
-	(*Holding)(nil),     // 14: keelhaul.directory.Holding
-	(*Mark)(nil),        // 15: keelhaul.directory.Mark
-	(*Range)(nil),       // 16: keelhaul.directory.Range
+	(*Promise)(nil),     // 4: keelhaul.directory.Promise
+	(*Report)(nil),      // 5: keelhaul.directory.Report
+	(*Reports)(nil),     // 6: keelhaul.directory.Reports
+	(*Request)(nil),     // 7: keelhaul.directory.Request
+	(*Entries)(nil),     // 8: keelhaul.directory.Entries
+	(*Entry)(nil),       // 9: keelhaul.directory.Entry
+	(*Cursor)(nil),      // 10: keelhaul.directory.Cursor
+	(*StateChange)(nil), // 11: keelhaul.directory.StateChange
+	(*Answer)(nil),      // 12: keelhaul.directory.Answer
+	(*Counters)(nil),    // 13: keelhaul.directory.Counters
+	(*Tally)(nil),       // 14: keelhaul.directory.Tally
+	(*Holding)(nil),     // 15: keelhaul.directory.Holding
+	(*Mark)(nil),        // 16: keelhaul.directory.Mark
+	(*Range)(nil),       // 17: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
 	2,  // 1: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
 	3,  // 2: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
-	4,  // 3: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
-	5,  // 4: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
-	7,  // 5: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
-	2,  // 6: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	4,  // 7: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	10, // 8: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 9: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	9,  // 10: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	8,  // 11: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
-	0,  // 12: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	14, // 13: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	12, // 14: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	9,  // 15: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	13, // 16: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	4,  // 17: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	16, // 18: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	15, // 19: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 3: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
+	5,  // 4: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
+	6,  // 5: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
+	8,  // 6: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
+	2,  // 7: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	5,  // 8: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	11, // 9: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 10: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	10, // 11: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	9,  // 12: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	0,  // 13: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	15, // 14: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	13, // 15: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	10, // 16: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	14, // 17: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	5,  // 18: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	17, // 19: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	16, // 20: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1856,7 +1952,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 	if File_internal_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_directory_directorypb_directory_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_directory_directorypb_directory_proto_msgTypes[7].OneofWrappers = []any{
 		(*Request_Pull)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Reserve)(nil),
@@ -1878,7 +1974,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
