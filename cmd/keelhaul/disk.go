@@ -64,6 +64,7 @@ type inspection struct {
 type shardOnADisk struct {
 	Shard     ident.Shard `json:"shard"`
 	LastEntry uint64      `json:"last_entry"`
+	Cut       bool        `json:"cut,omitempty"` // its log cannot be read beyond that
 	// Unreadable has ranges of slices, each from its first up to but not including its second.
 	Unreadable [][2]ident.Slice `json:"unreadable,omitempty"`
 }
@@ -120,7 +121,7 @@ func inspect(ctx context.Context, store disk.Condemned) (inspection, error) {
 	}
 	replicas, err := replication.Survey(ctx, remains.Rows(), journal.Machine{})
 	for _, r := range replicas {
-		shard := shardOnADisk{Shard: r.Shard, LastEntry: r.LastIndex}
+		shard := shardOnADisk{Shard: r.Shard, LastEntry: r.LastIndex, Cut: r.Cut}
 		for _, bad := range r.Unreadable {
 			shard.Unreadable = append(shard.Unreadable, [2]ident.Slice{bad.Start, bad.End})
 		}
@@ -155,7 +156,11 @@ func (in inspection) write(w io.Writer) {
 		for _, r := range s.Unreadable {
 			lost = append(lost, fmt.Sprintf("%d-%d", r[0], r[1]-1))
 		}
-		row(w, s.Shard, s.LastEntry, strings.Join(lost, ", "))
+		last := fmt.Sprint(s.LastEntry)
+		if s.Cut {
+			last += ", then damage"
+		}
+		row(w, s.Shard, last, strings.Join(lost, ", "))
 	}
 }
 

@@ -115,6 +115,9 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 			if s.Forgone > 0 {
 				keeps += fmt.Sprintf("; NOT the last %d, which only a damaged replica has", s.Forgone)
 			}
+			if len(s.CutShort) > 0 {
+				keeps += fmt.Sprintf("; NOT any later ones on %s, whose disk was set aside and lacks its last writes", strings.Join(s.CutShort, ", "))
+			}
 			if s.Unconfirmed > 0 {
 				keeps += fmt.Sprintf("; its last %d may never have been committed", s.Unconfirmed)
 			}

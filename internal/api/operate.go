@@ -57,6 +57,8 @@ type ShardRecovery struct {
 	LogFrom string `json:"log_from,omitempty"`
 	// Forgone is how many entries further, at most, a damaged replica goes, which would cost whole actors.
 	Forgone uint64 `json:"forgone,omitempty"`
+	// CutShort lists the nodes that have set aside another replica, which lacks its last writes. Those may have gone beyond LastEntry.
+	CutShort []string `json:"cut_short,omitempty"`
 	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed. They are kept,
 	// since they may have been acknowledged. But the lost replicas may have committed others in their place.
 	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
@@ -71,7 +73,7 @@ type ShardRecovery struct {
 
 // Salvaged describes a replica on a disk that was set aside.
 type Salvaged struct {
-	Cut bool `json:"cut"` // the disk lacks its last writes
+	Cut bool `json:"cut"` // the disk lacks its last writes, or the end of this shard's log
 	// Of the shard's Slices, so many are Unreadable. Their actors start afresh.
 	Slices     int `json:"slices"`
 	Unreadable int `json:"unreadable"`

@@ -257,6 +257,10 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 			shard.Overwrites = names(t, r.Overwrites)
 			shard.LastEntry, shard.Forgone, shard.Unconfirmed = r.From.LastIndex, r.Forgone, r.Unconfirmed
 			fmt.Fprintln(digest, r.From.Epoch, r.From.LastTerm, r.From.LastIndex, r.Forgone)
+			if len(r.CutShort) > 0 {
+				shard.CutShort = mapped(r.CutShort, func(n ident.Node) string { return nameOf(t, n) })
+				fmt.Fprint(digest, r.CutShort)
+			}
 			if r.Donor != nil {
 				shard.LogFrom, shard.LastEntry = nameOf(t, r.LogFrom), r.Donor.LastIndex
 				fmt.Fprintln(digest, r.LogFrom, r.Donor.LastIndex)

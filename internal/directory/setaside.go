@@ -40,13 +40,12 @@ type inventory struct {
 type keptReplica struct {
 	replication.Salvageable
 	store disk.Condemned
-	cut   bool // the store lacks its last writes
 }
 
 func (r keptReplica) holding() placement.Holding {
 	return placement.Holding{
 		Report: reportOf(r.Descriptor), LastTerm: r.LastTerm, LastIndex: r.LastIndex, Commit: r.Applied, Log: r.Log,
-		Remnant: r.Remnant, SetAside: true, Cut: r.cut, Unreadable: r.Unreadable, Doubted: r.store.Doubted(),
+		Remnant: r.Remnant, SetAside: true, Cut: r.Cut, Unreadable: r.Unreadable, Doubted: r.store.Doubted(),
 	}
 }
 
@@ -123,7 +122,8 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 	}
 	replicas, err := replication.Survey(d.ctx, remains.Rows(), d.store.Actors)
 	for _, r := range replicas {
-		inv.replicas = append(inv.replicas, keptReplica{r, store, remains.Cut != nil})
+		r.Cut = r.Cut || remains.Cut != nil // the whole store lacks its last writes
+		inv.replicas = append(inv.replicas, keptReplica{r, store})
 	}
 	return err
 }

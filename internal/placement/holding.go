@@ -158,6 +158,9 @@ func (p source) rescue(all []survivor, survives func(ident.Node) bool) Rescue {
 		if from != nil && !f.SetAside && f.node != r.Keeper && !slices.Contains(r.Overwrites, f.node) {
 			r.Overwrites = append(r.Overwrites, f.node)
 		}
+		if from != nil && f.Holding != from && f.Cut && f.Epoch >= from.Epoch && !slices.Contains(r.CutShort, f.node) {
+			r.CutShort = append(r.CutShort, f.node)
+		}
 		if from == nil || f.Shard != from.Shard || f.Epoch != from.Epoch {
 			if from != nil && further && survives(f.node) { // the two logs need have no entry in common
 				r.Forgone = max(r.Forgone, f.LastIndex)

@@ -40,6 +40,8 @@ type Rescue struct {
 	PartOf ident.Shard
 	// Forgone is how many entries further, at most, the log of a replica goes that has unreadable slices.
 	Forgone uint64
+	// CutShort are the nodes with another replica than From that lacks its last writes. There is no telling how far that went.
+	CutShort []ident.Node
 	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed.
 	Unconfirmed uint64
 	// Unusable are running nodes that have more than the keeper, and can have no seat.

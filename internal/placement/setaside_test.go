@@ -89,3 +89,18 @@ func TestSalvageReplaysOnlyALogThatFits(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvageNamesALogThatIsCutShortAndPassedOver(t *testing.T) {
+	table, err := Found(7, 1, []Member{{ID: 1, Name: "a", Machine: "a"}, {ID: 2, Name: "b", Machine: "b"}, {ID: 3, Name: "c", Machine: "c"}}, Charter{Shards: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := table.Shards[0]
+	report := Report{Shard: s.ID, Range: s.Range, Generation: s.Generation, Voters: s.Replicas}
+	sound := Holding{Report: report, LastTerm: 4, LastIndex: 90}
+	cut := Holding{Report: report, LastTerm: 4, LastIndex: 80, SetAside: true, Cut: true}
+	r := table.Salvage(map[ident.Node][]Holding{1: {sound}, 12: {cut}}, 1, Member{ID: 12, Name: "b"}).Rescues[1]
+	if r.Keeper != 1 || !slices.Equal(r.CutShort, []ident.Node{12}) {
+		t.Errorf("it restarts as %+v", r)
+	}
+}

@@ -37,7 +37,9 @@ type Salvageable struct {
 	Descriptor
 	// The last entry of its log that can be read, with all before it.
 	LastTerm, LastIndex uint64
-	Applied             uint64
+	// Cut says that the log cannot be read beyond that entry, and may have gone on.
+	Cut     bool
+	Applied uint64
 	// Log begins as far back as it can be read.
 	Log     ident.Outline
 	Remnant bool // it is only the remnant of one
@@ -53,9 +55,9 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 	if err != nil {
 		return nil, err
 	}
-	add := func(remains remnant, isRemnant bool) (err error) {
+	add := func(remains remnant, isRemnant, cut bool) (err error) {
 		last := remains.lastEntry()
-		s := Salvageable{Descriptor: remains.descriptor(), LastTerm: last.term, LastIndex: last.index, Applied: remains.Applied.Index, Remnant: isRemnant}
+		s := Salvageable{Descriptor: remains.descriptor(), LastTerm: last.term, LastIndex: last.index, Cut: cut, Applied: remains.Applied.Index, Remnant: isRemnant}
 		s.Unreadable, err = unreadable(r, actors, s.Descriptor)
 		var applied ident.Outline
 		if err == nil && !isRemnant {
@@ -69,13 +71,13 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		remains, err := readRemnant(r, shard)
+		remains, cut, err := readRemnant(r, shard)
 		if disk.IsDamage(err) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		if err := add(remains, false); err != nil {
+		if err := add(remains, false, cut); err != nil {
 			return nil, err
 		}
 	}
@@ -84,7 +86,7 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		return nil, err
 	}
 	for _, remains := range remnants {
-		if err := add(remains, true); err != nil {
+		if err := add(remains, true, false); err != nil {
 			return nil, err
 		}
 	}
@@ -128,7 +130,8 @@ func (s Salvageable) read(from *disk.Store) (remnant, error) {
 
 func (s Salvageable) find(from *disk.Store) (remnant, error) {
 	if !s.Remnant {
-		return readRemnant(from, s.Shard)
+		remains, _, err := readRemnant(from, s.Shard)
+		return remains, err
 	}
 	found, err := readRemnants(from, s.Range)
 	if len(found) == 0 {
@@ -158,24 +161,24 @@ func legibleShards(r disk.Reader) (shards []ident.Shard, err error) {
 	return slices.Compact(shards), nil
 }
 
-// readRemnant reads a replica's own rows, and its log up to any damage.
-func readRemnant(r *disk.Store, shard ident.Shard) (remnant, error) {
+// readRemnant reads a replica's own rows, and its log up to any damage. It reports whether there was some.
+func readRemnant(r *disk.Store, shard ident.Shard) (_ remnant, cut bool, _ error) {
 	var desc pb.Descriptor
 	remains := remnant{&pb.Remnant{Desc: &desc, Applied: new(pb.Mark)}}
 	if err := get(r, rowKey(shard, rowDescriptor), &desc); err != nil {
-		return remains, err
+		return remains, false, err
 	}
 	if err := get(r, rowKey(shard, rowApplied), remains.Applied); err != nil {
-		return remains, err
+		return remains, false, err
 	}
 	if !remains.descriptor().hasSoundRange() {
-		return remains, fmt.Errorf("%w: shard %d has no sound range", disk.ErrCorrupt, shard)
+		return remains, false, fmt.Errorf("%w: shard %d has no sound range", disk.ErrCorrupt, shard)
 	}
 	err := (&raftLog{db: r, shard: shard}).read(remains.Applied.Index+1, func(e *raftpb.Entry) bool {
 		remains.Unapplied = append(remains.Unapplied, wireEntry(e))
 		return true
 	})
-	return remains, unlessDamage(err)
+	return remains, disk.IsDamage(err), unlessDamage(err)
 }
 
 // unreadable finds the slices of d whose rows cannot all be read. It searches for the edges
