@@ -28,5 +28,10 @@ a log that is lost after the plan, and one of another history.
 **Cost.** Cluster version 7, for a field in the table's rows and a new kind of stream. The plan has the new field `log_from`. Such slices are unavailable until the donor has sent its log, once for each damaged stretch.
 A survey of a disk that was set aside also reads its logs. The times are not measured.
 
-**What is left.** There is no replay if the donor's log no longer reaches back to the keeper's, because it was truncated or is damaged too, or is 256 elections away. The plan then counts the entries that it forgoes, as before.
-Nor is there one for the upper half of a split that the keeper has missed, which would take two logs in turn. The plan says that this keeps "NOTHING since it was split".
+## What is left
+
+There is no replay if the donor's log no longer reaches back to the keeper's, because it was truncated or is damaged too, or is 256 elections away. The plan then counts the entries that it forgoes, as before.
+To apply what lies beyond a gap would make a state that the shard never had, since the missing entries may have changed the host, or the same actors: `log_beyond_a_gap_is_not_replayed`.
+
+Nor is there a replay for the upper half of a split that the keeper has missed, which would take two logs in turn. The plan says that this keeps "NOTHING since it was split": `missed_split_is_not_replayed`.
+A fix has not been tried. The donor would have to show that it has the old shard's log from the keeper's entry up to the split, and the upper half's from its first, and the keeper to apply one after the other.
