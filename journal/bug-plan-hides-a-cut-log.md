@@ -5,6 +5,7 @@
 **Who found it.** One of our testers, once.
 
 **How it showed.** Two accounts each lacked an acknowledged charge, after a plan that counted nothing as forgone or unreadable, and called no disk incomplete.
+Those charges were not lost again. But a bad block that was aimed at the end of a log took its last entry, with the same silence, and one that took two cost six shipments an acknowledged fee.
 
 **The cause.** Raft's entries move into the tables when they are large, or outlive their segment of the write-ahead log. If a bad block there held an entry that the replica had not applied,
 the survey took the entry before it for the end of the log. Only damage to the write-ahead log counted as lacking the last writes.
