@@ -2,7 +2,7 @@
 
 `zone_that_cannot_call_out_keeps_its_mail`. It is open.
 
-**Who found it.** One of our testers, who attacked [the fix for one such node](bug-node-that-cannot-call-out-keeps-its-mail.md).
+**Who found it.** One of our testers, who attacked [the fix for one such node](bug-node-that-cannot-call-out-keeps-its-mail.md). The previous release has it too.
 
 **How it showed.** A firewall dropped the connections that a zone of two nodes opened, and let in those of others. A fee that one of them acknowledged was not charged 60 s later, and was 1.2 s after the heal. `doctor` did say that mail kept failing to leave that node.
 
