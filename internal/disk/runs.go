@@ -37,10 +37,13 @@ func (d *Disk) Skipped(syncs uint64) bool {
 	return d.Runs().with(Run{first, first}).Skipped(syncs)
 }
 
-// with adds the run of the latest boot, unless they have it.
+// with adds the run of the latest boot. If they have its beginning, it goes on as far as latest does.
 func (rs Runs) with(latest Run) Runs {
-	if latest.First > rs[len(rs)-1].Last {
+	switch last := rs[len(rs)-1]; {
+	case latest.First > last.Last:
 		return append(slices.Clip(rs), latest)
+	case latest.Last > last.Last:
+		return append(slices.Clip(rs[:len(rs)-1]), Run{last.First, latest.Last})
 	}
 	return rs
 }
