@@ -38,6 +38,9 @@ func TestBugBytesFieldLetsAVastNumberThrough(t *testing.T) {
 			`"Days":1,"days":2`:                "twice",
 			`"Extra":{"a":[9007199254740993]}`: "round",
 		} {
+			if !strings.HasPrefix(field, `"Scan"`) { // the message takes no copy with small numbers
+				want = "cannot be checked"
+			}
 			body := `{"Rate":"1e-9999999",` + field + `,` + more + `}`
 			wantError(t, field[:8]+" and "+more, DecodeRequest([]byte(body), new(scannedOffer)), want)
 		}
