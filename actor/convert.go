@@ -154,6 +154,8 @@ func (cs conversions) readings(data []byte, t reflect.Type, fromClient bool) (re
 		case misfit == nil && (i == 0 || fromClient || !forms[i].swallows(data, err)):
 			readings = append(readings, reading{value, forms[i], gaps})
 		case misfit == nil:
+		case errors.Is(misfit, schema.ErrVastNumber): // it may be of this form, so no other may take it
+			return nil, misfit
 		case err == nil:
 			err = misfit
 		case fromClient && unknownFields(misfit) < unknownFields(err):

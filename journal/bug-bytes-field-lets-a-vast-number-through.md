@@ -12,6 +12,8 @@ wrote out the original. A `float32` that overflows in the copy, or an id with a 
 **The fix.** A body with a vast number is never written out. If its message refuses the copy, it is checked by reading alone: each member is probed, and the Go types say where a
 null or a rounded integer is wrong. To refuse such bodies would have refused sound ones, since an id such as `12e45678` looks like a number.
 
+That [caused another bug](bug-probes-repeat-a-slow-number.md), and has been replaced.
+
 **Test.** `TestBugBytesFieldLetsAVastNumberThrough`.
 
 **Cost.** Such a body is read several times for each member, within the probes' usual bound. It gets 400 if it has more members than that allows, or one that its message writes but does not read.

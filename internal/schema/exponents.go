@@ -2,18 +2,44 @@ package schema
 
 import (
 	"bytes"
-	"encoding/json"
-	"fmt"
-	"reflect"
+	"errors"
 	"regexp"
 	"slices"
-	"strconv"
 )
 
 // A number of any size, such as a big.Float, reads 1e600000000 at once, and takes hours and gigabytes to write it out.
-// A handler can refuse such a number before that happens, so the checks of a client's body must never write it.
+// A big.Rat is slow to read it too. A handler can refuse such a number, so the checks of a client's body must never see it.
 // They leave out a part that was given only a text or a number, and give any other part a copy with small exponents.
-// If the type refuses that copy, which a client can arrange, the part is checked without being written at all.
+// If the type refuses that copy, which a client can arrange, the body is refused: no check falls back on the original.
+
+// ErrVastNumber is the error for a client's body that may fit its type, but cannot be checked.
+var ErrVastNumber = errors.New("it has a number, or a text like one, with an exponent of 100 or more or with 400 digits, " +
+	"and cannot be checked, since the message refuses a smaller number in its place")
+
+// tamed returns the JSON on which a part of a client's body is checked.
+func (c coding) tamed(data []byte) ([]byte, error) {
+	for _, shrink := range []shrinker{cutDigits, zeroDigits} {
+		if small := withSmallExponents(data, shrink); small == nil {
+			return data, nil
+		} else if c.reads(small) {
+			return small, nil
+		}
+	}
+	return nil, ErrVastNumber
+}
+
+// shrinker is given the digits of a lengthy number, and returns those of a modest one.
+type shrinker func(digits []byte, quoted bool) []byte
+
+func cutDigits(digits []byte, _ bool) []byte { return slices.Concat(digits[:30], []byte("1")) }
+
+// zeroDigits keeps the length of a text, which may be bytes in hexadecimal or base64.
+func zeroDigits(digits []byte, quoted bool) []byte {
+	if !quoted || bytes.IndexByte(digits, '.') >= 0 {
+		return cutDigits(digits, quoted)
+	}
+	return append(bytes.Repeat([]byte("0"), len(digits)-1), '1')
+}
 
 // vast matches a number or a text whose exponent is 100 or more, in any notation that math/big reads.
 var vast = regexp.MustCompile(`^"?\s*[-+]?(?:0[xX][[:xdigit:]_.]+[pP]|(?:0[bBoO])?[0-9_.]+[eEpP])[-+]?([0_]*[1-9]_?[0-9]_?[0-9][0-9_]*)\s*"?$`)
@@ -25,14 +51,14 @@ var (
 )
 
 // withSmallExponents returns some JSON with modest numbers in place of its vast ones, or nil if it has none.
-func withSmallExponents(data []byte) (tamed []byte) {
+func withSmallExponents(data []byte, shrink shrinker) (tamed []byte) {
 	copied := 0
 	for start, end := range scalars(data) {
 		text := data[start:end]
 		if bytes.IndexByte(text, '\\') >= 0 {
 			text = slices.Concat([]byte(`"`), unquoteName(text), []byte(`"`))
 		}
-		if small := modest(text); !bytes.Equal(small, text) {
+		if small := modest(text, shrink); !bytes.Equal(small, text) {
 			tamed = append(append(tamed, data[copied:start]...), bytes.Map(asSpace, small)...)
 			copied = end
 		}
@@ -43,16 +69,16 @@ func withSmallExponents(data []byte) (tamed []byte) {
 	return append(tamed, data[copied:]...)
 }
 
-// modest cuts a lengthy number to 31 digits, and makes a vast exponent 30. That keeps
+// modest shrinks a lengthy number, and makes a vast exponent 30. That keeps
 // its length, since the text may be an id that only looks like a number.
-func modest(text []byte) []byte {
+func modest(text []byte, shrink shrinker) []byte {
 	if len(text) >= longNumber { // so many digits amount to an exponent
 		head, digits := beforeDigits.Find(text), "0123456789_."
 		if bytes.ContainsAny(head, "xX") {
 			digits += "abcdefABCDEF"
 		}
 		if tail := bytes.TrimLeft(text[len(head):], digits); len(text)-len(head)-len(tail) >= longNumber && afterDigits.Match(tail) {
-			text = slices.Concat(text[:len(head)+30], []byte("1"), tail)
+			text = slices.Concat(head, shrink(text[len(head):len(text)-len(tail)], text[0] == '"'), tail)
 		}
 	}
 	if bytes.ContainsAny(text, "eEpP") {
@@ -69,57 +95,4 @@ func asSpace(r rune) rune { return max(r, ' ') }
 // mayBeRounded reports whether a client's number is an integer with more digits than a float64 is sure to keep.
 func mayBeRounded(scalar []byte) bool {
 	return len(scalar) > 15 && len(scalar) <= longNumber && !bytes.ContainsAny(scalar, `".eE`)
-}
-
-// unwritten checks a client's JSON by reading alone. It treats the type as one that writes nothing, so each member is probed.
-func (f *fitting) unwritten(data []byte, c coding) error {
-	if _, err := c.read(data); err != nil {
-		return err
-	}
-	p := probe{coding: c, given: tree(data), size: len(data)}
-	if err := p.roundedByType(p.given, nil); err != nil {
-		return err
-	}
-	var found divergences
-	found.within(p.given, nil)
-	return f.unread(found, &p)
-}
-
-// roundedByType finds an integer that a float64 would round, where the Go type has a float or an interface for it.
-// Nothing is written that could show it.
-func (p *probe) roundedByType(given any, at path) error {
-	t := at.in(p.typ)
-	if t == nil {
-		return nil
-	} else if t = pointee(t); t.Kind() == reflect.Interface || t.Kind() == reflect.Float64 || t.Kind() == reflect.Float32 {
-		if hasInexactInteger(given) {
-			return fmt.Errorf("a %v would round the number at %.100v to a float64", p.typ, at)
-		}
-		return nil
-	}
-	object, _ := given.(map[string]any)
-	for name, member := range object {
-		if err := p.roundedByType(member, append(at, name)); err != nil {
-			return err
-		}
-	}
-	list, _ := given.([]any)
-	for i, element := range list {
-		if err := p.roundedByType(element, append(at, i)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func hasInexactInteger(value any) bool {
-	data, _ := json.Marshal(value) // it came from JSON
-	for start, end := range scalars(data) {
-		if text := string(data[start:end]); mayBeRounded(data[start:end]) {
-			if parsed, err := parseFloat(text, 64); err == nil && !sameNumber(text, strconv.FormatFloat(parsed, 'e', -1, 64)) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -32,10 +32,8 @@ func (f *fitting) opaque(n *node) error {
 	if kind := data.Kind(); f.from == request && (kind == '"' || kind == '0' && !mayBeRounded(data)) {
 		return nil // it has no members to pass over
 	} else if f.from == request {
-		if tamed := withSmallExponents(data); tamed != nil && c.reads(tamed) {
-			data = tamed
-		} else if tamed != nil {
-			return f.unwritten(data, c)
+		if data, err = c.tamed(data); err != nil {
+			return err
 		}
 	}
 	return f.rewrite(data, marked, c)
