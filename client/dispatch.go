@@ -112,7 +112,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 	for i, o := range outcomes {
 		lines[i] = b.calls[i].line
 		sh := c.routing.find(lines[i].slice)
-		o.took, o.trip = took, trip
+		o.trip = trip
 		c.land(b.calls[i], o, &out)
 		switch problem, _ := o.err.(*api.Error); {
 		case o.err == nil || problem != nil && problem.Code == api.CodeRefused:

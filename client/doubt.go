@@ -23,12 +23,15 @@ import (
 //
 // The id of a message with ForgetID expires, and a repeat would then be applied again. So each request says
 // how old its doubts are. The cluster answers "expired" for one that is too old, and the Client gives that up.
+// A call that repeats the id takes over its age (doubtstarts.go), and so gets the same answer.
 
 // reject handles an answer that ends a call without taking the actor's turn.
 func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 	l := k.line
 	l.caution.noteRejection()
-	k.forgotten = k.forgotten || rejection.Code == api.CodeExpired
+	if rejection.Code == api.CodeExpired {
+		k.forgotten, k.repeat = true, true // it may be applied, even if not by this call
+	}
 	k.answer(Ack{}, k.failure(rejection), out)
 	switch {
 	case k.droppable():
@@ -42,11 +45,32 @@ func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 	}
 }
 
+// beginDoubt notes that the latest attempt may be applied.
+func (k *call) beginDoubt() {
+	if k.doubtSince = earlier(k.doubtSince, k.left); k.doubted != nil {
+		k.doubted.starts.note(k.messageID(), k.doubtSince)
+	}
+}
+
+// shareDoubt gives a call the age of any other's doubt about its id.
+func (k *call) shareDoubt() {
+	if k.doubted != nil {
+		k.doubtSince = earlier(k.doubtSince, k.doubted.starts.of(k.messageID()))
+	}
+}
+
+// endDoubt notes that the cluster has spoken for every attempt with the call's id.
+func (k *call) endDoubt() {
+	if k.doubtSince = (time.Time{}); k.doubted != nil {
+		k.doubted.starts.end(k.messageID())
+	}
+}
+
 // doubtAges returns the value of [api.HeaderDoubt] for a batch, or "" if it needs none.
 func doubtAges(calls []*call) string {
 	var ages []string
 	for i, k := range calls {
-		if !k.uncertain {
+		if k.doubtSince.IsZero() {
 			continue
 		}
 		// The monotonic clock stands still while a machine sleeps, and the wall clock may be set back.

@@ -11,6 +11,8 @@ import "hash/maphash"
 type doubted struct {
 	seed maphash.Seed
 	bits []uint64 // nil until the first doubt
+
+	starts doubtStarts
 }
 
 const doubtedBits = 1 << 24

@@ -12,6 +12,8 @@ var (
 	// same. Sending it again with the same id is safe. An acknowledgement or a refusal
 	// then settles the question; another error may speak of that repeat alone. Through
 	// another Client, send it as [InOrder]: that one cannot know that the id is not new.
+	//
+	// The exception is an error that also has [CodeExpired]: do not send that message again.
 	ErrUnknown = errors.New("the message may or may not be applied")
 
 	// ErrBacklog is what [Client.Go] returns, rather than block its caller, for an

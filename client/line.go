@@ -36,7 +36,8 @@ type call struct {
 	handlerFailures int
 	cutOffs         int // see [uploadTime]
 	attempts        int
-	doubtSince      time.Time // when the attempt left that made it uncertain
+	left            time.Time // when its latest attempt did
+	doubtSince      time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
 	lastErr         error
 }
 
@@ -56,6 +57,7 @@ func (k *call) failure(cause error) error {
 	if k.inDoubt() || k.repeat {
 		if k.doubted != nil {
 			k.doubted.add(k.messageID())
+			k.doubted.starts.note(k.messageID(), earlier(k.doubtSince, k.left))
 		}
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}
@@ -125,7 +127,8 @@ func (l *line) sendable() *call {
 
 // launch marks a sendable call as in flight.
 func (l *line) launch(k *call) {
-	k.inFlight, k.after = true, ""
+	k.inFlight, k.after, k.left = true, "", time.Now()
+	k.shareDoubt()
 	if k.prev != nil {
 		k.after = k.prev.ID
 	}
@@ -266,8 +269,7 @@ type outcome struct {
 	uncertain  bool // it may have been applied despite err
 	cutOffs    int  // of its batch, in a row
 	retryAfter time.Duration
-	took       time.Duration // by its request
-	trip       time.Duration // of that, what was no wait for a predecessor; see [sender.plainTrip]
+	trip       time.Duration // see [sender.plainTrip]
 }
 
 // land takes in the outcome of a call's attempt. The caller wakes the line.
@@ -279,11 +281,17 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	problem, _ := o.err.(*api.Error)
 	if problem != nil && problem.Code == api.CodeHandlerFailed {
 		k.handlerFailures++
-		k.uncertain = k.uncertain && !problem.Settled
+		if problem.Settled {
+			k.uncertain = false
+			k.endDoubt()
+		}
 	}
 	switch {
 	case o.err == nil, problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeIDReused):
 		// The journal has spoken for this id, and so for every earlier attempt too.
+		if k.done != nil { // or else its caller may yet repeat it
+			k.endDoubt()
+		}
 		l.failures = 0
 		l.caution.noteTurn(k, o.trip, c.attemptTimeout)
 		c.setStalled(l, false)
@@ -291,8 +299,8 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
 		c.reject(k, problem, out)
 	default:
-		if o.uncertain && !k.uncertain {
-			k.doubtSince = time.Now().Add(-o.took)
+		if o.uncertain {
+			k.beginDoubt()
 		}
 		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
 		l.cursor = l.head

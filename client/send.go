@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"time"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -101,8 +102,13 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k.repeat = c.unsettled[m.messageID()] > 0
+	k.shareDoubt()
+	began := time.Now()
 	err := c.admit(ctx, to, slice, patient)
 	k.repeat = k.repeat || c.unsettled[m.messageID()] > 0 // another may have been taken while this waited
+	if k.repeat {
+		k.doubtSince = earlier(k.doubtSince, began) // the other may be applied at any time from then on
+	}
 	if err != nil {
 		return k.failure(err)
 	}

@@ -76,7 +76,9 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			return c.withActor(cmd.Context(), args[0], func(ctx context.Context, cluster *client.Client, to ident.Actor) error {
 				ack, err := cluster.Send(ctx, client.Message{Type: to.Type, Key: to.Key, Name: args[1], ID: id, Body: body})
-				if errors.Is(err, client.ErrUnknown) {
+				if api.HasCode(err, api.CodeExpired) {
+					return fmt.Errorf("%w\nDo not send %q again; read the actor's state to see whether it was applied", err, id)
+				} else if errors.Is(err, client.ErrUnknown) {
 					return fmt.Errorf("%w\nTo settle it, send it again with --id %q", err, id)
 				} else if err != nil {
 					return err

@@ -30,7 +30,7 @@ export class Unavailable extends KeelhaulError {
   override name = "Unavailable";
 }
 
-/** The message may be applied, now or later. Send it again with this `id` to find out. */
+/** The message may be applied, now or later. Send it again with this `id` to find out, unless that has expired. */
 export class Unknown extends KeelhaulError {
   override name = "Unknown";
 
@@ -38,7 +38,9 @@ export class Unknown extends KeelhaulError {
     readonly id: string,
     cause: unknown,
   ) {
-    super(`the message "${id}" may or may not be applied; send it again with that id`, { cause });
+    const expired = cause instanceof Problem && cause.code === "expired";
+    const advice = expired ? ", and its id has expired; do not send it again" : "; send it again with that id";
+    super(`the message "${id}" may or may not be applied${advice}`, { cause });
   }
 }
 

@@ -40,16 +40,29 @@ export interface Request {
   number?: number;
   /** It goes alone, and if its handler fails the cluster is to bar its earlier attempts. */
   settle?: boolean;
-  /** When the attempt left that put it in doubt, by both clocks. */
-  began?: { monotonicMs: number; wallMs: number };
+  /** When the attempt left that put it in doubt. */
+  began?: Moment;
+  /** Since when an earlier call with its id may have been applied. */
+  repeats?: Moment;
   /** For how many seconds each of its sends has been in doubt, at the present attempt. */
   doubts?: number[];
 }
 
+/** A time by both clocks. */
+export interface Moment {
+  monotonicMs: number;
+  wallMs: number;
+}
+
+export function moment(): Moment {
+  return { monotonicMs: performance.now(), wallMs: Date.now() };
+}
+
 /** Call before each attempt at a send. One clock stands still while a machine sleeps, and the other may go back. */
 export function timeDoubt(request: Request): void {
-  const now = { monotonicMs: performance.now(), wallMs: Date.now() };
-  const began = (request.began = (request.uncertain && request.began) || now);
+  const now = moment();
+  request.began = (request.uncertain && request.began) || now;
+  const began = request.repeats ?? request.began;
   request.doubts = [Math.floor(Math.max(now.monotonicMs - began.monotonicMs, now.wallMs - began.wallMs) / 1000)];
 }
 

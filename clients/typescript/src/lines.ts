@@ -6,13 +6,16 @@
 // state than the attempt that was rejected. Only where the handler fails does the cluster bar that copy, if asked to.
 //
 // The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old its
-// doubt is. The cluster answers "expired" if that is too old, and the message is then given up.
+// doubt is. The cluster answers "expired" if that is too old, and the message is then given up. The age belongs to
+// the id: a call that repeats it takes the age over, even once the first call is settled or given up.
 
 import { Blocked, Problem, Unavailable } from "./errors.js";
+import { type Moment, moment } from "./exchange.js";
 import type { ActorRequest, Limit, Nodes } from "./nodes.js";
 
 const final = ["refused", "id_reused"]; // these speak for every attempt with the id, and not only for the last
 const longestTimerMs = 2 ** 31 - 1;
+const maxDoubtStarts = 2 ** 16;
 
 /** The request that carries a message. */
 export interface Send extends ActorRequest {
@@ -28,12 +31,35 @@ interface Line {
   doubt?: Send;
 }
 
+/** Since when each message is in doubt, until a caller is told how it ended. Only the latest doubts are kept. */
+class DoubtStarts {
+  readonly #starts = new Map<string, Moment>();
+
+  share(message: string, request: Send): void {
+    const start = this.#starts.get(message);
+    if (start && start.monotonicMs < (request.repeats?.monotonicMs ?? Infinity)) request.repeats = start;
+  }
+
+  note(message: string, request: Send): void {
+    const start = this.#starts.get(message) ?? request.repeats ?? request.began;
+    this.#starts.delete(message); // so that it becomes the latest
+    if (start) this.#starts.set(message, start);
+    if (this.#starts.size > maxDoubtStarts) this.#starts.delete(this.#starts.keys().next().value!);
+  }
+
+  end(message: string): void {
+    this.#starts.delete(message);
+  }
+}
+
 /** The lines of the actors that have a message on its way or in doubt. */
 export class Lines {
   readonly #lines = new Map<string, Line>();
 
   /** How many calls are under way for each message, by its actor and id. */
   readonly #calls = new Map<string, number>();
+
+  readonly #starts = new DoubtStarts();
 
   constructor(private readonly nodes: Nodes) {}
 
@@ -42,9 +68,11 @@ export class Lines {
     const message = `${actor} ${request.id}`;
     const earlier = this.#calls.get(message) ?? 0;
     request.repeat = earlier > 0 || this.#lines.get(actor)?.doubt?.id === request.id;
+    if (request.repeat) request.repeats = moment();
+    this.#starts.share(message, request);
     this.#calls.set(message, earlier + 1);
     try {
-      return await this.#send<T>(actor, request, limit);
+      return await this.#send<T>(actor, message, request, limit);
     } finally {
       const left = this.#calls.get(message)! - 1;
       if (left > 0) this.#calls.set(message, left);
@@ -52,12 +80,12 @@ export class Lines {
     }
   }
 
-  #send<T>(actor: string, request: Send, limit: Limit): Promise<T> {
+  #send<T>(actor: string, message: string, request: Send, limit: Limit): Promise<T> {
     return this.#inTurn(actor, limit, async (line) => {
       const { doubt } = line;
       if (doubt && same(doubt, request)) {
         request.uncertain = true; // the caller is settling it
-        request.began = doubt.began;
+        request.repeats = doubt.repeats ?? doubt.began;
       } else if (doubt) {
         await this.#settle(line, doubt, limit).catch((error) => {
           // With a bad token, this message would have got the same.
@@ -65,7 +93,16 @@ export class Lines {
           if (line.doubt) throw new Blocked(doubt.id, error);
         });
       }
-      return this.#settle<T>(line, request, limit);
+      this.#starts.share(message, request);
+      try {
+        const ack = await this.#settle<T>(line, request, limit);
+        this.#starts.end(message);
+        return ack;
+      } catch (error) {
+        if (error instanceof Problem && (final.includes(error.code) || error.settled)) this.#starts.end(message);
+        else if (request.uncertain || request.repeat) this.#starts.note(message, request);
+        throw error;
+      }
     });
   }
 
@@ -102,6 +139,7 @@ export class Lines {
     } catch (error) {
       if (error instanceof Problem && final.includes(error.code)) request.uncertain = request.repeat = false;
       expired = error instanceof Problem && error.code === "expired";
+      request.repeat ||= expired; // it may be applied, even if not by this call
       throw error;
     } finally {
       line.doubt = request.uncertain && !expired ? request : undefined;

@@ -76,6 +76,19 @@ test("a message in doubt is settled before the next", async (t) => {
   assert.equal(ids.join(""), "aaaaacd");
 });
 
+test("a repeat has the age of its id", async (t) => {
+  const byAge = (response: ServerResponse) =>
+    (Number(response.req.headers["keelhaul-doubt-seconds"]) > 600_000 ? problem(410, "expired") : ok)(response);
+  const { actor } = await serve(t, [lost, busy, byAge, byAge, byAge, byAge]);
+  await assert.rejects(actor.send("m", {}, { id: "a" }), Unknown);
+  const later = Date.now() + 604_800_000;
+  t.mock.method(Date, "now", () => later);
+  const repeat = () => assert.rejects(actor.send("m", {}, { id: "a" }), /do not send it again/);
+  await Promise.all([repeat(), repeat()]);
+  await repeat();
+  await actor.send("m", {}, { id: "b" });
+});
+
 test("a doubt that has outlived its id is given up", async (t) => {
   const ages: unknown[] = [];
   const noted = (step: Step) => (response: ServerResponse) => {

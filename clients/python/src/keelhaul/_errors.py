@@ -31,13 +31,15 @@ class Unavailable(Error):
 
 
 class Unknown(Error):
-    """The message may be applied, now or later. Send it again with this `id` to find out."""
+    """The message may be applied, now or later. Send it again with this `id` to find out, unless that has expired."""
 
     def __init__(self, id: str) -> None:
         super().__init__(id)
         self.id = id
 
     def __str__(self) -> str:
+        if isinstance(self.__cause__, Problem) and self.__cause__.code == "expired":
+            return f"the message {self.id!r} may or may not be applied, and its id has expired; do not send it again"
         return f"the message {self.id!r} may or may not be applied; send it again with that id"
 
 

@@ -42,6 +42,13 @@ def next_attempt() -> bytes:
     return b"%b %d" % (name.encode(), next(_numbers))
 
 
+Moment = tuple[float, float]  # by the monotonic and the wall clock
+
+
+def moment() -> Moment:
+    return time.monotonic(), time.time()
+
+
 @dataclass
 class Request:
     """A request, over all its attempts."""
@@ -56,15 +63,17 @@ class Request:
     uncertain: bool = False  # an attempt may have been applied, or may yet be
     undeniable: bool = False  # "not applied" may be untrue anyway, as when it repeats an id that is unsettled
     settle: bool = False  # it goes alone, and if its handler fails the cluster is to bar its earlier attempts
-    began: tuple[float, float] = (0, 0)  # the attempt that left it in doubt, by the monotonic and the wall clock
+    began: Moment | None = None  # the attempt that left it in doubt
+    repeats: Moment | None = None  # since when an earlier call with its id may have been applied
     doubts: tuple[int, ...] = ()  # for how many seconds each of its sends has been in doubt, at the present attempt
 
     def time_doubt(self) -> None:
         """Call before each attempt at a send. One clock stands still while a machine sleeps; the other may go back."""
-        now = time.monotonic(), time.time()
+        now = moment()
         if not self.uncertain:
             self.began = now
-        self.doubts = (int(max(now[0] - self.began[0], now[1] - self.began[1])),)
+        since = self.repeats or self.began or now
+        self.doubts = (int(max(now[0] - since[0], now[1] - since[1])),)
 
 
 class Answer(NamedTuple):

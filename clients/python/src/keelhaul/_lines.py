@@ -7,22 +7,49 @@ token, program or state than the attempt that was rejected. Only where the handl
 bar that copy, if it is asked to.
 
 The id of a message with ForgetID expires, and a repeat would then be applied again. So each attempt says how old
-its doubt is. The cluster answers "expired" if that is too old, and the message is then given up.
+its doubt is. The cluster answers "expired" if that is too old, and the message is then given up. The age belongs
+to the id: a call that repeats it takes the age over, even once the first call is settled or given up.
 """
 
 import threading
 import time
-from collections import Counter, deque
+from collections import Counter, OrderedDict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import Any
 
 from ._errors import Blocked, Problem, Unavailable
-from ._exchange import Request
+from ._exchange import Moment, Request, moment
 from ._nodes import Nodes
 
 FINAL = {"refused", "id_reused"}  # these speak for every attempt with the id, and not only for the last
+MAX_DOUBT_STARTS = 1 << 16
+
+
+class _DoubtStarts:
+    """Since when each message is in doubt, until a caller is told how it ended. Only the latest doubts are kept."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._starts: OrderedDict[tuple[str, str], Moment] = OrderedDict()
+
+    def share(self, actor: str, request: Request) -> None:
+        if start := self._starts.get((actor, request.id)):
+            request.repeats = min(start, request.repeats or start)
+
+    def note(self, actor: str, request: Request) -> None:
+        if start := request.repeats or request.began:
+            with self._lock:
+                self._starts.setdefault((actor, request.id), start)
+                self._starts.move_to_end((actor, request.id))
+                if len(self._starts) > MAX_DOUBT_STARTS:
+                    self._starts.popitem(last=False)
+
+    def end(self, actor: str, request: Request) -> None:
+        if (actor, request.id) in self._starts:
+            with self._lock:
+                self._starts.pop((actor, request.id), None)
 
 
 @dataclass
@@ -41,13 +68,15 @@ class Lines:
         # An actor's entry is under one of these. Many threads would queue for a single lock.
         self._locks = [threading.Lock() for _ in range(64)]
         self._lines: dict[str, _Line] = {}
+        self._starts = _DoubtStarts()
 
     def send(self, actor: str, request: Request, deadline: float) -> Any:
         """Send in turn. After an error it may be applied all the same, if it is `uncertain` or `undeniable`."""
         with self._line(actor, deadline, request) as line:
             if doubt := line.doubt:
                 if (doubt.path, doubt.headers, doubt.body) == (request.path, request.headers, request.body):
-                    request.uncertain, request.began = True, doubt.began  # the caller is settling it
+                    request.uncertain = True  # the caller is settling it
+                    request.repeats = doubt.repeats or doubt.began
                 else:
                     try:
                         self._settle(line, doubt, deadline)
@@ -56,7 +85,17 @@ class Lines:
                             raise
                         if line.doubt:
                             raise Blocked(doubt.id, problem) from problem
-            return self._settle(line, request, deadline)
+            self._starts.share(actor, request)
+            try:
+                ack = self._settle(line, request, deadline)
+            except BaseException as error:
+                if isinstance(error, Problem) and (error.code in FINAL or error.settled):
+                    self._starts.end(actor, request)
+                elif request.uncertain or request.undeniable:
+                    self._starts.note(actor, request)
+                raise
+            self._starts.end(actor, request)
+            return ack
 
     def forget(self, actor: str, id: str, deadline: float) -> None:
         """Drop the message in doubt, if it has this id."""
@@ -74,6 +113,7 @@ class Lines:
             if problem.code in FINAL:
                 request.uncertain = request.undeniable = False
             expired = problem.code == "expired"
+            request.undeniable |= expired  # it may be applied, even if not by this call
             raise
         finally:  # on KeyboardInterrupt too
             line.doubt = request if request.uncertain and not expired else None
@@ -90,6 +130,8 @@ class Lines:
                 if request:
                     doubt = line.doubt
                     request.undeniable = line.ids[id] > 1 or doubt is not None and doubt.id == id
+                    request.repeats = moment() if request.undeniable else None
+                    self._starts.share(actor, request)
                 while line.queue[0] is not turn:
                     if (left := deadline - time.monotonic()) <= 0:
                         raise Unavailable("the time ran out behind earlier messages to this actor")
