@@ -108,7 +108,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 	now, f := time.Now(), feedback{waited: waited}
 	lines := make([]*line, len(b.calls))
 	var failed []*shard
-	trip := s.plainTrip(b, took)
+	trip := s.plainTrip(b, outcomes, took)
 	for i, o := range outcomes {
 		lines[i] = b.calls[i].line
 		sh := c.routing.find(lines[i].slice)

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/window"
 )
@@ -299,10 +300,14 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 	s.window.Answered(len(b.calls), b.inFlight, f.waited, now)
 }
 
-// plainTrip returns how long a batch would have taken if no send in it had named a predecessor. Such a send may wait
-// at the host, and the whole batch with it. So that is the time of the latest batch without any, or of a quicker one since.
-func (s *sender) plainTrip(b *batch, took time.Duration) time.Duration {
-	if s.plain == 0 || took < s.plain || !slices.ContainsFunc(b.calls, func(k *call) bool { return k.after != "" }) {
+// plainTrip returns how long a batch would have taken if no send in it had waited in vain for its predecessor, as one that
+// named a predecessor and failed may have. So that is the time of the latest batch without any, or of a quicker one since.
+func (s *sender) plainTrip(b *batch, outcomes []outcome, took time.Duration) time.Duration {
+	inVain := false
+	for i, k := range b.calls {
+		inVain = inVain || k.after != "" && outcomes[i].err != nil && !api.HasCode(outcomes[i].err, api.CodeRefused)
+	}
+	if s.plain == 0 || took < s.plain || !inVain {
 		s.plain = took
 	}
 	return s.plain

@@ -9,7 +9,7 @@
 **The cause.** A send behind a rejected one waits at the host, and its whole batch with it. After a rejection a line avoids that by sending one message at a time, but it stopped too soon in two ways.
 It took such a wait of another line for a round trip, and found that too dear. And it forgot its rejections whenever it was empty, as most lines are between two messages.
 
-**The fix.** Round trips are timed by batches in which nothing names a predecessor. A line that empties keeps its caution for 5 s. The first change alone ended the time-outs, and left waits of seconds.
+**The fix.** Round trips are timed by batches in which nothing names a predecessor ([since widened](bug-one-rejection-slows-a-burst.md)). A line that empties keeps its caution for 5 s. The first change alone ended the time-outs, and left waits of seconds.
 
 **Test.** `TestBugRejectionsOfManyActorsStallAGoClient`.
 
