@@ -11,4 +11,4 @@ That fits the log of one run in memory, in which its requests for votes arrived 
 
 **Why it is open.** A fix would have posts and fetches use any connection that either end has dialled. That is no small change to the transport, and we have not tried it.
 
-**Test.** [A script](../test/bugs/real/two_nodes_that_cannot_call_out_stop_shards/run.py), which is expected to fail in most runs.
+**Test.** [A script](../test/bugs/real/two_nodes_that_cannot_call_out_stop_shards/run.py), which failed in two of our five runs: the nodes' identities are random.
