@@ -11,6 +11,8 @@ import (
 //
 // A form is ruled out if another has the writer's very shape, or lacks or retypes only some of the fields that it does.
 // It must not be tried even if all the others fail: that it reads the value, as a map reads any struct, is just the danger.
+//
+// The writer need not be among the forms, since free changes, such as a new field, may have been made to it since.
 func Writers(data []byte, forms []reflect.Type) []bool {
 	may := slices.Repeat([]bool{true}, len(forms))
 	_, st := cutStamp(data)
@@ -20,7 +22,7 @@ func Writers(data []byte, forms []reflect.Type) []bool {
 	}
 	distances := make([]distance, len(forms))
 	for i, t := range forms {
-		distances[i] = distance{far: map[*slot]bool{}, seen: map[[2]*shape]bool{}}
+		distances[i] = distance{far: map[*slot]bool{}, methods: map[typedField]bool{}, seen: map[[2]*shape]bool{}}
 		distances[i].measure(nil, writer, shapeOf(t).shape)
 	}
 	for i := range forms {
@@ -31,15 +33,28 @@ func Writers(data []byte, forms []reflect.Type) []bool {
 
 // distance is how a type differs from the writer of a value.
 type distance struct {
-	far     map[*slot]bool // the writer's fields that it lacks or retypes. The whole value is nil.
-	inexact bool           // it differs in any way
-	unsure  bool           // it has methods where the writer had none, so nothing is known of what it takes there
+	far     map[*slot]bool      // the writer's fields that it lacks or retypes. The whole value is nil.
+	inexact bool                // it differs in any way
+	unsure  bool                // it has methods where the writer had none, so nothing is known of what it takes there
+	bared   bool                // it has lost a pointer or methods
+	methods map[typedField]bool // its own types, where both it and the writer have methods
 	seen    map[[2]*shape]bool
+}
+
+type typedField struct {
+	field *slot
+	typ   reflect.Type
+}
+
+// mayHaveGrown reports whether a form may be the writer after free changes, though another has the writer's very shape.
+// A stamp names no type, so that takes two types with methods in one place: the writer may have had either.
+func (d distance) mayHaveGrown(exact distance) bool {
+	return len(d.far) == 0 && !d.unsure && !d.bared && !maps.Equal(d.methods, exact.methods)
 }
 
 func (d distance) less(other distance) bool {
 	if d.inexact != other.inexact {
-		return other.inexact
+		return other.inexact && !other.mayHaveGrown(d)
 	}
 	return !d.unsure && !other.unsure && len(d.far) < len(other.far) &&
 		!slices.ContainsFunc(slices.Collect(maps.Keys(d.far)), func(f *slot) bool { return !other.far[f] })
@@ -47,12 +62,19 @@ func (d distance) less(other distance) bool {
 
 // measure compares the shapes of one field.
 func (d *distance) measure(field *slot, writer, reader *shape) {
-	// The Go fields of a type that has methods say too little to rule a form out.
 	w, r := writer.pointee(), reader.pointee()
-	if w.own || w.kind == kindDropped {
+	if w.kind == kindDropped {
 		return
 	}
-	d.inexact = d.inexact || writer.kind != reader.kind || w.kind != r.kind || r.own
+	d.bared = d.bared || r.kind != kindDropped && (writer != w && reader == r || w.own && !r.own)
+	d.inexact = d.inexact || (writer == w) != (reader == r) || w.own != r.own
+	if w.own { // its Go fields say too little to rule a form out
+		if r.own {
+			d.methods[typedField{field, r.typ}] = true
+		}
+		return
+	}
+	d.inexact = d.inexact || w.kind != r.kind
 	if d.unsure = d.unsure || r.own; r.own || r.kind == kindDropped {
 		return
 	} else if w.kind != r.kind {
