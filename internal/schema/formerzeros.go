@@ -2,7 +2,10 @@ package schema
 
 import (
 	"bytes"
+	"fmt"
+	"maps"
 	"reflect"
+	"slices"
 )
 
 // A pointer reads an omitted zero as nil, as a program that turns an int into a *int expects. Were that saved as a nil like any other, then by
@@ -29,9 +32,13 @@ func Replacing(old, data []byte, t reflect.Type) []byte {
 		return data
 	}
 	s.within(writer, own.shape, tree(oldValue), tree(value))
+	s.doubtUnseen(own, old, data)
 	st.formerZeros = own.list(s.vouched)
 	return st.on(value)
 }
+
+// omitsZeroOf reports whether a field is such as a pointer's former zero may have been in.
+func (f *slot) omitsZeroOf(pointer *slot) bool { return f.omits && f.kind == pointer.pointee().kind }
 
 type succession struct {
 	inherited map[*slot]bool // the old value's list
@@ -41,6 +48,42 @@ type succession struct {
 // follows reports whether a field's omitted nil would stand for the zero that an old field has omitted.
 func (s *succession) follows(old, f *slot) bool {
 	return old != nil && old.omits && f.kind == kindPointer && f.omits && (s.inherited[old] || old.kind == f.elem.kind && !old.nullable())
+}
+
+// doubtUnseen is for the nils that the JSON need not show, as beneath a marshaler. Each must have been at the same place in the old Go value.
+func (s *succession) doubtUnseen(own described, old, data []byte) {
+	if !slices.ContainsFunc(own.allFields, func(f *slot) bool { return s.vouched[f] && f.mayBeUnsetUnseen() }) {
+		return
+	}
+	before, oldErr := own.placesUnset(old)
+	after, err := own.placesUnset(data)
+	if oldErr != nil || err != nil { // as when the old value took a conversion
+		maps.DeleteFunc(s.vouched, func(f *slot, _ bool) bool { return f.mayBeUnsetUnseen() })
+	}
+	for place, f := range after {
+		if before[place] != f {
+			delete(s.vouched, f)
+		}
+	}
+}
+
+// placesUnset reads a stored value, and returns the fields that [described.unsetIn] would list, by their places in it.
+func (d described) placesUnset(data []byte) (map[string]*slot, error) {
+	value, places := reflect.New(d.typ), map[string]*slot{}
+	if err := Decode(data, value.Interface()); err != nil {
+		return nil, err
+	}
+	w := newWalker(false)
+	w.at = []string{}
+	w.visit = func(f *slot, _ *shape, v reflect.Value) bool {
+		unset := f.isUnsetUnseen(v)
+		if unset {
+			places[fmt.Sprintf("%q", append(w.at, f.name))] = f
+		}
+		return !unset
+	}
+	w.within(&slot{}, d.shape, value.Elem(), maxSteps)
+	return places, nil
 }
 
 // within reads the new JSON beside the old. Where nothing stood before, oldShape is [unknownShape].

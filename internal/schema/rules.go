@@ -176,13 +176,13 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 			} else if omitted && w.mayBeOptional(nil) && slices.ContainsFunc(successors(w, writer, reader), func(f *slot) bool { return w.mayBeOptional(f) && f.takesUnsetForZero(w) }) {
 				r.wait(w.name, readsNilAsZero) // rule 3, where an unexported field may have the member
 			}
-		case own == nil || !omitted || r.formerZeros[w] && own.omits && own.kind == w.pointee().kind:
+		case own == nil || !omitted || r.formerZeros[w] && own.omitsZeroOf(w):
 		case w.kind == kindStruct && own.kind == kindStruct:
 			if err := r.fields(w.shape, own.shape, nil); err != nil {
 				return err
 			}
 		case (w.tellsNilFromZero() || w.own && w.kind == kindStruct && !w.plainZero && !own.own) && !own.nullable(): // rule 3, also for an optional of the program's own
-			if !own.optional {
+			if !own.isOptionalFor(w) {
 				r.wait(w.name, readsNilAsZero)
 			}
 		case w.kind != own.kind && !own.omits && !own.hidden && !own.writesZeroLike(w.shape): // rule 5

@@ -60,11 +60,12 @@ type slot struct {
 	cache  bool   // it is hidden by the tag `json:"-"`, and so need not come back from a save
 
 	// These are not known of a shape that was read from a stamp.
-	goName   string
-	tag      reflect.StructTag
-	index    []int
-	embedded bool // through a pointer
-	optional bool // see optional.go
+	goName     string
+	tag        reflect.StructTag
+	index      []int
+	embedded   bool // through a pointer
+	optional   bool // see optional.go
+	zeroIsNull bool // likewise
 }
 
 // described is the shape of one of this program's types, with its stored form.

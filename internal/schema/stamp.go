@@ -85,7 +85,7 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 	writer, err := st.writer(reader)
 	reshaped := writer != nil && writer != reader.shape
 	if reshaped {
-		err = cmp.Or(checkRules(data, st.formerZeros, writer, reader.shape), checkUnset(st.unset, writer, reader.shape))
+		err = cmp.Or(checkRules(data, st.formerZeros, writer, reader.shape), checkUnset(st, writer, reader.shape))
 	}
 	if _, waits := err.(*UnknownField); err != nil && !waits {
 		return err

@@ -39,13 +39,17 @@ func (d described) unsetIn(v reflect.Value) []byte {
 	}
 	unset := map[*slot]bool{}
 	d.walk(v, false, func(f *slot, _ *shape, v reflect.Value) bool {
-		if !v.IsValid() || f.zeroIsUnset() && v.IsZero() {
+		if f.isUnsetUnseen(v) {
 			unset[f] = true
 			return false
 		}
 		return true
 	})
 	return d.list(unset)
+}
+
+func (f *slot) isUnsetUnseen(v reflect.Value) bool {
+	return !v.IsValid() || f.zeroIsUnset() && v.IsZero()
 }
 
 func (d described) list(fields map[*slot]bool) (list []byte) {
@@ -74,16 +78,18 @@ func listedIn(list []byte, writer *shape) (map[*slot]bool, error) {
 }
 
 // checkUnset reports a listed field in which the reader would find a zero.
-func checkUnset(list []byte, writer, reader *shape) error {
-	unset, err := listedIn(list, writer)
+func checkUnset(st stamp, writer, reader *shape) error {
+	unset, err := listedIn(st.unset, writer)
 	if len(unset) == 0 {
 		return err
 	}
+	formerZeros, err := listedIn(st.formerZeros, writer)
 	eachPair(writer, reader, func(p pair) {
 		switch gained := p.reader.bare().gainedOver(p.writer); {
 		case !unset[p.was] || err != nil:
 		case p.is == nil && p.was.omits && !p.was.hidden && gained != nil:
 			err = errRenamed(p.reader.typ, p.was, gained)
+		case p.is != nil && formerZeros[p.was] && p.is.omitsZeroOf(p.was):
 		case p.is != nil && !p.is.embedded && p.is.takesUnsetForZero(p.was):
 			err = &UnknownField{Name: p.was.name, In: reader.typ, because: fmt.Sprintf(readsNilAsZero, p.was.name)}
 		}
@@ -94,5 +100,6 @@ func checkUnset(list []byte, writer, reader *shape) error {
 // takesUnsetForZero reports whether a field of this program's has no way to be unset. A struct in the place of a marshaler's
 // pointer to something else may well be one, as an sql.NullInt64 is, and so may what lies too deep to have a shape.
 func (f *slot) takesUnsetForZero(writer *slot) bool {
-	return !f.nullable() && !f.optional && f.kind != kindDropped && f.kind != kindUnknown && (f.kind != kindStruct || writer.pointee().kind == kindStruct)
+	return !f.nullable() && !f.isOptionalFor(writer) && f.kind != kindDropped && f.kind != kindUnknown && (f.kind != kindStruct || writer.pointee().kind == kindStruct) &&
+		!f.keepsZeroAsNull()
 }

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"fmt"
 	"reflect"
 	"unsafe"
 
@@ -13,7 +14,8 @@ type visitor func(*slot, *shape, reflect.Value) bool
 
 // walk visits the fields of a value at every depth. If elements is set, it also visits what pointers, lists and maps hold.
 func (d described) walk(v reflect.Value, elements bool, visit visitor) {
-	w := walker{visit: visit, elements: elements, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
+	w := newWalker(elements)
+	w.visit = visit
 	w.within(&slot{}, d.shape, v, maxSteps)
 }
 
@@ -22,6 +24,24 @@ type walker struct {
 	elements bool
 	open     map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
 	budget   int
+	at       []string // unless it is nil, the names, indexes and keys that lead to the part that it is in
+}
+
+func newWalker(elements bool) *walker {
+	return &walker{elements: elements, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
+}
+
+// enter and leave keep [walker.at].
+func enter[Step any](w *walker, step Step) {
+	if w.at != nil {
+		w.at = append(w.at, fmt.Sprint(step))
+	}
+}
+
+func leave(w *walker) {
+	if w.at != nil {
+		w.at = w.at[:len(w.at)-1]
+	}
 }
 
 func (w *walker) within(in *slot, s *shape, v reflect.Value, steps int) {
@@ -38,16 +58,22 @@ func (w *walker) within(in *slot, s *shape, v reflect.Value, steps int) {
 		element(v.Elem())
 	case s.kind == kindList:
 		for i := range v.Len() {
+			enter(w, i)
 			element(v.Index(i))
+			leave(w)
 		}
 	case s.kind == kindMap:
 		for entry := v.MapRange(); entry.Next(); {
+			enter(w, entry.Key())
 			element(entry.Value())
+			leave(w)
 		}
 	case s.kind == kindStruct:
 		for _, f := range s.fields {
 			if value, _ := v.FieldByIndexErr(f.index); w.visit(f, f.shape, value) && value.IsValid() {
+				enter(w, f.name)
 				w.within(f, f.shape, value, steps-1)
+				leave(w)
 			}
 		}
 	}

@@ -129,7 +129,7 @@ func (s *shape) hiddenLike(own *slot) *slot {
 
 // mayBeOptional reports whether a writer's field may have had a way to be unset that a reader's, which may be nil, has not.
 func (f *slot) mayBeOptional(reader *slot) bool {
-	if reader != nil && (reader.tellsNilFromZero() || reader.optional || reader.kind == kindUnknown || reader.kind == kindDropped) {
+	if reader != nil && (reader.tellsNilFromZero() || reader.isOptionalFor(f) || reader.kind == kindUnknown || reader.kind == kindDropped) {
 		return false
 	}
 	return f.tellsNilFromZero() || f.own && f.kind == kindStruct && !f.plainZero && (reader == nil || reader.kind != kindStruct)
