@@ -3,8 +3,10 @@ package schema
 import (
 	"bytes"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
+	"strconv"
 )
 
 // Writers says which of some types, the forms that one value has had, may have written it. If it has no stamp, any may.
@@ -126,7 +128,19 @@ func narrows(reader, writer *shape) bool {
 	if reader.kind == kindList {
 		return reader.detail != 0 && reader.detail != writer.detail
 	}
-	return r != w && !(r == reflect.Int64 && w >= reflect.Int && w <= reflect.Int64)
+	takes, gives := ranges[r], ranges[w]
+	return r != w && (gives.bits == 0 || takes.bits < gives.bits || gives.negative && !takes.negative || gives.fractions && !takes.fractions)
+}
+
+// ranges says what each kind of number or key holds exactly. A string is a json.Number, or a key.
+var ranges = map[reflect.Kind]struct {
+	bits                int // without the sign
+	negative, fractions bool
+}{
+	reflect.Int8: {7, true, false}, reflect.Int16: {15, true, false}, reflect.Int32: {31, true, false}, reflect.Int64: {63, true, false},
+	reflect.Uint8: {bits: 8}, reflect.Uint16: {bits: 16}, reflect.Uint32: {bits: 32}, reflect.Uint64: {bits: 64},
+	reflect.Int: {strconv.IntSize - 1, true, false}, reflect.Uint: {bits: strconv.IntSize},
+	reflect.Float32: {24, true, true}, reflect.Float64: {53, true, true}, reflect.String: {math.MaxInt, true, true},
 }
 
 func covers(reader, writer *shape, seen map[[2]*shape]bool) bool {
