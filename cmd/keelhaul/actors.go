@@ -65,7 +65,7 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 			if id == "" && cmd.Flags().Changed("id") { // as from --id "$ID", with that variable unset
 				return usagef("--id is empty; give the message's id, or leave the flag out for a random one")
 			}
-			body, err := c.readBody(args[2:])
+			body, err := c.readBody(cmd.Context(), args[2:])
 			if err != nil {
 				return err
 			}
@@ -102,14 +102,31 @@ default is {}. With --id the command is safe to repeat: the message counts once.
 	return cmd
 }
 
-func (c *cli) readBody(args []string) ([]byte, error) {
+// readInput reads a body from standard input. That read cannot be interrupted, so it is left behind when ctx ends.
+func (c *cli) readInput(ctx context.Context) ([]byte, error) {
+	var body []byte
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		body, err = io.ReadAll(io.LimitReader(c.in, api.MaxBodyBytes+1))
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return body, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (c *cli) readBody(ctx context.Context, args []string) ([]byte, error) {
 	if len(args) == 0 {
 		return []byte("{}"), nil
 	}
 	body := []byte(args[0])
 	if args[0] == "-" {
 		var err error
-		if body, err = io.ReadAll(io.LimitReader(c.in, api.MaxBodyBytes+1)); err != nil {
+		if body, err = c.readInput(ctx); err != nil {
 			return nil, fmt.Errorf("reading the body: %w", err)
 		}
 	}
