@@ -12,4 +12,4 @@
 
 **Test.** `TestBugCommandWatchSkipsBehindItsHealthCheck`.
 
-**Cost.** For a wrong address or certificate it gives the last error without the advice that other commands add.
+**Cost.** For a wrong address or certificate it [at first gave no advice](bug-watch-loses-its-advice.md).

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -81,11 +82,24 @@ func (c *cli) watchCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return c.withClient(ctx, of, show)
+			if err = c.withClient(ctx, of, show); transient(err) {
+				return cmp.Or(c.wrongAddress(ctx), err)
+			}
+			return err
 		},
 	}
 	cmd.Flags().Uint64Var(&from, "from", 0, "the first position to show (default: the next turn)")
 	return cmd
+}
+
+// wrongAddress makes a brief health check, and returns its error if waiting cannot cure that.
+func (c *cli) wrongAddress(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, min(c.timeout, 5*time.Second))
+	defer cancel()
+	if err := c.read(ctx, "/healthz", nil, 0); !transient(err) {
+		return err
+	}
+	return nil
 }
 
 func (c *cli) writeTurn(turn api.Turn) error {
