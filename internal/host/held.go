@@ -21,7 +21,9 @@ const (
 	// answerAwaited is how far off a time-out is put.
 	answerAwaited = time.Hour
 	// remindEvery is how often the answers that still wait are named again.
-	remindEvery = answerAwaited / 3
+	remindEvery = answerAwaited / 4
+	// putOffAtLeast saves a write for each try of a route that the relay forgets, since that names its answers every time.
+	putOffAtLeast = 5 * time.Minute
 )
 
 // Inquiry asks whether a route's mail is held up by a parked message.
@@ -41,12 +43,14 @@ type holdUp struct {
 
 	failedAt time.Time
 	pause    *time.Timer // the back-off before the next inquiry
-	hurried  bool        // an answer has cut that short
+	hurried  bool        // answers have cut that short, and wait for no credit
 }
 
-// holdUp is for a route whose mail has failed at a number.
-func (r *relay) holdUp(rt *route, oldest uint64) {
+// holdUp is for a route whose mail has failed at a number. If there may be answers that it has never
+// named, it does so before any back-off: it may be forgotten during that, and again after each later try.
+func (r *relay) holdUp(rt *route, oldest uint64, mayHaveAnswers bool) {
 	h := &rt.holdUp
+	h.untold = h.untold || h.told == 0 && mayHaveAnswers
 	h.inquire, h.oldest, h.failedAt = true, oldest, time.Now()
 	r.awaitInquiry(rt)
 }
@@ -163,7 +167,7 @@ func (a *activation) putOffTimeout(j *job, dueMs int64) error {
 	sequel, err := a.journal.Timer(name)
 	if err != nil {
 		return err
-	} else if sequel == nil || sequel.Parked || sequel.DueMs >= dueMs { // the first two have timed out already
+	} else if sequel == nil || sequel.Parked || sequel.DueMs > dueMs-putOffAtLeast.Milliseconds() { // the first two have timed out already
 		a.answerWhenSaved(j, api.Ack{}, nil)
 		return nil
 	}

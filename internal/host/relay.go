@@ -113,6 +113,7 @@ func (r *relay) activate(t *topic, key journal.Route) *route {
 // deactivate is for a route that has no more mail, or whose slice is marked.
 func (r *relay) deactivate(rt *route) {
 	r.setBacklogged(rt, false)
+	rt.holdUp = holdUp{} // it hears of no answers from here on
 	if rt.active = false; rt.untrimmed == 0 {
 		delete(rt.topic.outbox.routes, rt.Route)
 		r.credit.charge(-rt.size())
@@ -176,7 +177,8 @@ func (r *relay) resume(rt *route) {
 	}
 	to := r.hostOf(rt.To.Slice())
 	p := pathOf(rt.Route, to, rt.backlogged)
-	if room, full := r.credit.room(&p); room > 0 && rt.holdUp.inquire {
+	// A backlog would forget that there are answers to name. Without room, an inquiry names just one.
+	if room, full := r.credit.room(&p); rt.holdUp.inquire && (room > 0 || rt.holdUp.hurried) {
 		r.inquire(rt, &p, room)
 	} else if room > 0 {
 		r.pull(rt, &p, room)
@@ -227,11 +229,12 @@ func (r *relay) pull(rt *route, p *path, room int) {
 
 // delivery is what the relay remembers of one that is under way.
 type delivery struct {
-	route  *route
-	path   path
-	bytes  int
-	first  uint64 // the number of its first piece
-	pieces int
+	route   *route
+	path    path
+	bytes   int
+	first   uint64 // the number of its first piece
+	pieces  int
+	answers bool // some of those are
 }
 
 // prepare takes the credit for a delivery, and returns what starts it. That must be called without the lock.
@@ -239,6 +242,7 @@ func (r *relay) prepare(rt *route, p *path, run []*pb.Mail) (start func()) {
 	d := &delivery{route: rt, path: *p, first: run[0].Number, pieces: len(run)}
 	for _, m := range run {
 		d.bytes += jobOverhead + len(m.Body)
+		d.answers = d.answers || m.Ending != 0
 	}
 	r.credit.hold(p, d.bytes)
 	return func() {
@@ -262,6 +266,7 @@ func (r *relay) settle(d *delivery, receipt Receipt) {
 		o.delivered = append(o.delivered, journal.Delivered{Route: rt.Route, First: d.first, Count: saved})
 		wake.Up(o.trims)
 	}
+	mayHaveAnswers := d.answers || rt.more
 	rt.more = rt.more || saved < d.pieces
 
 	if saved < d.pieces && receipt.Busy && receipt.Futile == nil {
@@ -278,7 +283,7 @@ func (r *relay) settle(d *delivery, receipt Receipt) {
 	case saved == d.pieces:
 		r.proceed(rt)
 	case receipt.Futile == nil && r.version() >= journal.InquiriesVersion:
-		r.holdUp(rt, d.first+uint64(saved))
+		r.holdUp(rt, d.first+uint64(saved), mayHaveAnswers)
 	default:
 		r.retry(rt, receipt.Futile)
 	}
