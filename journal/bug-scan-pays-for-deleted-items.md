@@ -14,4 +14,4 @@
 
 **Cost.** 16 bytes more for each actor in memory, and up to 16 keys for one that scans.
 
-**What is left.** The first scan after an activation still pays, about 0.2 µs for each deleted item. So does one that passes deleted items after the first that it finds, and a client's listing.
+**What is left.** The first scan after an activation still pays, about 0.2 µs for each deleted item. So does a client's listing. Deleted items after the first that a scan finds were [mended later](bug-urgent-job-makes-a-queue-overrun.md).

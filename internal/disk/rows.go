@@ -165,6 +165,9 @@ type Iterator pebble.Iterator
 
 func (it *Iterator) raw() *pebble.Iterator { return (*pebble.Iterator)(it) }
 
+// Steps is how many rows it has passed going forward, with the deleted and replaced ones that the store still has.
+func (it *Iterator) Steps() int { return it.raw().Stats().ForwardStepCount[pebble.InternalIterCall] }
+
 // First moves to the first row.
 func (it *Iterator) First() bool { return it.raw().First() }
 

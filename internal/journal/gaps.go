@@ -6,15 +6,19 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 )
 
-// maxGaps allows for a turn that takes from several queues.
-const maxGaps = 8
+const (
+	// maxGaps allows for a turn that takes from several queues, or from one in which some jobs stay.
+	maxGaps = 32
+	// manySteps over deleted rows make a gap worth a place, even in the middle of a scan.
+	manySteps = 256
+)
 
 // gaps is some ranges of names in which an actor is known to have no rows, as of its last turn.
 //
 // The store steps over every deleted row until a compaction has dropped it. A collection that is
-// used as a queue has any number of those before its first item, and this lets a scan begin after them.
+// used as a queue has any number of those before or between its items, and this lets a scan pass them.
 type gaps struct {
-	ranges []gap  // the last used first
+	ranges []gap  // the last used first; none overlap
 	turns  uint64 // that have changed rows; a scan that one of them overtook has shown nothing
 }
 
@@ -23,14 +27,22 @@ type gap struct{ from, to string }
 
 func (g gap) has(name string) bool { return g.from <= name && name < g.to }
 
-// skip says where a scan from a name may begin.
-func (gs *gaps) skip(from string) string {
+func (gs *gaps) clone() gaps { return gaps{slices.Clone(gs.ranges), gs.turns} }
+
+// stretch is the first part of a range that a scan has to read. It is empty, and at the range's end, if there is none.
+func (gs *gaps) stretch(from, to string) (start, end string) {
+	start, end = from, to
 	for _, g := range gs.ranges {
 		if g.has(from) {
-			return g.to
+			start = min(g.to, to)
 		}
 	}
-	return from
+	for _, g := range gs.ranges {
+		if start <= g.from && g.from < g.to {
+			end = min(end, g.from)
+		}
+	}
+	return start, end
 }
 
 // add notes what a scan has shown, which began after that many turns.
@@ -39,9 +51,9 @@ func (gs *gaps) add(found gap, turns uint64) {
 		return
 	}
 	gs.ranges = slices.DeleteFunc(gs.ranges, func(g gap) bool {
-		joins := g.from == found.from || g.has(found.from)
+		joins := g.has(found.from) || found.has(g.from)
 		if joins {
-			found = gap{g.from, max(g.to, found.to)}
+			found = gap{min(g.from, found.from), max(g.to, found.to)}
 		}
 		return joins
 	})

@@ -32,19 +32,19 @@ type unsavedItems struct {
 	gaps    *gaps // nil until the first scan
 }
 
-// items is the actor's rows as of its last turn.
-func (a *Actor) items() app.Rows {
+// items is the actor's rows as of its last turn. The argument is for [savedItems], and only a scan needs it.
+func (a *Actor) items(costlyUpTo *string) app.Rows {
 	u := &a.unsavedItems
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.drops > 0 {
 		return u.changes.Over(nil)
 	}
-	return u.changes.Over(savedItems{a.s, a.owner})
+	return u.changes.Over(savedItems{a.s, a.owner, costlyUpTo})
 }
 
 // Get implements [app.Rows].
-func (a *Actor) Get(name string) ([]byte, error) { return a.items().Get(name) }
+func (a *Actor) Get(name string) ([]byte, error) { return a.items(nil).Get(name) }
 
 // Scan implements [app.Rows].
 func (a *Actor) Scan(from, to string, visit func(app.Row) bool) error {
@@ -53,19 +53,43 @@ func (a *Actor) Scan(from, to string, visit func(app.Row) bool) error {
 	if u.gaps == nil {
 		u.gaps = new(gaps)
 	}
-	start, turns := u.gaps.skip(from), u.gaps.turns
+	known := u.gaps.clone()
 	u.mu.Unlock()
-	first := to
-	err := a.items().Scan(min(start, to), to, func(r app.Row) bool {
-		first = min(first, r.Name)
-		return visit(r)
-	})
-	if err == nil {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		u.gaps.add(gap{from, first}, turns)
+	var (
+		after      = from // no row lies between this and the next that is visited
+		costlyUpTo string // to get this far takes many steps, or a gap that is known
+		found      []gap
+		rows, more = a.items(&costlyUpTo), true
+	)
+	reach := func(name string) {
+		if after == from || after < costlyUpTo {
+			found = append(found, gap{after, name})
+		}
+		after = name + "\x00"
 	}
-	return err
+	for at := from; more && at < to; {
+		start, end := known.stretch(at, to)
+		if start > at {
+			costlyUpTo = start
+		}
+		if err := rows.Scan(start, end, func(r app.Row) bool {
+			reach(r.Name)
+			more = visit(r)
+			return more
+		}); err != nil {
+			return err
+		}
+		at = end
+	}
+	if more {
+		reach(to)
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, g := range found {
+		u.gaps.add(g, known.turns)
+	}
+	return nil
 }
 
 // bytes is the memory that stays once all is saved.
@@ -80,6 +104,7 @@ func (u *unsavedItems) bytes() int {
 type savedItems struct {
 	s *Session
 	owner
+	costlyUpTo *string // a scan sets it to the name that it has just reached, if that took [manySteps]
 }
 
 func (r savedItems) Get(name string) ([]byte, error) {
@@ -102,13 +127,23 @@ func (r savedItems) Scan(from, to string, visit func(app.Row) bool) error {
 	rows := replication.Span{Start: r.key(kindItem, nil, []byte(from)), End: r.key(kindItem, nil, []byte(to))}
 	nameAt := len(rows.Start) - len(from)
 	return r.s.checked(walk(r.s.DB, rows, func(it *disk.Iterator) error {
+		steps := 0
+		reach := func(name string) {
+			before := steps
+			if steps = it.Steps(); steps-before >= manySteps {
+				*r.costlyUpTo = name
+			}
+		}
 		// Next would step through every old version of a row that is often written.
 		for ok := it.First(); ok; ok = it.NextPrefix() {
+			name := string(it.Key()[nameAt:])
+			reach(name)
 			value, err := it.Value()
-			if err != nil || !visit(app.Row{Name: string(it.Key()[nameAt:]), Value: bytes.Clone(value)}) {
+			if err != nil || !visit(app.Row{Name: name, Value: bytes.Clone(value)}) {
 				return err
 			}
 		}
+		reach(to)
 		return nil
 	}))
 }
