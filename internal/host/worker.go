@@ -165,7 +165,9 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 		j.slow = true
 		a.shard.hung.count(a.actor, j, 0)
 	}
-	j.slow = j.slow || sandbox.Is(err, sandbox.Held) // kills can hold a sound call, and must not park it at once
+	if sandbox.Is(err, sandbox.Held) { // kills can hold a sound call, and must not park it at once
+		j.slow = true
+	}
 	return r.Output, err
 }
 
