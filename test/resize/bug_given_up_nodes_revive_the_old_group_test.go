@@ -7,12 +7,14 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -20,7 +22,20 @@ import (
 // has replaced it. If the nodes that were given up were only hung, they must not wake and elect that
 // survivor: all that it acknowledged beside the recovered group would be thrown away.
 func TestBugGivenUpNodesReviveTheOldGroup(t *testing.T) {
+	t.Run("the keeper cannot send the copy", func(t *testing.T) { wakeGivenUpNodes(t, false) })
+	// The keeper hands the shard to a node that can, which may be in time.
+	t.Run("no other node can either", func(t *testing.T) { wakeGivenUpNodes(t, true) })
+}
+
+func wakeGivenUpNodes(t *testing.T, wallOthers bool) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
+		walls := map[*memcluster.Node]*atomic.Value{}
+		for range 7 {
+			n, wall := c.Add(), new(atomic.Value)
+			wall.Store("")
+			blocks := func(addr string) bool { return strings.HasPrefix(addr, wall.Load().(string)+":") }
+			walls[n], n.Tune = wall, func(e *env.Env) { e.Net = walled{e.Net, blocks} }
+		}
 		c.Found(7, `"replicas": 5`, `"shards": 1`)
 		const shipment = "/v1/actors/shipment/1"
 		post := func(n *memcluster.Node, path, id, body string) (int, string) {
@@ -60,6 +75,11 @@ func TestBugGivenUpNodesReviveTheOldGroup(t *testing.T) {
 		}
 		// This stands in for a large shard, whose copy to the second survivor takes minutes.
 		c.Net.Cut([]string{keeper.IP}, []string{second.IP})
+		for _, n := range others {
+			if wallOthers {
+				walls[n].Store(second.IP)
+			}
+		}
 		if status, body := post(others[0], "/v1/cluster/recover", "confirm", fmt.Sprintf(`{"confirm": %q}`, plan.Confirm)); status != http.StatusOK {
 			t.Fatalf("recover: %s", body)
 		}
@@ -78,6 +98,9 @@ func TestBugGivenUpNodesReviveTheOldGroup(t *testing.T) {
 		}
 
 		c.Net.Heal()
+		for _, wall := range walls {
+			wall.Store("")
+		}
 		time.Sleep(time.Minute)
 		var read struct {
 			State struct {
