@@ -111,7 +111,7 @@ var missingShape = &shape{}
 func Covers(t reflect.Type, storedShape []byte) bool {
 	writer, err := stamp{shape: storedShape}.writer(shapeOf(t))
 	union := func(s *shape) bool { return s.kind == kindAny && s.code }
-	return err == nil && covers(shapeOf(t).shape, writer, map[[2]*shape]bool{}) && !writer.contains(union, map[*shape]bool{})
+	return err == nil && writer != nil && covers(shapeOf(t).shape, writer, map[[2]*shape]bool{}) && !writer.contains(union, map[*shape]bool{})
 }
 
 // HasShapeOf reports whether a stored value was written by a type with the very shape of another.
