@@ -166,10 +166,21 @@ func (p *probe) fillsIn(d divergence) bool {
 	writer, reader := p.shapesAround(d.at.parent())
 	was, is := writer.counterpart(d.at.name()), reader.counterpart(d.at.name())
 	switch {
-	case was == nil || is != nil && (is.kind == was.kind || is.nullable()):
+	case was == nil: // any field there may have the member
+		return d.written == zeroTime && anyTextBecameTime(writer, reader)
+	case is != nil && (is.kind == was.kind || is.nullable()):
 		return false
 	case was.omits && !was.hidden && was.mayBeOptional(is):
 		return true
 	}
 	return is != nil && is.kind == kindTime && was.kind == kindText
+}
+
+var zeroTime = tree([]byte(zeros[kindTime]))
+
+func anyTextBecameTime(writer, reader *shape) (became bool) {
+	eachPair(writer, reader, func(p pair) {
+		became = became || p.is != nil && p.was.kind == kindText && p.is.kind == kindTime
+	})
+	return became
 }

@@ -1,0 +1,5 @@
+package pairs
+
+import "testing"
+
+func TestBugOmittedTextBecomesYearOne(t *testing.T) { replay(t, 152355) }
