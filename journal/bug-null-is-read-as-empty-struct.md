@@ -7,8 +7,9 @@
 **The cause.** A type with methods must write again what it has read, and `{}` passes for `null` there, since an empty map may come back as nil.
 
 **The fix.** If the stamp says that the `null` was a pointer's, a struct that cannot write `null` waits.
+Seed 171936 later showed the same for a plain struct that lies in one which has just gained methods, so the rule holds there too.
 
-**Test.** `TestBugNullIsReadAsEmptyStruct`.
+**Test.** `TestBugNullIsReadAsEmptyStruct`, and the other in its file.
 
 **Cost.** None.
 

@@ -55,7 +55,7 @@ func (r *rules) value(dec *jsontext.Decoder, writer, reader *shape, name string)
 	}
 	switch {
 	case own.kind == kindDropped || reader == unknownShape:
-	case next == 'n' && writer.kind == kindPointer && reader.kind == kindStruct && reader.own: // rule 3, where {} would pass for null
+	case next == 'n' && writer.kind == kindPointer && reader.kind == kindStruct && (reader.own || reader.code && w.kind == kindStruct): // rule 3, where {} would pass for null
 		if r.waits == nil && reader.writesObject() && !(&node{typ: reader.typ}).readsNull() {
 			r.wait(name, readsNilAsZero)
 		}

@@ -19,5 +19,5 @@ func replay(t *testing.T, seeds ...uint64) {
 // These pairs showed a fault that has been mended since, and lie beyond those that CI plays.
 func TestPairsThatOnceFailed(t *testing.T) {
 	replay(t, 394, 666, 771, 812, 858, 1110, 1395, 1643, 2011, 2131, 2183, 2582, 2755, 2991, 3359, 3477, 4019, 8941, 34504, 36317, 48859,
-		61960, 62441, 66739, 72349, 72596, 73360, 78691, 79469, 95946, 102137, 114435, 119141, 119276, 133419)
+		61960, 62441, 66739, 72349, 72596, 73360, 78691, 79469, 95946, 102137, 114435, 119141, 119276, 133419, 171936)
 }
