@@ -49,6 +49,9 @@ func TestVouchForAnyNodeLeapsTheTableOnce(t *testing.T) {
 		c.Found(4, `"shards": 2`)
 		view := clusterSeenBy(t, c.Nodes[0])
 		n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *memcluster.Node) bool { return !keepsDirectory(view, n) })]
+		// A leap is of a million versions, or up to the clock if that is further. A second one would add a million to either.
+		const leap, perSecond = 1 << 20, 256
+		byClock := float64(time.Now().Unix() * perSecond)
 		var versions [3]float64
 		for i := range versions {
 			_, metrics := c.Nodes[0].Get("/metrics")
@@ -58,8 +61,8 @@ func TestVouchForAnyNodeLeapsTheTableOnce(t *testing.T) {
 			oldDisksCall(c, n, "/v1/cluster/vouch", "{}")
 			time.Sleep(5 * time.Second)
 		}
-		if versions[1]-versions[0] < 1<<20 || versions[2]-versions[1] >= 1<<20 {
-			t.Errorf("through two vouches, the table's versions are %.0f", versions)
+		if versions[1]-versions[0] < leap || versions[2]-versions[1] >= leap || versions[2] >= max(versions[0]+leap, byClock)+leap/2 {
+			t.Errorf("through two vouches, the table's versions are %.0f, which is not one leap; the clock's is %.0f", versions, byClock)
 		}
 	})
 }
