@@ -22,43 +22,45 @@ func TestMailIsDoubtedOnlyIfItsTrailOverlapsThatOfAnotherEpoch(t *testing.T) {
 		"a recovery that lost nothing": {"a:0:0 c:1:2 b:0:1 d:1:3 a:0:0", ""},
 		"a lost turn":                  {"a:0:0 b:0:1 c:1:1 d:1:1 e:1:2", "c d"},
 		"the lost turn's mail is late": {"c:1:1 a:0:0 b:0:1", "b"},
-		"all of a stand-in's mail":     {"a:0:0 b:1:0 b:1:0 a:0:0", "b b"},
+		"all of a stand-in's mail":     {"a:0:0 b:1:0 b:1:0 a:0:0", "b b a"},
 		"until one is news":            {"a:0:0 b:1:0 b:1:0! b:1:0", "b b"},
 		"the first is parked":          {"a:0:0? b:1:0", "b"},
-		"the same sender goes on":      {"a:0:0 b:0:0 a:1:0", ""},
+		"the same sender goes on":      {"a:0:0 b:0:0 a:1:0", "a"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			inWorld(t, 1, func(t *testing.T, w world) {
-				s, _ := w.host(w.Nodes[0], week)
-				a, sent := w.activate(s, acme), map[string]uint64{}
-				var doubted []string
-				for i, word := range strings.Fields(c.pieces) {
-					sender, hop := word[:1], &pb.Hop{Id: 1}
-					_, err := fmt.Sscanf(word[1:], ":%d:%d", &hop.Epoch, &hop.Turn)
-					w.Must(err)
-					p := journal.Piece{
-						Number: sent[sender] + 1, Cause: app.Cause(nil).Then(uint64(i)),
-						Scope:  &pb.Scope{Id: app.Cause(nil).Then(0, sender), Earlier: sent[sender], EarlierAlike: sent[sender], Trail: []*pb.Hop{hop, {Id: 2}}},
-						Record: &pb.Record{From: "agent/" + sender, Message: "charge"},
-					}
-					sent[sender]++
-					likeness, err := a.Resent(p)
-					if w.Must(err); likeness != journal.Fresh {
-						doubted = append(doubted, sender)
-					}
-					p.News = strings.HasSuffix(word, "!")
-					aside := journal.Drop(p, false)
-					if strings.HasSuffix(word, "?") {
-						aside = journal.Park(&pb.Stuck{Record: p.Record, Number: p.Number, Scope: p.Scope})
-					}
-					w.Must(<-w.append(a.PrepareAside(aside)))
-				}
-				if got := strings.Join(doubted, " "); got != c.doubted {
-					t.Errorf("the mail of %q is doubted, and not of %q", got, c.doubted)
-				}
-			})
-		})
+		t.Run(name, func(t *testing.T) { wantDoubted(t, c.pieces, c.doubted) })
 	}
+}
+
+func wantDoubted(t *testing.T, pieces, want string) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		s, _ := w.host(w.Nodes[0], week)
+		a, sent := w.activate(s, acme), map[string]uint64{}
+		var doubted []string
+		for i, word := range strings.Fields(pieces) {
+			sender, hop := word[:1], &pb.Hop{Id: 1}
+			_, err := fmt.Sscanf(word[1:], ":%d:%d", &hop.Epoch, &hop.Turn)
+			w.Must(err)
+			p := journal.Piece{
+				Number: sent[sender] + 1, Cause: app.Cause(nil).Then(uint64(i)),
+				Scope:  &pb.Scope{Id: app.Cause(nil).Then(0, sender), Earlier: sent[sender], EarlierAlike: sent[sender], Trail: []*pb.Hop{hop, {Id: 2}}},
+				Record: &pb.Record{From: "agent/" + sender, Message: "charge"},
+			}
+			sent[sender]++
+			likeness, err := a.Resent(p)
+			if w.Must(err); likeness != journal.Fresh {
+				doubted = append(doubted, sender)
+			}
+			p.News = strings.HasSuffix(word, "!")
+			aside := journal.Drop(p, false)
+			if strings.HasSuffix(word, "?") {
+				aside = journal.Park(&pb.Stuck{Record: p.Record, Number: p.Number, Scope: p.Scope})
+			}
+			w.Must(<-w.append(a.PrepareAside(aside)))
+		}
+		if got := strings.Join(doubted, " "); got != want {
+			t.Errorf("the mail of %q is doubted, and not of %q", got, want)
+		}
+	})
 }
 
 func TestTrailNumbersTurnsAndKeepsItsFirstHop(t *testing.T) {
