@@ -9,7 +9,7 @@
 **The cause.** A receiver knew a repeat by its [cause and its scope](bug-recovery-repeats-mail-of-named-timer.md). Both have the keys of the actors on the way in them, [as they must](bug-sole-receivers-share-a-scope.md).
 
 **The fix.** Mail also carries a *trail*: for up to four of the turns that led to it, the turn's scope and kind of mail without the receiver's key, its number among such turns, and its shard's epoch (`internal/journal/scope_trail.go`).
-A receiver remembers the numbers that it has seen in each epoch. If a later epoch uses a number again, a turn was really lost. The mail of a new sender with that trail is then parked, until an operator calls a piece of it news.
+A receiver remembers the numbers that it has seen in each epoch. If a later epoch uses a number again, a turn was really lost. The mail of a new sender with that trail is then parked, until an operator calls a piece of it news. So is [that of a known sender](bug-recovery-repeats-mail-of-a-pool.md).
 It is not dropped, since the second actor may have been chosen for other work. Numbers never go back without a lost turn, so nothing is parked after a restore, or a recovery that lost nothing. No key of a call changes.
 
 **Not taken.** *One count of the recoveries on the path.* Sound mail from two actors would differ in that for ever after the shard of one had been recovered.
@@ -21,9 +21,10 @@ A scope that goes on keeps one more row for each kind of mail that it sends. The
 
 ## What is left
 
-The receiver sees nothing amiss in two cases, which are open as `recovery_repeats_mail_off_its_trail`:
+The receiver sees nothing amiss in three cases, which are open as `recovery_repeats_mail_off_its_trail`:
 
 - The lost turn is no longer on the trail. That keeps the first hop and the last three, or only the first and the last in a turn with over 16,384 messages and timers. `TestBugRecoveryRepeatsMailOffItsTrail` shows it.
 - The recovered actor now takes more turns with such mail before this one, so that its number is new. That looks just like new work.
+- The turn now mails another type of actor, or a message of another name. Its hop then has another id, as it has if a turn sends both. `TestBugRecoveryRepeatsMailOffItsTrailByAnotherKindOfMail` shows it.
 
 The calls of an actor with a made-up key still [get new keys](bug-generated-key-pays-twice.md).

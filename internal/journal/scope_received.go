@@ -32,7 +32,7 @@ func (d *Draft) tallyReceived(p Piece) error {
 	}
 	tallies := &tallies{actor: d.actor}
 	all := tallies.change(p.tallyName())
-	all.StandsIn = tallies.standsIn(p, all) && !p.News
+	tallies.noteStandIn(p, all)
 	tallies.noteHops(p)
 	if all.Pieces == 0 && p.Scope.EarlierAlike == 0 {
 		all.First = bodyDigest(p.Body)

@@ -45,12 +45,36 @@ func (p Piece) hopName(hop *pb.Hop) string {
 	return tallyName(receivedMark, be64(hop.Id), []byte(p.Message))
 }
 
-// standsIn reports whether a piece's sender may be doing again what another actor has done. That is decided by the first
-// piece of its scope, and holds until an operator calls one news. all is the scope's tally.
-func (ts *tallies) standsIn(p Piece, all *pb.Tally) bool {
-	if all.Pieces > 0 {
-		return all.StandsIn
+// newsName names the row which says that an operator has called a piece with this scope and trail news.
+func (p Piece) newsName() string {
+	var trail []byte
+	for _, hop := range p.earlierHops() {
+		trail = slices.Concat(trail, be64(hop.Id), be64(uint64(hop.Epoch)), be64(hop.Turn))
 	}
+	return tallyName(receivedMark, p.Scope.Id, trail)
+}
+
+// standsIn reports whether a piece's sender may be doing again what another actor has done. Any piece of a scope can show
+// that, since one of a pool may be given another's work after some of its own. all is the scope's tally.
+func (ts *tallies) standsIn(p Piece, all *pb.Tally) bool {
+	return all.StandsIn || ts.overlaps(p) && ts.get(p.newsName()).Pieces == 0
+}
+
+// noteStandIn comes before a piece is counted. A doubt of a scope's first piece holds for the rest, until an operator
+// calls one news. That word also holds for later pieces with the same trail, but not for the work of other turns.
+func (ts *tallies) noteStandIn(p Piece, all *pb.Tally) {
+	if p.News {
+		all.StandsIn = false
+		if ts.overlaps(p) {
+			ts.change(p.newsName()).Pieces = 1
+		}
+	} else if all.Pieces == 0 {
+		all.StandsIn = ts.overlaps(p)
+	}
+}
+
+// overlaps reports whether a hop of the piece's trail has a number that another epoch has used.
+func (ts *tallies) overlaps(p Piece) bool {
 	for _, hop := range p.earlierHops() {
 		for _, seen := range ts.get(p.hopName(hop)).Seen {
 			if seen.Epoch < hop.Epoch && seen.Last >= hop.Turn || seen.Epoch > hop.Epoch && seen.First <= hop.Turn {
