@@ -18,7 +18,7 @@ as bytes in hexadecimal or base64 need. If it refuses that too, the body gets 40
 
 ## What is left
 
-- A sound body gets 400 if its unmarshaler verifies a checksum over a text that looks like a vast number. To check the original ended nodes twice, and to check nothing could lose a field. `TestBugChecksumLikeAVastNumber` shows it.
+- A sound body gets 400 if its unmarshaler verifies a text that looks like a vast number, by a checksum or in any other way, unless that is [a short code](bug-flight-number-is-a-vast-number.md). To check the original ended nodes twice, and to check nothing could lose a field. `TestBugChecksumLikeAVastNumber` shows it.
 - A number that an unmarshaler finds inside a longer text, or in a member's name, is not made small, and so is written out. To treat every such text as a number would change most hashes and many UUIDs,
   and so refuse nearly every signed body. `TestBugVastNumberInsideAText` shows it.
 - The one read for the handler is the program's own code. A body can give a `big.Rat` many slow numbers there.

@@ -128,6 +128,8 @@ type fitting struct {
 	writer   *shape // from the value's stamp, or nil
 	reshaped bool   // and that is not the reader's
 	verdicts verdicts
+
+	digits int // spent of [codeDigits]
 }
 
 type unknownFields struct {
@@ -149,7 +151,7 @@ func (s *schema) fit(data []byte, from source, gaps Gaps, writer *shape, rewritt
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
-	f.rewritten, f.writer, f.verdicts = rewritten, writer, verdicts{}
+	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, 0
 	f.reshaped = writer != nil && writer.typ == nil
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
