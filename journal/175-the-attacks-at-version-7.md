@@ -18,3 +18,29 @@ A find counts once a script repeats it on unchanged programs, and passes with th
 | `e5b135b` | Stamps on stored values | 18 | 9: 2 lost data, and 1 paid twice. An upgrade from `379c13b` under load held, as did a restore of its backup |
 | `e5b135b` | The fixes in the clients | 19 | 5 that the fixes had caused |
 | `a1fff7e` | The second fixes of the sandbox | cut short | 2 that those had caused, each a loop of restarts or waits |
+| `266204d` | Elections on slow disks, the store under lost power, splits and moves | 53 | 2: a stop after a vouch, and a delay. No fork or loss with three or five replicas |
+| `266204d` | The three clients, the command, and calls to services | 27 | 7: 3 wrong answers, a crash that a fix had caused, a delay, 2 small |
+| `266204d` | Upgrades, `recover`, `vouch` and keys | 42 | 5, none of them a wrong answer. Upgrades from `379c13b`, and the way back, held under faults |
+| `6180092` | The replay of a damaged log, and other fixes of recovery | 22 | 2 that lost data, one of them caused by the fix. A lead gave a third |
+| `769ae3d` | The fixes for cut links and for disks | 32 | 4 waits that the fixes had left |
+| `114ac39` | The fixes for mail, timers, calls and scans | 25 | 3 that the fixes had left, 1 of them a wrong answer |
+| `36881e0` | The second fixes in the clients | 12 | 3: a wrong answer that a fix had left, and a crash and a delay that fixes had caused |
+| `00d175a` | Stamps, after their fixes | 16 | 5: a wrong answer, and 4 false refusals that the stamps had caused |
+| `c52cbc7` | The fixes for `vouch`, and the trails of mail | 18 | 3: mail applied twice, a stop that a fix had caused, and a variant of an open bug |
+| `b4e7f7c` | What a recovery's plan promises | 15 | 1 that the fix had caused, and that could lose data |
+| `c2c209c` | The third fixes in the clients and for vast numbers | 11 | 1 false refusal that a fix had caused |
+
+**Every attack found something,** and most attacks on a fix found a bug that it had caused. Most were shorter than the half hour that we aim at.
+Not yet attacked are the fixes for what was found at `114ac39`, `00d175a`, `b4e7f7c` and `c2c209c`, and for the mail at `c52cbc7`.
+
+## Changed tests
+
+Each commit that begins "Change a test" was checked by someone who had not written it. These were not simply as strict as before:
+
+- `19a2a1b` gives up that a call behind a made-up key keeps its key, which is open as `generated_key_pays_twice`. What it took from the tests of recovery is back in `6dec332`.
+- `9dda1f1` expects 400 for some sound bodies. The old test was not wrong; the fix of a crash gave that up, and it is open as `checksum_like_a_vast_number`.
+- `3a539d6` expects more mail to be parked after a recovery that has lost a turn.
+- `266204d`, `5eeef94` and `4ea3680` let the oracle of the pairs accept a few refusals, each of which keeps a pointer from being lost.
+- `d31c761` moved the seed at which `make sabotage` begins a search. That only saved time, and was undone.
+
+Two edits were made outside such a commit: `7d56ecc` cut a workload from 5,000 items to 2,000, and passes with either; `17a4570` expects a wait where there was a refusal.
