@@ -25,13 +25,18 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With those eleven mended | 90,000 to 107,999 | 933,000 | 4 (1) | 9 (2) | 177,772 |
 | With two of those mended | 110,000 to 121,999 | 622,000 | 3 (1) | 2 (2) | 118,642 |
 | With those mended | 130,000 to 134,499 | 234,000 | 1 (1) | 0 | 44,011 |
+| With that mended, and a tester's finds | 16,200 from 140,000 to 165,999 | 840,000 | 1 (1) | 4 (2) | 160,744 |
+| With [the omitted text](bug-omitted-text-becomes-year-one.md) mended | 170,000 to 178,999 | 464,000 | 4 (1) | 0 | 91,272 |
+| With that pair mended | 180,000 to 194,999 | 778,000 | 5 (1) | 1 (1) | 148,364 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
 **What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct:
 [a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), [an omitted struct](bug-omitted-struct-erases-explicit-zero.md),
 [an empty one](bug-null-is-read-as-empty-struct.md) and [a rename in gob](bug-gob-rename-reads-nil-as-zero.md). No fault is excused now: any fails the test.
-Each of the last seven rows has new seeds, and each still found something, in the end in about one pair of 5,000. So expect more from a long run. All that they found is mended, or was the oracle's mistake (72349 and 119141), but for [one false refusal](bug-wire-struct-hides-a-retype.md).
+Each of the last ten rows has new seeds, and each still found something, in the end in about one pair of 5,000. So expect more from a long run. All that they found is mended, or was the oracle's mistake (72349 and 119141), but for
+[one silent loss](bug-traded-pointers-pass-for-a-rename.md) and two false refusals ([one](bug-wire-struct-hides-a-retype.md), and [the other](bug-clock-member-doubts-another-field.md)).
+The oracle is also wrong about 163087 and 185998, and has not been mended: in each, `omitzero` would lose a pointer to the zero time, so the refusal is right.
 
 **Cost.** CI plays 300 pairs, and some 45 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 
