@@ -218,10 +218,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
 - [`added_field_makes_converted_items_unreadable`](bug-added-field-makes-converted-items-unreadable.md) Adding a field beside a kept `Convert` made items unreadable.
+- [`added_field_sends_values_to_old_convert`](bug-added-field-sends-values-to-old-convert.md) A new field sent stored values to an old `Convert`.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
 - [`answer_behind_a_parked_one_times_out`](bug-answer-behind-a-parked-one-times-out.md) An answer behind parked mail lost to its time-out.
+- [`answer_behind_many_parked_times_out`](bug-answer-behind-many-parked-times-out.md) An answer behind parked mail timed out, if thousands of routes had failed.
 - [`applies_outgrow_memory`](bug-applies-outgrow-memory.md) A follower with a slow disk took twice its memory.
 - [`asides_in_no_account`](bug-asides-in-no-account.md) Asides put a shard behind, and no caller answered for it.
 - [`backlogs_use_up_their_memory`](bug-backlogs-use-up-their-memory.md) Slow receivers took all the memory for backlogs, and so slowed other mail.
@@ -246,6 +248,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`call_keys_drift`](bug-call-keys-drift.md) After a restore, some repeated calls had new keys, and a new one had an old key.
 - [`client_resends_a_forgotten_id`](bug-client-resends-a-forgotten-id.md) A client repeated a message whose id had expired.
 - [`clock_ahead_fires_early`](bug-clock-ahead-fires-early.md) One wrong clock fired a day's timers early.
+- [`clock_member_doubts_another_field`](bug-clock-member-doubts-another-field.md) A member from the clock casts doubt on another field.
 - [`clock_member_hides_list_field`](bug-clock-member-hides-list-field.md) One member from the clock excused every loss in its list.
 - [`clock_step_silences_beat`](bug-clock-step-silences-beat.md) Three seconds of wrong clock silenced a repeating timer for a day.
 - [`cmp_passes_for_equality`](bug-cmp-passes-for-equality.md) A method `Cmp` passed for equality.
@@ -275,19 +278,23 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
 - [`dev_cannot_resume_after_a_removal`](bug-dev-cannot-resume-after-a-removal.md) `dev` could not resume after a removal.
 - [`dev_drops_the_value_of_a_flag`](bug-dev-drops-the-value-of-a-flag.md) `dev` dropped the value of a flag.
+- [`disk_that_a_vouch_gave_up_is_superseded`](bug-disk-that-a-vouch-gave-up-is-superseded.md) A disk with the only copy of what a vouch had given up was marked for deletion.
 - [`doctor_test_wants_one_winner`](bug-doctor-test-wants-one-winner.md) The test of the failover log wanted one winner of the elections.
 - [`drain_never_ends_beside_a_dead_node`](bug-drain-never-ends-beside-a-dead-node.md) A drain never ended beside a dead node.
 - [`dropped_field_in_list_form_stops_actor`](bug-dropped-field-in-list-form-stops-actor.md) `actor.Dropped` did not work in a map that is written as a list.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
 - [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox.
+- [`empty_disk_behind_a_cut_is_never_admitted`](bug-empty-disk-behind-a-cut-is-never-admitted.md) A node that is cut from the directory's leader is not admitted.
 - [`empty_disk_ousts_a_running_node_by_host_name`](bug-empty-disk-ousts-a-running-node-by-host-name.md) An empty disk ousted a running node by its host name.
 - [`empty_disk_ousts_a_running_node_when_its_name_follows`](bug-empty-disk-ousts-a-running-node-when-its-name-follows.md) An empty disk ousted a running node when its name followed.
 - [`empty_folder_is_admitted_into_a_deadlock`](bug-empty-folder-is-admitted-into-a-deadlock.md) An empty folder was admitted into a deadlock.
 - [`empty_id_flag_sends_twice`](bug-empty-id-flag-sends-twice.md) `--id ""` drew a random id.
+- [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
 - [`encrypted_part_hides_new_field`](bug-encrypted-part-hides-new-field.md) An encrypted part hid a new field.
 - [`end_deletes_unreadable_items`](bug-end-deletes-unreadable-items.md) `End` deleted items whose shape hid what was new in them.
+- [`end_overruns_after_a_number_is_widened`](bug-end-overruns-after-a-number-is-widened.md) `End` overran after a number had been widened.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
 - [`example_logs_its_payment_key`](bug-example-logs-its-payment-key.md) The example logged its payment provider's key.
@@ -296,6 +303,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`failed_put_becomes_final_refusal`](bug-failed-put-becomes-final-refusal.md) A failed Put became a final refusal.
 - [`failed_stat_sets_a_sound_disk_aside`](bug-failed-stat-sets-a-sound-disk-aside.md) One passing I/O error condemned a sound disk.
 - [`failed_statfs_stops_the_node`](bug-failed-statfs-stops-the-node.md) One failed statfs stopped a node.
+- [`failing_calls_rewrite_their_actors_state`](bug-failing-calls-rewrite-their-actors-state.md) Each failed attempt at a call writes its actor's state again.
 - [`failing_calls_rewrite_their_requests`](bug-failing-calls-rewrite-their-requests.md) Each failed attempt at a call wrote its request again.
 - [`failing_code_kills_for_ever`](bug-failing-code-kills-for-ever.md) Code that failed, and crashed a moment later, killed nodes for ever.
 - [`failovers_postpone_a_call`](bug-failovers-postpone-a-call.md) Failovers postponed a call for ever.
@@ -305,7 +313,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`fatal_provider_of_slow_service_kills_for_ever`](bug-fatal-provider-of-slow-service-kills-for-ever.md) A provider that died of a slow answer killed nodes for ever.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
+- [`five_slow_disks_outlast_a_failover`](bug-five-slow-disks-outlast-a-failover.md) With five replicas on slow disks, a failover takes over 15 s.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
+- [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
 - [`forgeries_of_a_log_that_is_gone`](bug-forgeries-of-a-log-that-is-gone.md) The hostile tests forged a log that no node has any more.
 - [`four_kills_bar_a_message`](bug-four-kills-bar-a-message.md) With no sandbox, four kills bar a sound message for over a minute.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
@@ -326,7 +336,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`gob_rename_empties_library_value`](bug-gob-rename-empties-library-value.md) A Go rename emptied an address in a gob.
 - [`gob_rename_reads_nil_as_zero`](bug-gob-rename-reads-nil-as-zero.md) A nil in a binary state was read as zero after a rename.
 - [`gob_state_with_derived_field_stops_at_failover`](bug-gob-state-with-derived-field-stops-at-failover.md) A gob state with a derived field stopped after a restart.
+- [`gob_struct_cannot_become_a_pointer`](bug-gob-struct-cannot-become-a-pointer.md) In a binary state, a struct cannot become a pointer.
 - [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
+- [`half_open_link_stops_a_repair`](bug-half-open-link-stops-a-repair.md) A link that passed heartbeats, but no snapshot, stopped a repair.
 - [`hand_over_times_out_before_heir_asks`](bug-hand-over-times-out-before-heir-asks.md) A hand-over timed out while its heir was syncing, again and again.
 - [`hand_over_to_unelectable_replica_for_ever`](bug-hand-over-to-unelectable-replica-for-ever.md) A shard was handed for ever to a replica that could not be elected.
 - [`handler_hangs_in_every_sandbox`](bug-handler-hangs-in-every-sandbox.md) A handler that hangs in every sandbox cannot be told sound or deadly.
@@ -385,6 +397,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`many_shards_outgrow_memory`](bug-many-shards-outgrow-memory.md) Thousands of shards took small nodes past their memory.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
 - [`many_timers_in_a_turn_overrun`](bug-many-timers-in-a-turn-overrun.md) A turn with many timers overran.
+- [`marshaler_bars_rollback_of_a_pointer`](bug-marshaler-bars-rollback-of-a-pointer.md) JSON methods barred the roll-back from `*int` to `int`.
 - [`marshaler_drops_zero`](bug-marshaler-drops-zero.md) Behind a marshaler, an old host dropped a newer field that was false, 0 or "".
 - [`marshaler_erases_explicit_zero`](bug-marshaler-erases-explicit-zero.md) A marshaler hid a pointer from the stamps.
 - [`marshaler_with_clock`](bug-marshaler-with-clock.md) A marshaler that showed a figure from the clock stopped its actor for good.
@@ -401,6 +414,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`new_command_cannot_go_back`](bug-new-command-cannot-go-back.md) The new command could not restore into the first release's nodes.
 - [`new_scope_hides_repeated_sibling`](bug-new-scope-hides-repeated-sibling.md) After a forced recovery, mail in a scope that was new to its receiver was applied twice.
 - [`newer_disk_forks_a_vouched_majority`](bug-newer-disk-forks-a-vouched-majority.md) A node that returned with what a vouch had given up forked the logs.
+- [`nil_rat_is_read_as_zero`](bug-nil-rat-is-read-as-zero.md) A nil `*big.Rat` was read as 0.
 - [`node_that_cannot_call_out_keeps_its_mail`](bug-node-that-cannot-call-out-keeps-its-mail.md) A node that could not call out kept its shards, and their mail.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
 - [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
@@ -424,16 +438,20 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
 - [`omitted_nil_is_read_as_zero`](bug-omitted-nil-is-read-as-zero.md) An omitted nil was read as zero.
 - [`omitted_struct_erases_explicit_zero`](bug-omitted-struct-erases-explicit-zero.md) An omitted struct erases a pointer to zero.
+- [`omitted_text_becomes_year_one`](bug-omitted-text-becomes-year-one.md) An omitted text came back as the year 1.
+- [`omitzero_on_an_optional_stops_its_actor`](bug-omitzero-on-an-optional-stops-its-actor.md) To take `omitzero` off an optional stopped its actor.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
 - [`one_kill_saves_a_turn_without_the_nodes_data`](bug-one-kill-saves-a-turn-without-the-nodes-data.md) After one kill, a sandbox accepted what every node refuses.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`one_parked_message_throttles_its_handler`](bug-one-parked-message-throttles-its-handler.md) One parked message held its handler to one call a second.
+- [`one_rejection_slows_a_burst`](bug-one-rejection-slows-a-burst.md) One rejection slowed a burst.
 - [`one_sender_uses_up_the_room`](bug-one-sender-uses-up-the-room.md) One token or one handler can use up the room of all.
 - [`one_token_fills_the_disk`](bug-one-token-fills-the-disk.md) One token could fill the disks, and the nodes exited.
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
+- [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
 - [`padded_bodies`](bug-padded-bodies.md) Spaces in bodies took a node past any --memory.
 - [`padded_id_applies_twice`](bug-padded-id-applies-twice.md) An id that ended in a space was two ids.
@@ -443,9 +461,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`parked_mail_is_resent_for_ever`](bug-parked-mail-is-resent-for-ever.md) Mail behind a parked message crossed the network again and again.
 - [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
 - [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
+- [`plan_hides_a_cut_log`](bug-plan-hides-a-cut-log.md) A recovery's plan said nothing of a log that ended in a bad block.
 - [`polling_before_a_call_pays_twice`](bug-polling-before-a-call-pays-twice.md) After a restore, a call that came after polling was paid twice.
 - [`power_cut_forgets_warning`](bug-power-cut-forgets-warning.md) A loss of power made a node forget which message is fatal.
 - [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) A power cut while a node was joining left the others waiting for an operator.
+- [`probes_repeat_a_slow_number`](bug-probes-repeat-a-slow-number.md) The checks of a body read a slow number thousands of times.
 - [`programs_flags_never_count_as_parsed`](bug-programs-flags-never-count-as-parsed.md) A program's flags never counted as parsed.
 - [`promoted_replica_waits_in_silence`](bug-promoted-replica-waits-in-silence.md) A shard stopped for good, and every node said that it was ready.
 - [`proxy_timeout_is_not_applied`](bug-proxy-timeout-is-not-applied.md) A proxy's time-out passed for "not applied".
@@ -465,6 +485,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`ready_node_takes_no_send`](bug-ready-node-takes-no-send.md) A ready node took no send.
 - [`reboot_on_three_nodes`](bug-reboot-on-three-nodes.md) With one of three replicas down, a reboot of another stops the shard.
 - [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waited at a full disk, though other nodes had room.
+- [`recover_waits_for_an_unnamed_vouch`](bug-recover-waits-for-an-unnamed-vouch.md) `recover` waited for a vouch that it did not name.
 - [`recovered_table_lacks_a_shard`](bug-recovered-table-lacks-a-shard.md) A node crashed when a recovered table lacked a shard that it was waiting for.
 - [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
 - [`recovery_counts_a_provisional_seat`](bug-recovery-counts-a-provisional-seat.md) A recovery waited for ever for a directory that had no lease.
@@ -478,6 +499,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`recovery_repeats_late_mail`](bug-recovery-repeats-late-mail.md) After a forced recovery, mail was applied twice if it came late or of a waived id.
 - [`recovery_repeats_mail`](bug-recovery-repeats-mail.md) After a forced recovery, a shard's mail was applied twice or not at all.
 - [`recovery_repeats_mail_behind_made_up_keys`](bug-recovery-repeats-mail-behind-made-up-keys.md) After a forced recovery, mail by way of an actor with a made-up key was applied twice.
+- [`recovery_repeats_mail_of_a_pool`](bug-recovery-repeats-mail-of-a-pool.md) After a forced recovery, mail by way of one of a pool of actors was applied twice.
 - [`recovery_repeats_mail_of_named_timer`](bug-recovery-repeats-mail-of-named-timer.md) After a forced recovery, the mail of a timer with a made-up name was applied twice.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
@@ -537,11 +559,13 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`saved_floats_stop_their_actor`](bug-saved-floats-stop-their-actor.md) A state of tiny floats could be saved and never read.
 - [`scan_pays_for_deleted_items`](bug-scan-pays-for-deleted-items.md) A scan paid for deleted items.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
+- [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
 - [`second_recovery_repeats_tokens`](bug-second-recovery-repeats-tokens.md) A second forced recovery gave out the tokens of the first.
 - [`seized_child_fails_bystander`](bug-seized-child-fails-bystander.md) A sound call failed beside one that was overflowing its stack.
 - [`send_dies_of_a_closed_pipe`](bug-send-dies-of-a-closed-pipe.md) `keelhaul send` died of a closed pipe, and named no id.
 - [`send_passes_its_proxy_by`](bug-send-passes-its-proxy-by.md) `keelhaul send` and `get` passed the proxy by.
+- [`send_waits_for_input_after_a_signal`](bug-send-waits-for-input-after-a-signal.md) Send went on waiting for its input after a signal.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
@@ -560,6 +584,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`slow_disk_outlasts_a_failover`](bug-slow-disk-outlasts-a-failover.md) One slow disk made a failover take half a minute.
 - [`slow_failure_is_never_told`](bug-slow-failure-is-never-told.md) A handler that failed slowly hung its sender.
 - [`slow_host_sheds_nothing`](bug-slow-host-sheds-nothing.md) Beside busy peers, a slow node shed no hosting.
+- [`slow_learner_is_never_promoted`](bug-slow-learner-is-never-promoted.md) A learner on a slow disk was never promoted.
 - [`slow_link_is_not_gone_round`](bug-slow-link-is-not-gone-round.md) A slow link was worse than a cut one.
 - [`slow_links_stop_shards`](bug-slow-links-stop-shards.md) On a slow network no failover ended.
 - [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox.
@@ -587,6 +612,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`stalled_store_hangs_the_command`](bug-stalled-store-hangs-the-command.md) A store that stalled held the command for ever.
 - [`stalled_watcher_keeps_its_seat`](bug-stalled-watcher-keeps-its-seat.md) A watcher that read nothing kept its seat for 35 s.
 - [`stamps_and_scopes_outgrow_a_turn`](bug-stamps-and-scopes-outgrow-a-turn.md) Stamps and scopes both counted on the same room.
+- [`starved_node_blames_its_disk`](bug-starved-node-blames-its-disk.md) A starved node takes its disk for stalled.
 - [`status_is_healthy_while_every_send_is_refused`](bug-status-is-healthy-while-every-send-is-refused.md) The status was healthy while every send was refused.
 - [`status_overcounts_unavailable`](bug-status-overcounts-unavailable.md) With many shards, the status counted too many as unavailable.
 - [`stored_field_passes_for_derived`](bug-stored-field-passes-for-derived.md) A stored field passed for a derived one.
@@ -606,6 +632,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`tiny_floats_switch_to_a_decoder_that_differs`](bug-tiny-floats-switch-to-a-decoder-that-differs.md) Many tiny floats switched to a decoder that differs.
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
+- [`traded_pointers_pass_for_a_rename`](bug-traded-pointers-pass-for-a-rename.md) Two fields that trade a pointer pass for renamed ones.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
 - [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Both true disks were put back, and their shards stayed down.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
@@ -613,7 +640,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) Two kills from outside fail a sound handler for an hour.
 - [`two_nodes_pass_the_check`](bug-two-nodes-pass-the-check.md) A cluster that had shrunk to two nodes passed `status --check`.
 - [`two_nodes_share_a_folder`](bug-two-nodes-share-a-folder.md) Two nodes of one process could share a data folder.
+- [`two_nodes_that_cannot_call_out_stop_shards`](bug-two-nodes-that-cannot-call-out-stop-shards.md) Two nodes that cannot call out stop the shards that they share.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
+- [`typescript_burst_jams_a_narrow_uplink`](bug-typescript-burst-jams-a-narrow-uplink.md) A burst from the TypeScript client jams a narrow uplink.
 - [`typescript_client_crashes_its_process`](bug-typescript-client-crashes-its-process.md) The TypeScript client ended its process.
 - [`typescript_getter_becomes_zero`](bug-typescript-getter-becomes-zero.md) TypeScript left a getter's value out of a body.
 - [`typescript_large_number_changes_value`](bug-typescript-large-number-changes-value.md) TypeScript sent a large number as another integer.
@@ -636,11 +665,15 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`unstamped_value_is_misread`](bug-unstamped-value-is-misread.md) A value without a stamp can still be misread.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
 - [`upgrade_parks_sound_mail`](bug-upgrade-parks-sound-mail.md) An upgrade from version 3 could have sound mail parked.
+- [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
 - [`vouch_after_reboot_is_convicted`](bug-vouch-after-reboot-is-convicted.md) A node that returned convicted the disks that had been vouched for.
 - [`vouch_excuses_later_copies`](bug-vouch-excuses-later-copies.md) A vouch switched the stamps off for as long as the process ran.
+- [`vouch_on_a_running_node_disowns_its_syncs`](bug-vouch-on-a-running-node-disowns-its-syncs.md) After a needless vouch, a sound disk disowned its own syncs.
 - [`vouched_disk_is_convicted`](bug-vouched-disk-is-convicted.md) A disk that was vouched for was convicted by its only peer.
 - [`waiting_copy_is_overtaken`](bug-waiting-copy-is-overtaken.md) A copy that was waiting when its id was applied went on waiting, and was overtaken.
+- [`waiting_repeat_outlives_its_id`](bug-waiting-repeat-outlives-its-id.md) A repeat that waited outlived its id.
 - [`watch_asks_only_its_stopped_seed`](bug-watch-asks-only-its-stopped-seed.md) A watch asked only its stopped seed.
+- [`watch_loses_its_advice`](bug-watch-loses-its-advice.md) A watch at a wrong address gave no advice.
 - [`watch_skips_turns_after_a_recovery`](bug-watch-skips-turns-after-a-recovery.md) A watch skipped new turns after a forced recovery.
 - [`watch_skips_turns_behind_a_paused_node`](bug-watch-skips-turns-behind-a-paused-node.md) A watch without a position began late, and skipped turns.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
@@ -651,3 +684,4 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`zero_struct_is_refused`](bug-zero-struct-is-refused.md) A struct that reads as zero is refused beneath JSON methods.
 - [`zero_under_replicated_stops_the_cluster`](bug-zero-under-replicated-stops-the-cluster.md) With no shard under-replicated, stopping a node stopped the cluster.
 - [`zone_lost_during_move`](bug-zone-lost-during-move.md) The loss of one zone stopped the shards that were being moved.
+- [`zone_that_cannot_call_out_keeps_its_mail`](bug-zone-that-cannot-call-out-keeps-its-mail.md) Nodes that can call only each other keep their shards, and their mail.
