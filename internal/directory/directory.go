@@ -121,6 +121,7 @@ func New(c Config) (*Directory, error) {
 	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1), vouchNews: make(chan struct{}, 1)}
 	d.rumour.wake, d.rumour.unchecked = make(chan struct{}, 1), map[ident.Node]time.Time{}
 	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.surveyor.take = d.takeInventory
 	d.table.Store(t)
 	d.changed.Store(new(make(chan struct{})))
 	c.Transport.HandleCall(transport.KindDirectory, d.handle)

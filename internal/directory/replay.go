@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -60,6 +61,9 @@ func (d *Directory) findDonor(ctx context.Context, replay replication.Replay) (*
 			best = &r
 		}
 	}
+	if best == nil || d.promisedMoreThan(best) {
+		inv.fellShort.Store(true)
+	}
 	if best == nil {
 		return nil, replication.Salvageable{}, errors.New("it has set aside no disk with a log that fits")
 	}
@@ -68,6 +72,14 @@ func (d *Directory) findDonor(ctx context.Context, replay replication.Replay) (*
 		d.surveyor.forget()
 	}
 	return remains, best.Salvageable, err
+}
+
+// promisedMoreThan reports whether a keeper waits for more of this log than was found. It will refuse what it gets.
+func (d *Directory) promisedMoreThan(r *keptReplica) bool {
+	t, last := d.Table(), ident.Entry{Index: r.LastIndex, Term: r.LastTerm}
+	return t != nil && slices.ContainsFunc(t.Shards, func(s placement.Shard) bool {
+		return s.Recovering && s.LogFrom == d.Self.ID && s.Range.Overlaps(r.Range) && s.Promised.Last.Later(last)
+	})
 }
 
 // withoutLogs keeps a plan from counting on a replay.

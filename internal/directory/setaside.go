@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -30,11 +31,21 @@ const supersedeEvery = 5 * time.Second
 // inventory is what can be read on the stores that this node has set aside.
 type inventory struct {
 	stores []disk.Condemned
-	done   chan struct{} // closed once the rest is set
+	// fellShort says that it lacks something which a confirmed plan counts on. It is set only after done.
+	fellShort atomic.Bool
+	done      chan struct{} // closed once the rest is set
 
 	table    *placement.Table // the newest copy; nil if none can be read
 	replicas []keptReplica
 	err      error
+
+	began, ended time.Time
+}
+
+// stale reports whether the stores should be read again, since the fault that hid something may have passed.
+// If it has not, `keelhaul recover` needs an answer, and gets none during a reading. So those take at most a third of the time.
+func (inv *inventory) stale() bool {
+	return inv.fellShort.Load() && time.Since(inv.ended) > max(time.Second, 2*inv.ended.Sub(inv.began))
 }
 
 type keptReplica struct {
@@ -50,9 +61,11 @@ func (r keptReplica) holding() placement.Holding {
 }
 
 // surveyor takes the inventory when it is first needed. That reads every row, which may take
-// far longer than a call. The result holds for as long as the same stores are there, and no read finds more damage.
+// far longer than a call. The result holds for as long as the same stores are there, no read finds more damage,
+// and it is not [inventory.stale].
 type surveyor struct {
 	mu     sync.Mutex
+	take   func(*inventory) error // [Directory.takeInventory], unless a test feigns damage
 	latest *inventory
 }
 
@@ -74,14 +87,16 @@ func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
 	same := func(a, b disk.Condemned) bool {
 		return a.Path == b.Path && a.Forked() == b.Forked() && a.Doubted() == b.Doubted()
 	}
-	if inv == nil || !slices.EqualFunc(inv.stores, stores, same) {
-		inv = &inventory{stores: stores, done: make(chan struct{})}
+	if inv == nil || inv.stale() || !slices.EqualFunc(inv.stores, stores, same) {
+		inv = &inventory{stores: stores, done: make(chan struct{}), began: time.Now()}
 		s.latest = inv
+		take := s.take
 		d.running.Go(func() {
 			defer close(inv.done)
-			if inv.err = d.takeInventory(inv); inv.err != nil {
+			if inv.err = take(inv); inv.err != nil {
 				s.forget() // for the next caller to try again
 			}
+			inv.ended = time.Now()
 		})
 	}
 	s.mu.Unlock()
@@ -208,7 +223,12 @@ func (im *importer) bringIn(row *placement.Shard) error {
 			best = &r
 		}
 	}
+	// Without a promise, the try after a new inventory would take whatever is left.
+	promised := row.Promised != placement.Promise{}
 	if best == nil {
+		if promised {
+			inv.fellShort.Store(true)
+		}
 		return errors.New("the disk that it was to be salvaged from is no longer in the data folder, or has lost more than the plan said; " +
 			"put it back, or run `keelhaul recover` again")
 	}
@@ -216,9 +236,8 @@ func (im *importer) bringIn(row *placement.Shard) error {
 	if err == nil {
 		err = d.store.Import(rows, best.Salvageable, row.Range)
 	}
-	// The next plan must know of the damage. But without a promise, the next try would take whatever is left.
-	if errors.Is(err, replication.ErrMoreDamage) && row.Promised != (placement.Promise{}) {
-		d.surveyor.forget()
+	if errors.Is(err, replication.ErrMoreDamage) && promised {
+		d.surveyor.forget() // the next plan must know of the damage
 	}
 	return err
 }
