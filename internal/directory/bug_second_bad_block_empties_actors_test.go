@@ -34,6 +34,7 @@ func TestBugSecondBadBlockEmptiesActors(t *testing.T) {
 		second := ident.Range{Start: 5000, End: 6000}
 		inv, err := m.donor.inventory(m.Context())
 		m.must(err)
+		m.donor.keepFinding(inv)
 		m.confirmAndThen(m.donor, func() { inv.replicas[0].Unreadable = []ident.Range{badBlock, second} })
 		m.mustWait(second.Start)
 
@@ -65,6 +66,7 @@ func TestNoShardRestartsWithAShorterLogThanPlanned(t *testing.T) {
 	withMishap(t, nothing, func(m mishap) {
 		inv, err := m.donor.inventory(m.Context())
 		m.must(err)
+		m.donor.keepFinding(inv)
 		m.confirmAndThen(m.donor, func() {
 			r := &inv.replicas[0]
 			r.LastIndex--

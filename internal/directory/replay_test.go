@@ -66,6 +66,16 @@ func (c *testCluster) damage(n *testNode, replica int) {
 	inv.replicas[replica].Unreadable = []ident.Range{badBlock}
 }
 
+// keepFinding makes the damage that a test feigns in an inventory last, however often the node reads the disk.
+func (n *testNode) keepFinding(inv *inventory) {
+	n.surveyor.mu.Lock()
+	defer n.surveyor.mu.Unlock()
+	n.surveyor.take = func(next *inventory) error {
+		next.table, next.replicas = inv.table, inv.replicas
+		return nil
+	}
+}
+
 func partFor(plan api.Recovery) api.ShardRecovery {
 	return plan.Shards[slices.IndexFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Start == badBlock.Start })]
 }
@@ -138,6 +148,7 @@ func TestReplayThatCannotBeHadWaitsForANewPlan(t *testing.T) {
 	withMishap(t, nothing, func(m mishap) {
 		inv, err := m.donor.inventory(m.Context())
 		m.must(err)
+		m.donor.keepFinding(inv)
 		plan, err := m.keeper.Recover(m.Context(), api.Recover{})
 		m.must(err)
 		m.keeper.slowSyncs.Store(true) // so that it has not asked yet
