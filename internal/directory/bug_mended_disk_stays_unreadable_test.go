@@ -25,11 +25,7 @@ func TestBugMendedDiskStaysUnreadable(t *testing.T) {
 			withMishap(t, nothing, func(m mishap) {
 				inv, err := m.donor.inventory(m.Context())
 				m.must(err)
-				m.confirmAndThen(m.donor, func() {
-					m.donor.surveyor.mu.Lock()
-					defer m.donor.surveyor.mu.Unlock()
-					fault(inv)
-				})
+				m.confirmAndThen(m.donor, func() { fault(inv) })
 				plan, err := m.keeper.Recover(m.Context(), api.Recover{})
 				if m.must(err); len(plan.Shards) > 0 {
 					t.Fatalf("shards still wait, and a second plan is %+v", plan)

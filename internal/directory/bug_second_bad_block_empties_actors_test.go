@@ -16,7 +16,9 @@ func (m mishap) confirmAndThen(keeper *testNode, meanwhile func()) {
 	m.Helper()
 	keeper.slowSyncs.Store(true)
 	m.salvage(m.keeper)
+	keeper.surveyor.mu.Lock() // orders an edit of the inventory before its next use
 	meanwhile()
+	keeper.surveyor.mu.Unlock()
 	keeper.slowSyncs.Store(false)
 	time.Sleep(time.Minute)
 }

@@ -155,7 +155,9 @@ func TestReplayThatCannotBeHadWaitsForANewPlan(t *testing.T) {
 		_, err = m.keeper.Recover(m.Context(), api.Recover{Confirm: plan.Confirm})
 		m.must(err)
 		log := inv.replicas[0].Log
+		m.donor.surveyor.mu.Lock()
 		inv.replicas[0].Log = ident.Outline{log.Last()} // as if it had found more damage
+		m.donor.surveyor.mu.Unlock()
 		m.keeper.slowSyncs.Store(false)
 		if time.Sleep(time.Minute); !m.keeper.Table().Locate(badBlock.Start).Recovering {
 			t.Fatal("it has gone on without entries that the plan promised")
