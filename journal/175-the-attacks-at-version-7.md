@@ -33,6 +33,8 @@ A find counts once a script repeats it on unchanged programs, and passes with th
 **Every attack found something,** and most attacks on a fix found a bug that it had caused. Most were shorter than the half hour that we aim at.
 Not yet attacked are the fixes for what was found at `114ac39`, `00d175a`, `b4e7f7c` and `c2c209c`, and for the mail at `c52cbc7`.
 
+At `05a29ac` we played again the scripts of the 118 first finds that are fixed, and all held.
+
 ## Changed tests
 
 Each commit that begins "Change a test" was checked by someone who had not written it. These were not simply as strict as before:
