@@ -16,7 +16,7 @@ func TestBugOldHostEndsActorWithNewerItems(t *testing.T) {
 	for _, c := range []struct {
 		others int
 		stamp  bool
-	}{{0, false}, {3, true}, {2 * actor.MaxScan, true}} {
+	}{{0, false}, {3, true}, {2 * actor.MaxScan, true}, {5000, true}} {
 		d := &depot{t: t, stamp: c.stamp}
 		wantNoError(t, "billing", d.turn(func(t *actor.Turn[Vault]) {
 			for i := range c.others {
