@@ -65,7 +65,7 @@ const (
 	bulkVersion = 7
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 7
+	Version = 8
 )
 
 // VersionFor is the cluster version that a turn's entry needs.
