@@ -75,6 +75,9 @@ func (c *Client) ask(ctx context.Context, n *node, of ident.Actor) (next uint64,
 	for began := time.Now(); ; wake.After(ctx, askAgainAfter) {
 		w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
 		if _, err := w.follow(ctx, n, false); err == nil || isVerdict(err) || ctx.Err() != nil || time.Since(began) > askAgainWithin {
+			if err == nil {
+				c.positions.note(of, w.next-1, w.recoveries)
+			}
 			return w.next, err
 		}
 	}

@@ -22,7 +22,11 @@ type Turn = api.Turn
 // the call. It does not wait for messages that are still unanswered.
 func (c *Client) Read(ctx context.Context, actorType, key string) (State, error) {
 	var state State
-	err := c.get(ctx, ident.Actor{Type: actorType, Key: key}, "", &state)
+	of := ident.Actor{Type: actorType, Key: key}
+	err := c.get(ctx, of, "", &state)
+	if err == nil {
+		c.positions.note(of, uint64(state.Position), state.Recoveries)
+	}
 	return state, err
 }
 

@@ -32,19 +32,32 @@ const watchBeat = 3 * time.Second
 //
 // The sequence ends only with an error: that of ctx, say, or one with
 // [CodeExpired] if the history no longer has the next turn, or a forced recovery has lost the last.
+//
+// A forced recovery or a restore gives positions out again. So once an actor's shard has had one, a position above 1 must come
+// from a recent [Client.Read] of this client, or the watch ends with [CodeExpired]. To go on from a turn, use [Client.WatchAfter].
 func (c *Client) Watch(ctx context.Context, actorType, key string, from uint64) iter.Seq2[Turn, error] {
+	return c.watchFrom(ctx, ident.Actor{Type: actorType, Key: key}, from, "")
+}
+
+// WatchAfter is [Client.Watch] from the turn after the one that had this position and token, in a [Turn] or an [Ack].
+// A program that saves its place should save both. If that turn has been lost, the watch ends with [CodeExpired].
+func (c *Client) WatchAfter(ctx context.Context, actorType, key string, position, token uint64) iter.Seq2[Turn, error] {
+	return c.watchFrom(ctx, ident.Actor{Type: actorType, Key: key}, position+1, strconv.FormatUint(token, 10))
+}
+
+func (c *Client) watchFrom(ctx context.Context, of ident.Actor, from uint64, token string) iter.Seq2[Turn, error] {
 	return func(yield func(Turn, error) bool) {
-		of := ident.Actor{Type: actorType, Key: key}
-		if !ident.ValidKey(key) {
+		if !ident.ValidKey(of.Key) {
 			yield(Turn{}, errBadKey())
 			return
 		}
-		w := &watch{Client: c, path: watchPath(of), next: from, yield: yield}
+		w := &watch{Client: c, path: watchPath(of), next: from, token: token, yield: yield}
 		var err error
 		if from == 0 {
 			w.next, err = c.nextTurn(ctx, of)
 		}
 		if err == nil {
+			w.recoveries = c.positions.recoveries(of, w.next-1)
 			err = c.persist(ctx, of.Slice(), "watching "+of.String(), w.follow)
 		}
 		if err != nil {
@@ -58,11 +71,12 @@ func watchPath(of ident.Actor) string { return api.ActorPath(of) + "/watch" }
 // watch is one call of [Client.Watch], over all its connections.
 type watch struct {
 	*Client
-	path    string
-	next    uint64 // if zero, it only asks where "now" is, and stops
-	token   string // of the turn before next, if that is known
-	yield   func(Turn, error) bool
-	stopped bool // by the caller
+	path       string
+	next       uint64 // if zero, it only asks where "now" is, and stops
+	token      string // of the turn before next, if that is known
+	recoveries uint32 // as of which next is meant, which counts if there is no token
+	yield      func(Turn, error) bool
+	stopped    bool // by the caller
 }
 
 // follow reads one connection to its end, which is an error unless the caller has
@@ -83,6 +97,7 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	w.credentials.Load().Authorize(req)
 	if w.next > 0 {
 		req.Header.Set(api.HeaderLastEvent, strconv.FormatUint(w.next-1, 10))
+		req.Header.Set(api.HeaderRecoveries, fmt.Sprint(w.recoveries))
 	}
 	if w.token != "" {
 		req.Header.Set(api.HeaderLastToken, w.token)
@@ -98,6 +113,9 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	}
 
 	w.token = cmp.Or(w.token, resp.Header.Get(api.HeaderLastToken))
+	if count, err := strconv.ParseUint(resp.Header.Get(api.HeaderRecoveries), 10, 32); err == nil && w.next == 0 {
+		w.recoveries = uint32(count)
+	}
 	err = w.events(watchedReader{resp.Body, watchdog, patience}, watchdog)
 	if _, told := err.(*api.Error); err != nil && !told {
 		err = fmt.Errorf("the stream from %s broke off: %w", base, err)

@@ -16,6 +16,4 @@ lost nothing goes on. After a restore the clients already ended with `wrong_clus
 
 **Cost.** A new header, which nodes of earlier releases pass over. One more turn is read as a stream opens, and after each failover.
 
-**What is left.** A position from before the watch's first connection, as from a read, has no token. Nor has a browser's `EventSource`. Start those anew after a recovery.
-A node cannot tell such a position from one that was read after the recovery. To refuse both would refuse every watch from a position on a shard that was ever recovered.
-A fix needs the token in the event's id, which earlier clients read as a number, and a way to give it to `Watch`. That is `watch_without_a_token_skips_turns`, which is open, and `TestBugWatchWithoutATokenSkipsTurns` shows it.
+**What it left.** [Positions that have no token](bug-watch-without-a-token-skips-turns.md).

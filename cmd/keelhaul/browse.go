@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -54,7 +55,7 @@ func (c *cli) listCommand() *cobra.Command {
 }
 
 func (c *cli) watchCommand() *cobra.Command {
-	var from uint64
+	var from, lastToken uint64
 	cmd := &cobra.Command{
 		Use:     "watch TYPE/KEY",
 		Short:   "Show an actor's turns as they are committed, until interrupted",
@@ -64,7 +65,11 @@ func (c *cli) watchCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, args []string) error {
 			ctx := cmd.Context() // without --timeout
 			show := func(_ context.Context, cluster *client.Client, of ident.Actor) error {
-				for turn, err := range cluster.Watch(ctx, of.Type, of.Key, from) {
+				turns := cluster.Watch(ctx, of.Type, of.Key, from)
+				if lastToken > 0 {
+					turns = cluster.WatchAfter(ctx, of.Type, of.Key, from-1, lastToken)
+				}
+				for turn, err := range turns {
 					if err == nil {
 						err = c.writeTurn(turn)
 					}
@@ -76,6 +81,8 @@ func (c *cli) watchCommand() *cobra.Command {
 			}
 			if from > 0 {
 				return c.withActor(ctx, args[0], show)
+			} else if lastToken > 0 {
+				return errors.New("--last-token needs --from")
 			}
 			// Any wait before it asks where the actor is could skip turns. That question fails soon by itself.
 			of, err := parseActor(args[0])
@@ -89,6 +96,7 @@ func (c *cli) watchCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().Uint64Var(&from, "from", 0, "the first position to show (default: the next turn)")
+	cmd.Flags().Uint64Var(&lastToken, "last-token", 0, "the token of the turn before --from, which is needed after a forced recovery or a restore")
 	return cmd
 }
 

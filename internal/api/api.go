@@ -156,6 +156,8 @@ type Ack struct {
 type State struct {
 	Position ident.Position  `json:"position"`
 	State    json.RawMessage `json:"state"`
+	// Recoveries counts the forced recoveries and restores of the actor's shard. Each may give positions out again.
+	Recoveries uint32 `json:"recoveries,omitempty"`
 }
 
 // ReadResult is to a read of state what [Result] is to a send.

@@ -14,8 +14,10 @@ const (
 	HeaderLastEvent = "Last-Event-Id"
 	// HeaderLastToken has the token of the turn before a watch's first, in its request and its answer, if that is known.
 	HeaderLastToken = "Keelhaul-Last-Token"
-	EventTurn       = "turn"    // its data is a Turn, and its id the position
-	EventProblem    = "problem" // its data is an Error, and it is the last
+	// HeaderRecoveries has the [State.Recoveries] as of which a watch's position is meant, in its request and its answer.
+	HeaderRecoveries = "Keelhaul-Recoveries"
+	EventTurn        = "turn"    // its data is a Turn, and its id the position
+	EventProblem     = "problem" // its data is an Error, and it is the last
 )
 
 // ActorList is a page of the actors of one type that have state. It may be short,

@@ -179,6 +179,15 @@ func (d *Directory) Placement(a ident.Actor) (api.Placement, error) {
 	return placementOf(t, t.Locate(a.Slice()), d.members.View()), nil
 }
 
+// Recoveries counts the forced recoveries and restores of an actor's shard that this node has heard of.
+func (d *Directory) Recoveries(a ident.Actor) uint32 {
+	t, err := d.enrolled()
+	if err != nil {
+		return 0
+	}
+	return t.Locate(a.Slice()).Epoch
+}
+
 func placementOf(t *placement.Table, s *placement.Shard, view *membership.View) api.Placement {
 	p := api.Placement{Shard: s.ID, Replicas: names(t, s.Preference())}
 	host := placement.Host(s, view.Willing)

@@ -59,9 +59,11 @@ type Config struct {
 	Cluster  Cluster
 	Operator Operator
 	Parking  Parking
-	Browser  Browser
-	Monitor  Monitor
-	Backups  Backups
+	// Recoveries counts the forced recoveries and restores of an actor's shard. If nil, there are none.
+	Recoveries func(ident.Actor) uint32
+	Browser    Browser
+	Monitor    Monitor
+	Backups    Backups
 	// Retention is the cluster's, or zero until the node knows it. It is asked only about messages that have ForgetID.
 	Retention func() time.Duration
 	// Keys is nil if the node is insecure, and then anyone may do anything.

@@ -28,6 +28,7 @@ func (g *Gateway) read(x *exchange) error {
 	if err := g.admit(x, 0); err != nil {
 		return err
 	}
+	recoveries := g.countRecoveries(x.actor) // before the read, since a count that is too high would vouch for a lost position
 	result := g.readState(x)
 	x.waited += result.Waited
 	if x.nameHost(result.Host); result.Err != nil {
@@ -35,7 +36,11 @@ func (g *Gateway) read(x *exchange) error {
 	}
 	state := result.State
 	body := parts{last: append(make([]byte, 0, ackBytes+min(len(state.State), firstRead)), `{"position":`...)}
-	body.last = append(strconv.AppendUint(body.last, uint64(state.Position), 10), `,"state":`...)
+	body.last = strconv.AppendUint(body.last, uint64(state.Position), 10)
+	if recoveries > 0 {
+		body.last = strconv.AppendUint(append(body.last, `,"recoveries":`...), uint64(recoveries), 10)
+	}
+	body.last = append(body.last, `,"state":`...)
 	body.addJSON(state.State)
 	x.respondInParts(body, "}\n")
 	return nil

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -38,12 +39,13 @@ const (
 // behind in the history, not in anyone's memory.
 type watcher struct {
 	*Gateway
-	x       *exchange
-	silence time.Duration
-	next    ident.Position
-	token   ident.Token    // of the turn before next, or zero if that is not known
-	reached ident.Position // by the actor, as last heard
-	limit   int            // of the next page
+	x          *exchange
+	silence    time.Duration
+	next       ident.Position
+	token      ident.Token    // of the turn before next, or zero if that is not known
+	recoveries uint32         // as of which next is meant
+	reached    ident.Position // by the actor, as last heard
+	limit      int            // of the next page
 }
 
 // watch serves GET /v1/actors/{type}/{key}/watch.
@@ -56,6 +58,10 @@ func (g *Gateway) watch(x *exchange) error {
 		return bad
 	}
 	token, bad := lastTokenOf(x.r.Header)
+	if bad != nil {
+		return bad
+	}
+	recoveries, bad := recoveriesOf(x.r)
 	if bad != nil {
 		return bad
 	}
@@ -73,7 +79,7 @@ func (g *Gateway) watch(x *exchange) error {
 	x.r = x.r.WithContext(ctx)
 	w := &watcher{
 		Gateway: g, x: x, silence: min(max(x.work.Sub(x.start), minSilence), maxSilence),
-		next: next, token: token, limit: maxWatchPage,
+		next: next, token: token, recoveries: recoveries, limit: maxWatchPage,
 	}
 
 	// What goes wrong from the start is told by the status.
@@ -85,11 +91,12 @@ func (g *Gateway) watch(x *exchange) error {
 	header := x.w.Header()
 	header.Set("Content-Type", "text/event-stream")
 	header.Set("X-Accel-Buffering", "no") // or nginx holds events back
+	header.Set(api.HeaderRecoveries, fmt.Sprint(w.recoveries))
 	if w.token != 0 {
 		header.Set(api.HeaderLastToken, fmt.Sprint(w.token))
 	}
 	// An id without an event lets a client resume even if it has seen no turn.
-	if w.write(fmt.Appendf(nil, "id: %d\n\n", w.next-1)) && x.r.Method != http.MethodHead {
+	if w.write(fmt.Appendf(nil, "id: %s\n\n", w.eventID(w.next-1))) && x.r.Method != http.MethodHead {
 		w.stream(turns)
 	}
 	return nil
@@ -100,20 +107,23 @@ func (g *Gateway) watch(x *exchange) error {
 func (g *Gateway) peek(x *exchange) error {
 	ctx, cancel := x.workContext()
 	defer cancel()
+	peeker := &watcher{Gateway: g, x: x, silence: minSilence, recoveries: g.countRecoveries(x.actor)}
 	reached, err := g.Browser.Await(ctx, x.actor, 0)
 	if err != nil {
 		return err
 	}
 	x.status = http.StatusOK
 	x.w.Header().Set("Content-Type", "text/event-stream")
-	(&watcher{Gateway: g, x: x, silence: minSilence}).write(fmt.Appendf(nil, "id: %d\n\n", reached))
+	x.w.Header().Set(api.HeaderRecoveries, fmt.Sprint(peeker.recoveries))
+	peeker.write(fmt.Appendf(nil, "id: %s\n\n", peeker.eventID(reached)))
 	return nil
 }
 
 // watchStart returns the first position to send, or 0 for the next to come.
 func watchStart(r *http.Request) (ident.Position, *api.Error) {
 	if id := r.Header.Get(api.HeaderLastEvent); id != "" {
-		last, err := strconv.ParseUint(id, 10, 63)
+		position, _, _ := strings.Cut(id, "-")
+		last, err := strconv.ParseUint(position, 10, 63)
 		if err != nil {
 			return 0, invalid("Last-Event-ID must be the position of the last turn seen, not %.40q", id)
 		}
@@ -187,7 +197,7 @@ func (w *watcher) fetch(ctx context.Context) ([]api.Turn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.token != 0 && (len(page.Turns) == 0 || page.Turns[0].Token != w.token) { // another host may have another history
+	if len(page.Turns) == 0 || page.Turns[0].Token != w.token { // another host may have another history
 		if err := w.locate(ctx); err != nil || w.reached < w.next {
 			return nil, err
 		}
@@ -235,7 +245,8 @@ func (w *watcher) send(turns []api.Turn) (ok bool) {
 		if err != nil {
 			return false
 		}
-		events = fmt.Appendf(events, "id: %d\nevent: %s\ndata: %s\n", turn.Position, api.EventTurn, data)
+		w.recoveries = max(w.recoveries, recoveriesBefore(turn.Token))
+		events = fmt.Appendf(events, "id: %s\nevent: %s\ndata: %s\n", w.eventID(turn.Position), api.EventTurn, data)
 		w.next, w.token = turn.Position+1, turn.Token
 	}
 	clear(turns)

@@ -1,10 +1,13 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"iter"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -46,6 +49,42 @@ func TestBugWatchWithoutATokenSkipsTurns(t *testing.T) {
 				t.Errorf("the watch skipped two new turns, and went on with %q", turn.ID)
 			}
 			break
+		}
+
+		// Positions that are known to be of the new history go on.
+		twinsPay(t, c, survivor, 1, "new4")
+		goesOn := func(with string, turns iter.Seq2[client.Turn, error]) (first client.Turn) {
+			time.AfterFunc(time.Second, func() { twinsPay(t, c, survivor, 1, with) })
+			for first, err = range turns {
+				break
+			}
+			if time.Sleep(time.Second); first.ID != with {
+				t.Errorf("the watch went on with %q and %v, want %q", first.ID, err, with)
+			}
+			return first
+		}
+		state, err := watcher.Read(ctx, "shipment", "1")
+		c.Must(err)
+		turn := goesOn("after a read", watcher.Watch(ctx, "shipment", "1", uint64(state.Position)+1))
+		goesOn("after a turn", watcher.WatchAfter(ctx, "shipment", "1", uint64(turn.Position), uint64(turn.Token)))
+		goesOn("from now", watcher.Watch(ctx, "shipment", "1", 0))
+
+		browser := &http.Transport{DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			return c.Net.Host("10.0.1.3").Dial(ctx, addr)
+		}}
+		defer browser.CloseIdleConnections()
+		for _, source := range []struct{ query, id, want string }{
+			{"", "3", `"expired"`}, {"from=4&recoveries=0", "", `"expired"`},
+			{"from=4&recoveries=0", "3-1", "id: 3-1"}, {"from=4&recoveries=1", "", "id: 3-1"}, {"from=1", "0", "id: 0-1"},
+		} {
+			request, _ := http.NewRequestWithContext(ctx, "GET", survivor.URL+"/v1/actors/shipment/1/watch?"+source.query, nil)
+			request.Header = http.Header{"Accept": {"text/event-stream"}, api.HeaderLastEvent: {source.id}}
+			response, err := browser.RoundTrip(request)
+			c.Must(err)
+			if line, _ := bufio.NewReader(response.Body).ReadString('\n'); !strings.Contains(line, source.want) {
+				t.Errorf("the EventSource %+v got %s", source, line)
+			}
+			response.Body.Close()
 		}
 	})
 }

@@ -210,6 +210,19 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([turn.position for turn in islice(turns, 2)], [7, 8])
         self.assertEqual(tokens, [None, "5", "1"])
 
+    def test_a_watch_says_as_of_which_recovery_its_position_is(self) -> None:
+        said = list[tuple[str | None, str | None]]()
+
+        def stream(h: BaseHTTPRequestHandler) -> None:
+            said.append((h.headers["Keelhaul-Recoveries"], h.headers["Keelhaul-Last-Token"]))
+            h.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n{event(7)}".encode())
+
+        actor = self.serve(stream, stream, answer(200, '{"position": 6, "recoveries": 2, "state": {}}'), stream)
+        next(actor.watch(7))
+        next(actor.watch(7, last_token=5))
+        next(actor.watch(actor.read().position + 1))
+        self.assertEqual(said, [("0", None), ("0", "5"), ("2", None)])
+
     def test_retry_after_is_spread_up_to_twice_as_long(self) -> None:
         actor = self.serve(*[problem(429, "overloaded", "3")] * 30, OK)
         with mock.patch("time.sleep") as sleep:

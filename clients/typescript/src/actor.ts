@@ -6,7 +6,7 @@ import { parse, stringify } from "./json.js";
 import { checkSizes } from "./limits.js";
 import type { Lines, Send } from "./lines.js";
 import { type ActorRequest, firstPauseMs, type Limit, type Nodes, sleep } from "./nodes.js";
-import { lastTokenHeader, type Stream } from "./stream.js";
+import { lastTokenHeader, peek, recoveriesHeader, type Stream } from "./stream.js";
 
 export interface CallOptions {
   /** How long to keep trying, in place of the client's time-out. */
@@ -79,8 +79,11 @@ export class Actor<T extends ActorType = ActorType> {
   }
 
   /** Returns the state, with every turn that was committed before the call. */
-  read(options: CallOptions = {}): Promise<Snapshot<T["state"]>> {
-    return this.nodes.document(this.#get("", ["position", "state"]), this.#limit(options));
+  async read(options: CallOptions = {}): Promise<Snapshot<T["state"]>> {
+    const request = this.#get("", ["position", "state"]);
+    const read = await this.nodes.document<Snapshot<T["state"]>>(request, this.#limit(options));
+    this.nodes.positions.note(this.#path, read.position, read.recoveries);
+    return read;
   }
 
   /** Yields the turns that are still kept, from a position on. The time-out is for each page. */
@@ -104,12 +107,22 @@ export class Actor<T extends ActorType = ActorType> {
    *
    * It ends only with an error: `Unavailable` for that, or if no node can be reached within the time-out; the signal's;
    * or the `Problem` "expired", if the history no longer has the next turn, or a forced recovery has lost the last.
+   *
+   * A forced recovery or a restore gives positions out again. So once the actor's shard has had one, a `from` above 1
+   * must come from a recent `read` of this client, or with the token of the turn before it as `lastToken`. Otherwise
+   * the watch ends with "expired". A program that saves its place should save the token too.
    */
-  async *watch({ from, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
-    if (from === undefined) from = await this.nodes.nextTurn(this.#get("/watch?peek=true"), options.signal);
-    for (let token: string | null = null; ; ) {
+  async *watch({
+    from,
+    lastToken,
+    ...options
+  }: CallOptions & { from?: number; lastToken?: number | bigint } = {}): AsyncGenerator<Turn, void> {
+    if (from === undefined && lastToken) throw new TypeError("lastToken needs from");
+    if (from === undefined) from = await this.nodes.nextTurn(this.#get(peek), options.signal);
+    const recoveries = String(this.nodes.positions.recoveries(this.#path, Number(from) - 1));
+    for (let token = lastToken ? String(lastToken) : null; ; ) {
       const request = this.#get(`/watch?from=${from}`);
-      if (token) request.headers = { [lastTokenHeader]: token };
+      request.headers = { [recoveriesHeader]: recoveries, ...(token && { [lastTokenHeader]: token }) };
       const stream: Stream = await this.nodes.stream(request, from, this.#limit(options));
       token ??= stream.lastToken;
       for await (const { event, data = "" } of stream) {

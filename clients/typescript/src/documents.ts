@@ -17,6 +17,8 @@ export interface Ack<Reply = unknown> {
 export interface Snapshot<State = unknown> {
   position: number;
   state: State;
+  /** How many forced recoveries and restores the actor's shard has had, if any. */
+  recoveries?: number;
 }
 
 /** One entry of a history. It came from a client (`id`), an actor (`from`) or a `timer`. */

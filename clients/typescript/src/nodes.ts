@@ -3,8 +3,9 @@
 import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
 import { answerWithin, nextNumber, type Node, type Patience, Rejected, type Request, timeDoubt } from "./exchange.js";
+import { Positions } from "./positions.js";
 import { type Host, type Routes, standingPath } from "./routes.js";
-import { Stream } from "./stream.js";
+import { peek, Stream } from "./stream.js";
 
 export const firstPauseMs = 25;
 const longestPauseMs = 1000;
@@ -38,6 +39,8 @@ type Attempt<T> = (host: Host, choose: () => Node, retry: boolean) => Promise<T>
 
 /** Any node answers for any actor, so a call goes to the host, and then round the others. */
 export class Nodes {
+  readonly positions = new Positions();
+
   constructor(
     private readonly routes: Routes,
     private readonly attemptTimeoutMs: number,
@@ -108,6 +111,7 @@ export class Nodes {
         try {
           const stream = await Stream.open(node, request, this.#heartbeat(over.signal));
           await stream.close();
+          this.positions.note(request.path.slice(0, -peek.length), stream.next - 1, stream.recoveries);
           return stream.next;
         } catch (error) {
           const failure = error instanceof Rejected ? error.failure : error;

@@ -6,6 +6,9 @@ type Event = Record<string, string | undefined>;
 
 /** Has the token of the turn before a stream, by which a node knows if that has been lost. */
 export const lastTokenHeader = "Keelhaul-Last-Token";
+/** Has the count of recoveries as of which a position is meant, which counts if there is no token. */
+export const recoveriesHeader = "Keelhaul-Recoveries";
+export const peek = "/watch?peek=true";
 
 /** A stream that a node has begun. */
 export class Stream {
@@ -13,6 +16,7 @@ export class Stream {
     /** The position of the turn to come. */
     public next: number,
     readonly lastToken: string | null,
+    readonly recoveries: number,
     private readonly first: Event,
     private readonly rest: AsyncGenerator<Event, void>,
   ) {}
@@ -25,7 +29,7 @@ export class Stream {
     const begins = nextBefore(first);
     // A position may have come from a document, and so be a bigint.
     if (begins !== undefined && begins === Number(from ?? begins)) {
-      return new Stream(begins, headers.get(lastTokenHeader), first, rest);
+      return new Stream(begins, headers.get(lastTokenHeader), Number(headers.get(recoveriesHeader)), first, rest);
     }
     await rest.return();
     throw new Error("got 200, and not the stream that was asked for");

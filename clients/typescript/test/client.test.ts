@@ -175,6 +175,20 @@ test("a watch names its last token", async (t) => {
   assert.deepEqual(tokens, [undefined, "5", "9007199254740993"]);
 });
 
+test("a watch says as of which recovery its position is", async (t) => {
+  const said: unknown[] = [];
+  const stream = (response: ServerResponse) => {
+    said.push([response.req.headers["keelhaul-recoveries"], response.req.headers["keelhaul-last-token"]]);
+    response.writeHead(200).end(event(7));
+  };
+  const read = answer(200, `{"position": 6, "recoveries": 2, "state": {}}`);
+  const { actor } = await serve(t, [stream, stream, read, stream]);
+  for await (const _ of actor.watch({ from: 7 })) break;
+  for await (const _ of actor.watch({ from: 7, lastToken: 5 })) break;
+  for await (const _ of actor.watch({ from: (await actor.read()).position + 1 })) break;
+  assert.deepEqual(said, [["0", undefined], ["0", "5"], ["2", undefined]]);
+});
+
 /** A client whose requests stay under way until the test answers them. */
 function held() {
   const open: ((response: Response) => void)[] = [];

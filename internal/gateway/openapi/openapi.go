@@ -61,7 +61,7 @@ func (d *document) addActor(t *app.Type) {
 	d.add("get", path+"/placement", operation(t, "Placement", "Find the host and the replicas", ref("Placement")))
 	d.add("get", path+"/pending", operation(t, "Pending", "Read the first timers, and the first of the outbox", ref("Pending"), "Timeout"))
 
-	watch := operation(t, "Watch", "Stream the turns as they are committed", nil, "WatchFrom", "LastEventID", "LastToken", "Timeout")
+	watch := operation(t, "Watch", "Stream the turns as they are committed", nil, "WatchFrom", "LastEventID", "LastToken", "Recoveries", "Timeout")
 	watch["responses"].(object)["200"] = object{"$ref": "#/components/responses/Turns"}
 	d.add("get", path+"/watch", watch)
 	list := operation(t, "List", "List the actors that have state", ref("ActorList"), "Cursor", "PageLimit", "Timeout")

@@ -15,7 +15,7 @@ from ._hash import slice_of
 from ._limits import check_sizes
 from ._nodes import FIRST_PAUSE, RETRYABLE
 from ._process import PerProcess
-from ._stream import LAST_TOKEN
+from ._stream import LAST_TOKEN, PEEK, RECOVERIES
 
 # HTTP would trim a space at either end, and so make two ids one.
 _UNFIT_FOR_A_HEADER = re.compile(r"^ | $|[\x00-\x1f\x7f]")
@@ -80,7 +80,9 @@ class Actor:
 
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""
-        return decode(Snapshot, self._document("", ("position", "state"), timeout))
+        read = self._document("", ("position", "state"), timeout)
+        self._process.get().nodes.positions.note(self._path, read["position"], read.get("recoveries", 0))
+        return decode(Snapshot, read)
 
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
         """Yield the turns that are still kept, from a position on. The time-out is for each page."""
@@ -91,7 +93,9 @@ class Actor:
             yield from (decode(Turn, turn) for turn in page["turns"])
             start = page["turns"][-1]["position"] + 1
 
-    def watch(self, start: int | None = None, *, timeout: float | None = None) -> Generator[Turn, None, None]:
+    def watch(
+        self, start: int | None = None, *, last_token: int | None = None, timeout: float | None = None
+    ) -> Generator[Turn, None, None]:
         """Yield turns as they are committed, each once and in order, whatever nodes fail meanwhile.
 
         It starts at a position, or else with the actor's next turn. That is as the first node to answer sees it,
@@ -100,12 +104,20 @@ class Actor:
 
         It ends only with an error: Unavailable for that, or if no node can be reached within the time-out; or
         the Problem "expired", if the history no longer has the next turn, or a forced recovery has lost the last.
+
+        A forced recovery or a restore gives positions out again. So once the actor's shard has had one, a `start`
+        above 1 must come from a recent `read` of this client, or with the token of the turn before it as `last_token`.
+        Otherwise the watch ends with "expired". A program that saves its place should save the token too.
         """
         if start is None:
-            start = self._process.get().nodes.next_turn(self._get("/watch?peek=true"))
-        token = ""
+            if last_token:
+                raise ValueError("last_token needs a start")
+            start = self._process.get().nodes.next_turn(self._get(PEEK))
+        token = str(last_token or "")
+        recoveries = self._process.get().nodes.positions.recoveries(self._path, start - 1)
         while True:
             local, request = self._process.get(), self._get(f"/watch?from={start}")
+            request.headers[RECOVERIES] = b"%d" % recoveries
             if token:
                 request.headers[LAST_TOKEN] = token.encode()
             stream = local.nodes.stream(request, start, self._deadline(timeout))

@@ -12,8 +12,9 @@ from typing import Any, TypeVar
 from ._batcher import Batcher
 from ._errors import Problem, Unavailable
 from ._exchange import ANSWER_WITHIN, BROKEN, Node, Rejected, Request
+from ._positions import Positions
 from ._routes import STANDING, Host, Routes
-from ._stream import Stream
+from ._stream import PEEK, Stream
 
 FIRST_PAUSE, LONGEST_PAUSE = 0.025, 1.0  # seconds
 BATCH_TIME = 0.5  # seconds for which a stuck actor holds up the first attempts in its batch
@@ -55,6 +56,7 @@ class Nodes:
     def __init__(self, routes: Routes, attempt_timeout: float) -> None:
         self._routes, self._attempt_timeout = routes, attempt_timeout
         self._beat = max(attempt_timeout, 1.0)  # of a stream; nodes beat no faster
+        self.positions = Positions()
 
     def close(self) -> None:
         self._routes.close()
@@ -115,6 +117,7 @@ class Nodes:
             while True:
                 try:
                     with closing(Stream(node, request, self._beat, None)) as stream:
+                        self.positions.note(request.path.removesuffix(PEEK), stream.next - 1, stream.recoveries)
                         return stream.next, True
                 except Exception as error:
                     failure = error.failure if isinstance(error, Rejected) else error

@@ -8,6 +8,8 @@ from ._exchange import BROKEN, Node, Request
 
 Event = dict[str, str]
 LAST_TOKEN = "Keelhaul-Last-Token"  # of the turn before a stream, by which a node knows if that has been lost
+RECOVERIES = "Keelhaul-Recoveries"  # as of which a position is meant, which counts if there is no token
+PEEK = "/watch?peek=true"
 
 
 class Stream:
@@ -27,6 +29,7 @@ class Stream:
             raise
         self.next = begins  # the position of the turn to come
         self.last_token = self._response.getheader(LAST_TOKEN, "")
+        self.recoveries = int(self._response.getheader(RECOVERIES, "0"))
         self._events = chain([first], events)
 
     def __iter__(self) -> Iterator[Event]:
