@@ -33,7 +33,7 @@ its successor may propose, on three replicas under virtual time, where every syn
 | 400 ms | 0.9 s | 1.4 s |
 | 1.8 s | 5.5 s | 5.6 s |
 
-Those groups were idle. Under load each sync also waits for the one under way, and five replicas on slow disks [take far longer](bug-five-slow-disks-outlast-a-failover.md): from 15 s to over 50 s on real processes, with syncs of 1.7 s.
+Those groups were idle. Under load each sync also waits for the one under way, and five replicas on slow disks [took far longer](bug-five-slow-disks-outlast-a-failover.md): from 15 s to over 50 s on real processes, with syncs of 1.7 s.
 
 The fix had one new bug, which is fixed: [a hand-over timed out while its heir was syncing](bug-hand-over-times-out-before-heir-asks.md).
 

@@ -16,4 +16,4 @@ the replica's term is not synced (`grantPreVotes`). Real votes, and refusals, wa
 
 **Cost.** If a vote is lost between its pre-vote and the ballot, the next election begins up to 3 s later than before. No format changes.
 
-**What is left.** A slow node that wins may still hand the shard to the preferred one before it has served, which costs a second election. With syncs of 1.9 s, just short of a stall, the wait was 13.1 to 15.0 s in two tries, which leaves no margin on the promise.
+**What is left.** A slow node that won could hand the shard to the preferred one before it had served, which cost a second election. That was [mended later](bug-five-slow-disks-outlast-a-failover.md).

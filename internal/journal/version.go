@@ -64,6 +64,9 @@ const (
 	// bulkVersion has a call that fails keep a large request in a row of its own.
 	bulkVersion = 7
 
+	// BallotsVersion has a replica say that an election waits for its disk.
+	BallotsVersion = 8
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 8
 )

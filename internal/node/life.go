@@ -126,9 +126,9 @@ func begin(cfg Config) (*life, error) {
 		Gone:         l.gone,
 		Listed:       l.listed,
 		Roster:       l.roster,
-		TellsMoments: l.tellsMoments,
-		MayPost:      func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
-		Directory:    directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
+		TellsMoments: l.tellsMoments, TellsBallots: l.tellsBallots,
+		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
+		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
 		Leased: l.leased, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
 		Memory: int(memory.share(replicationShare)), CacheBytes: int(memory.cache(tipsShare)), LogBytes: cfg.LogBytes, CheckEvery: cfg.CheckEvery,
 	})
@@ -237,6 +237,11 @@ func (l *life) roster() (ids []ident.Node) {
 func (l *life) tellsMoments() bool {
 	t := l.directory.Table()
 	return t != nil && t.ClusterVersion >= journal.MomentsVersion
+}
+
+func (l *life) tellsBallots() bool {
+	t := l.directory.Table()
+	return t != nil && t.ClusterVersion >= journal.BallotsVersion
 }
 
 func (l *life) savesUnowned() bool {

@@ -52,12 +52,14 @@ type Advisor interface {
 // its leader, and a leader is replaced only when a majority has done so.
 type election struct {
 	roleSince  tick       // when its role or its leader last changed
+	termSince  tick       // when its term last did
 	lost       ident.Node // the leader last given up on
 	campaignAt tick       // the earliest time, for the first in line
 	ballots    int        // real elections seen since there was a leader
 
 	commits   [2]uint64 // the commit index at the last beat, and at the one before
 	heirReady int       // beats for which the preferred replica has kept up
+	takeover  takeover
 	order     order
 	mute      bool // it was heirless at the last tick
 	resigned  bool // it is unfit, and has begun a hand-over for that
@@ -100,7 +102,7 @@ func (g *group) become(role raft.StateType, leader uint64) {
 	g.stopFetching()
 	wake.Up(g.applyWake) // it may be about to lead
 	g.resetGait(now)
-	g.order, g.resigned = order{}, false
+	g.order, g.takeover, g.resigned = order{}, takeover{}, false
 	g.role, g.leader, g.heirReady, g.mute, g.roleSince = role, leader, 0, false, now
 }
 
@@ -147,6 +149,7 @@ func (g *group) tick(now tick) {
 	case g.leader != raft.None && !g.doubtsLeader(now):
 	default:
 		g.forgetLeader()
+		g.tellBallot(now)
 		g.campaign(now)
 	}
 	if now%beat == 0 || g.entries.bytes > truncateAt {
@@ -251,6 +254,7 @@ func (g *group) tickLeader(now tick) {
 	}
 	g.watchGait(now)
 	g.reviewOrder(now)
+	g.takeover.note(g.applied.Index, g.entries.last)
 	g.resigned = g.resigned && !g.fit()
 	// A hand-over that has just timed out is renewed before a Lead can begin, or
 	// its proposals would put the heir behind again.
@@ -325,7 +329,7 @@ func (g *group) keepsUp(r Replica, now tick) bool {
 // keeps up, so it cannot take back a shard that it just lost.
 func (g *group) yieldToPreferred(now tick) {
 	line := g.candidates()
-	if len(line) == 0 || line[0] == g.store.self {
+	if len(line) == 0 || line[0] == g.store.self || g.takeover.waits {
 		g.heirReady = 0
 		return
 	}

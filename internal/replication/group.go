@@ -251,12 +251,17 @@ func (g *group) advance() {
 	for !g.stopped && g.raft.HasReady() {
 		rd := g.raft.Ready()
 		voted, committed := false, rd.HardState.GetCommit() > g.hard.commit
+		newTerm := rd.HardState.GetTerm() > g.hard.term
 		if h := rd.HardState; h != nil {
 			voted = h.GetTerm() != g.hard.term || h.GetVote() != g.hard.vote
 			g.hard.term, g.hard.vote, g.hard.commit = h.GetTerm(), h.GetVote(), h.GetCommit()
 		}
 		if rd.SoftState != nil {
 			g.become(rd.RaftState, rd.Lead)
+		}
+		if newTerm {
+			g.termSince = g.store.now()
+			g.tellBallot(g.termSince)
 		}
 		if g.lead != nil {
 			g.lead.barriers.confirm(rd.ReadStates)
@@ -421,6 +426,9 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 		return
 	case w.Recall != 0:
 		g.answerRecall(from, w)
+		return
+	case w.Balloting:
+		g.deferToBallot(g.store.now())
 		return
 	case !g.heeds(w):
 		return

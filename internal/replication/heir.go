@@ -69,3 +69,23 @@ func (g *group) putOffLast(nodes []ident.Node, now tick) []ident.Node {
 	}
 	return append(first, last...)
 }
+
+// takeover follows a new leader through the work that waited for its election: its own first entry, then the host's
+// fence, then the turns that have piled up. Each is proposed only when the one before is applied. To hand the shard to
+// the preferred replica in the middle would make those turns wait for a second election, and for all three again.
+type takeover struct {
+	rounds int    // how many have begun
+	last   uint64 // the end of the latest
+	waits  bool   // one of them is under way
+}
+
+// takeoverRounds has one to spare, for turns that only just missed theirs.
+const takeoverRounds = 4
+
+// note runs at each tick of a leader.
+func (b *takeover) note(applied, last uint64) {
+	if applied >= b.last && last > b.last && b.rounds < takeoverRounds {
+		b.rounds, b.last = b.rounds+1, last
+	}
+	b.waits = applied < b.last
+}

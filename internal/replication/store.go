@@ -37,6 +37,8 @@ type Config struct {
 	MayPost func(ident.Node) bool
 	// TellsMoments, unless nil, reports whether every member knows of moments.go. It must not block.
 	TellsMoments func() bool
+	// TellsBallots, unless nil, reports whether every member knows of ballot.go. It must not block.
+	TellsBallots func() bool
 	// Gone, unless nil, reports whether a disk is known to be lost for good. It must not block.
 	Gone func(ident.Node) bool
 	// Listed, unless nil, gives the shards of which the table says that this node is a voter.

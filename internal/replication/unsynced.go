@@ -27,6 +27,7 @@ package replication
 //
 //	a pre-vote              It changes nobody's term or vote. Nor does the answer that grants it, which waits only
 //	                        for a new term's sync, so as not to spoil the election in that term.
+//	a notice of a ballot    It names no term and asks for nothing. It only puts off its receiver's own campaign.
 //	a leader's appends,     Its term was synced before it asked for votes. It may lose the entries, but it comes
 //	  heartbeats, and its   back a follower, and no others get that term and index. Whoever is told to take
 //	  order to take over    over must be elected like any other.

@@ -54,7 +54,7 @@ func decodeMessage(payload []byte) (*pb.Message, error) {
 	if err := w.UnmarshalVTUnsafe(payload); err != nil {
 		return nil, err
 	}
-	if w.Missing || w.Refused || w.Recall != 0 && w.From != 0 && w.From != w.To {
+	if w.Missing || w.Refused || (w.Recall != 0 || w.Balloting) && w.From != 0 && w.From != w.To {
 		return w, nil
 	}
 	switch raftpb.MessageType(w.Type) {

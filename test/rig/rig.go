@@ -126,12 +126,17 @@ func (r *Rig) Await(what string, cond func() bool) {
 	}
 }
 
+// Favour has gossip choose n.
+func (r *Rig) Favour(n *Node) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.preference = []ident.Node{n.ID}
+}
+
 // Prefer has gossip choose n, and waits until it leads the shard.
 func (r *Rig) Prefer(n *Node, shard ident.Shard) *replication.Lead {
 	r.t.Helper()
-	r.mu.Lock()
-	r.preference = []ident.Node{n.ID}
-	r.mu.Unlock()
+	r.Favour(n)
 	_, lead := r.Leader(shard, n)
 	return lead
 }

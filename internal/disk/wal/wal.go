@@ -21,6 +21,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/disk/files"
 	"github.com/keelhaul/keelhaul/internal/wake"
@@ -30,6 +31,15 @@ import (
 const (
 	minBacklog = 4 << 20 // how much may wait in memory for an fsync before appends wait too
 	minKept    = 1 << 20 // the largest buffer that is kept for another frame
+)
+
+// What follows from a frame, such as the entry after one that it has committed, comes a moment after its fsync. If the next frame
+// began at once, that would just miss it, and each step of a failover would take two fsyncs on a busy disk. So after a slow
+// one, the next frame gathers records for a fraction of the time that it took: a commit delay.
+const (
+	slowSync       = 500 * time.Millisecond
+	gatherFraction = 32
+	maxGather      = 60 * time.Millisecond
 )
 
 // Position is a place in the log. Segments are numbered from 1, and no number is used twice.
@@ -80,6 +90,7 @@ type Log struct {
 	synced  sync.Cond // a frame has been written, or has failed
 	writing bool
 	err     error
+	gather  time.Time // no frame begins before this
 
 	frame   []byte   // the next one: room for its header, and the records so far
 	start   Position // where that will lie
@@ -145,6 +156,10 @@ func (l *Log) sync(p Position) error {
 	for l.err == nil && !p.Before(l.durable) {
 		if l.writing {
 			l.synced.Wait()
+		} else if rest := time.Until(l.gather); rest > 0 {
+			l.mu.Unlock()
+			time.Sleep(rest)
+			l.mu.Lock()
 		} else {
 			l.writeFrame()
 		}
@@ -164,7 +179,7 @@ func (l *Log) writeFrame() {
 		l.segment, l.start = next, Position{Segment: next.number}
 	}
 	l.writing = true
-	end := l.start
+	end, began := l.start, time.Now()
 	l.mu.Unlock()
 
 	if err == nil {
@@ -180,6 +195,9 @@ func (l *Log) writeFrame() {
 
 	l.mu.Lock()
 	l.writing, l.err = false, err
+	if took := time.Since(began); took >= slowSync {
+		l.gather = time.Now().Add(min(took/gatherFraction, maxGather))
+	}
 	if err == nil {
 		l.durable = l.start
 		l.written += uint64(len(frame))

@@ -851,7 +851,9 @@ type Message struct {
 	SeenStampSyncs uint64 `protobuf:"varint,49,opt,name=seen_stamp_syncs,json=seenStampSyncs,proto3" json:"seen_stamp_syncs,omitempty"`
 	SeenStampTime  uint64 `protobuf:"fixed64,50,opt,name=seen_stamp_time,json=seenStampTime,proto3" json:"seen_stamp_time,omitempty"`
 	// On a refusal: the sender disowns the stamp that the receiver has of it.
-	Disowns       bool `protobuf:"varint,51,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	Disowns bool `protobuf:"varint,51,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	// From cluster version 8 on, instead of a message of Raft: an election waits for the sender's disk. See ballot.go.
+	Balloting     bool `protobuf:"varint,33,opt,name=balloting,proto3" json:"balloting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1157,13 @@ func (x *Message) GetSeenStampTime() uint64 {
 func (x *Message) GetDisowns() bool {
 	if x != nil {
 		return x.Disowns
+	}
+	return false
+}
+
+func (x *Message) GetBalloting() bool {
+	if x != nil {
+		return x.Balloting
 	}
 	return false
 }
@@ -1913,7 +1922,7 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
 	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xb5\t\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xd3\t\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1959,7 +1968,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"stamp_time\x180 \x01(\x06R\tstampTime\x12(\n" +
 	"\x10seen_stamp_syncs\x181 \x01(\x04R\x0eseenStampSyncs\x12&\n" +
 	"\x0fseen_stamp_time\x182 \x01(\x06R\rseenStampTime\x12\x18\n" +
-	"\adisowns\x183 \x01(\bR\adisowns\"6\n" +
+	"\adisowns\x183 \x01(\bR\adisowns\x12\x1c\n" +
+	"\tballoting\x18! \x01(\bR\tballoting\"6\n" +
 	"\x04Boot\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xbe\x01\n" +

@@ -1,0 +1,34 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+
+	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+)
+
+// A candidate asks for votes only once its new term is synced, and each vote takes another sync. On slow disks
+// that is seconds, in which the others would see no election and take their own turns. Of five replicas, a second
+// can then win a pre-vote without the first, and the two split the real vote or depose each other.
+//
+// So a candidate or a voter says at each tick that it is syncing a new term, and those who hear that put off their own
+// campaigns. It says nothing while it waits for anything else, so a vote that is lost holds nobody up.
+// The notice names no term, and Raft never sees it. One that is lost or false costs only time.
+
+// tellBallot sends the notice, if an election waits for this replica's disk and that has not stalled.
+func (g *group) tellBallot(now tick) {
+	s := g.store
+	syncing := g.leader == raft.None && g.syncedTerm < g.hard.term && g.fit() && now < g.termSince+maxStanding
+	if !syncing || s.TellsBallots != nil && !s.TellsBallots() {
+		return
+	}
+	for _, r := range g.desc.Replicas {
+		if r.ID != g.id && !r.Learner {
+			s.post(r.Node, &pb.Message{Shard: uint32(g.shard), Epoch: g.epoch, From: g.id, To: r.ID, Balloting: true})
+		}
+	}
+}
+
+// deferToBallot puts off this replica's campaign until the next notice is overdue.
+func (g *group) deferToBallot(now tick) {
+	g.campaignAt = max(g.campaignAt, now+1+stagger+g.store.slack()/2)
+}
