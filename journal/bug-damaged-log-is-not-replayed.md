@@ -31,7 +31,6 @@ A survey of a disk that was set aside also reads its logs. The times are not mea
 ## What is left
 
 There is no replay if the donor's log no longer reaches back to the keeper's, because it was truncated or is damaged too, or is 256 elections away. The plan then counts the entries that it forgoes, as before.
-To apply what lies beyond a gap would make a state that the shard never had, since the missing entries may have changed the host, or the same actors: `log_beyond_a_gap_is_not_replayed`.
+That is [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md).
 
-Nor is there a replay for the upper half of a split that the keeper has missed, which would take two logs in turn. The plan says that this keeps "NOTHING since it was split": `missed_split_is_not_replayed`.
-A fix has not been tried. The donor would have to show that it has the old shard's log from the keeper's entry up to the split, and the upper half's from its first, and the keeper to apply one after the other.
+At first there was no replay for [the upper half of a split that the keeper had missed](bug-missed-split-is-not-replayed.md) either.

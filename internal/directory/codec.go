@@ -117,7 +117,10 @@ func encodeHolding(h placement.Holding) *pb.Holding {
 	return &pb.Holding{
 		Report: encodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
 		Remnant: h.Remnant, Commit: h.Commit, SplitTo: uint32(h.SplitTo), Doubted: h.Doubted,
-		Log:        mapped(h.Log, func(e ident.Entry) *pb.Mark { return &pb.Mark{Index: e.Index, Term: e.Term} }),
+		Log: encodeOutline(h.Log),
+		Parents: mapped(h.Parents, func(p ident.ParentLog) *pb.ParentLog {
+			return &pb.ParentLog{Shard: uint32(p.Shard), Log: encodeOutline(p.Log)}
+		}),
 		Unreadable: mapped(h.Unreadable, func(r ident.Range) *pb.Range { return &pb.Range{Start: uint32(r.Start), End: uint32(r.End)} }),
 	}
 }
@@ -126,11 +129,22 @@ func decodeHolding(h *pb.Holding) placement.Holding {
 	return placement.Holding{
 		Report: decodeReport(h.Report), LastTerm: h.LastTerm, LastIndex: h.LastIndex, SetAside: h.SetAside, Cut: h.Cut,
 		Remnant: h.Remnant, Commit: h.Commit, SplitTo: ident.Shard(h.SplitTo), Doubted: h.Doubted,
-		Log: mapped(h.Log, func(m *pb.Mark) ident.Entry { return ident.Entry{Index: m.Index, Term: m.Term} }),
+		Log: decodeOutline(h.Log),
+		Parents: mapped(h.Parents, func(p *pb.ParentLog) ident.ParentLog {
+			return ident.ParentLog{Shard: ident.Shard(p.Shard), Log: decodeOutline(p.Log)}
+		}),
 		Unreadable: mapped(h.Unreadable, func(r *pb.Range) ident.Range {
 			return ident.Range{Start: ident.Slice(r.Start), End: ident.Slice(r.End)}
 		}),
 	}
+}
+
+func encodeOutline(o ident.Outline) []*pb.Mark {
+	return mapped(o, func(e ident.Entry) *pb.Mark { return &pb.Mark{Index: e.Index, Term: e.Term} })
+}
+
+func decodeOutline(marks []*pb.Mark) ident.Outline {
+	return mapped(marks, func(m *pb.Mark) ident.Entry { return ident.Entry{Index: m.Index, Term: m.Term} })
 }
 
 func reportOf(d replication.Descriptor) placement.Report {

@@ -64,6 +64,8 @@ type Config struct {
 	MostReplicas int
 	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom] and [placement.Shard.Promised].
 	ReplayVersion uint32
+	// ParentLogsVersion is the cluster version from which a replay can lead through a split.
+	ParentLogsVersion uint32
 	// LeapVersion is the cluster version from which the directory's leader can be told of a vouch.
 	LeapVersion uint32
 }

@@ -35,9 +35,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 		return api.Recovery{}, asProblem(err)
 	}
 	t := found.table
-	if t.ClusterVersion < d.ReplayVersion {
-		withoutLogs(found.survivors)
-	}
+	d.limitReplays(t, found.survivors)
 	salvage := t.Salvage(found.survivors, d.Self.ID, found.successors...)
 	if t.ClusterVersion < d.ReplayVersion {
 		for i := range salvage.Rows.Shards {
@@ -269,8 +267,8 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 				shard.SetAside = &api.Salvaged{Cut: r.From.Cut, Slices: int(all.End - all.Start), Unreadable: r.From.Lost(all)}
 				fmt.Fprint(digest, *shard.SetAside)
 			}
-			if r.From.Shard != cmp.Or(r.PartOf, r.Shard) {
-				shard.SplitFrom = r.From.Shard
+			if log := cmp.Or(r.Donor, r.From); log.Shard != cmp.Or(r.PartOf, r.Shard) {
+				shard.SplitFrom = log.Shard
 				fmt.Fprint(digest, shard.SplitFrom)
 			}
 		}

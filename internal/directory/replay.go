@@ -21,7 +21,7 @@ import (
 func (d *Directory) replay(t *placement.Table, row *placement.Shard) error {
 	err := errors.New("that node is not running")
 	if d.members.View().Alive(row.LogFrom) {
-		err = d.store.RecoverWithLog(row.LogFrom, row.ID, row.Range, row.Generation, row.Epoch, row.Promised.Last)
+		err = d.store.RecoverWithLog(row.LogFrom, row.ID, row.Range, row.Generation, row.Epoch, row.Promised.Shard, row.Promised.Last)
 	}
 	if err != nil {
 		return fmt.Errorf("replaying the log that %s has set aside: %w; if that disk is lost, or either is a copy that has run elsewhere, "+
@@ -57,7 +57,7 @@ func (d *Directory) findDonor(ctx context.Context, replay replication.Replay) (*
 	}
 	var best *keptReplica
 	for _, r := range inv.replicas {
-		if _, fits := replay.JointWith(r.Salvageable); fits && !r.store.Doubted() && (best == nil || r.Log.Later(best.Log)) {
+		if replay.Fits(r.Salvageable) && !r.store.Doubted() && (best == nil || r.Log.Later(best.Log)) {
 			best = &r
 		}
 	}
@@ -82,11 +82,16 @@ func (d *Directory) promisedMoreThan(r *keptReplica) bool {
 	})
 }
 
-// withoutLogs keeps a plan from counting on a replay.
-func withoutLogs(survivors map[ident.Node][]placement.Holding) {
+// limitReplays keeps a plan from counting on a replay that some node may not know.
+func (d *Directory) limitReplays(t *placement.Table, survivors map[ident.Node][]placement.Holding) {
 	for _, holdings := range survivors {
 		for i := range holdings {
-			holdings[i].Log = nil
+			if t.ClusterVersion < d.ReplayVersion {
+				holdings[i].Log = nil
+			}
+			if t.ClusterVersion < d.ParentLogsVersion {
+				holdings[i].Parents = nil
+			}
 		}
 	}
 }

@@ -44,6 +44,44 @@ func (o Outline) Continues(behind Outline, committed uint64) (joint uint64, ok b
 	if len(o) == 0 || len(behind) == 0 {
 		return 0, false
 	}
+	joint, ok = o.meets(behind, committed)
+	return joint, ok && joint < o.Last().Index && o.Later(behind)
+}
+
+// meets finds an entry that both logs have, and which is not before committed. Neither may be nil.
+func (o Outline) meets(behind Outline, committed uint64) (joint uint64, ok bool) {
 	joint = max(o[0].Index, behind[0].Index, committed)
-	return joint, o.Later(behind) && joint < o.Last().Index && joint <= behind.Last().Index && o.termAt(joint) == behind.termAt(joint)
+	return joint, joint <= min(o.Last().Index, behind.Last().Index) && o.termAt(joint) == behind.termAt(joint)
+}
+
+// UpTo is the outline as far as one of its entries.
+func (o Outline) UpTo(index uint64) (start Outline) {
+	for _, e := range o {
+		if e.Index < index {
+			start = start.Add(e)
+		}
+	}
+	return start.Add(Entry{index, o.termAt(index)})
+}
+
+// A ParentLog is the log of a shard up to the committed entry that split another off it. If the log no
+// longer reaches back so far, it is only its first entry. A replica that has that entry has the split too.
+type ParentLog struct {
+	Shard Shard
+	Log   Outline
+}
+
+// ParentLogs lead up to the birth of a shard, oldest first. Each but the first is whole, and so is the log of that shard.
+type ParentLogs []ParentLog
+
+// Continue is [Outline.Continues] for a replica of one of the parents that has missed the split. It returns the logs
+// that are left to replay, the first of them after joint. Since the split is committed, it does not matter how that replica's log ends.
+func (parents ParentLogs) Continue(shard Shard, behind Outline, committed uint64) (rest ParentLogs, joint uint64, ok bool) {
+	for i, p := range parents {
+		if p.Shard == shard && len(p.Log) > 0 && len(behind) > 0 {
+			joint, ok = p.Log.meets(behind, committed)
+			return parents[i:], joint, ok
+		}
+	}
+	return nil, 0, false
 }

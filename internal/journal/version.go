@@ -55,6 +55,8 @@ const (
 
 	// ReplayVersion lets a forced recovery replay the log of a damaged replica, and note what its plan keeps of one.
 	ReplayVersion = 7
+	// ParentLogsVersion lets that replay lead through a split.
+	ParentLogsVersion = 8
 	// InquiriesVersion has a relay ask whether mail is still parked, and not send it all again.
 	InquiriesVersion = 7
 

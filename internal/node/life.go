@@ -94,8 +94,8 @@ func begin(cfg Config) (*life, error) {
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, SumsVersion: journal.SumsVersion, ScopesVersion: journal.ScopesVersion,
 		RelayVersion:  journal.RelayVersion,
 		MostReplicas:  memory.replicas(),
-		ReplayVersion: journal.ReplayVersion,
-		LeapVersion:   journal.LeapVersion,
+		ReplayVersion: journal.ReplayVersion, ParentLogsVersion: journal.ParentLogsVersion,
+		LeapVersion: journal.LeapVersion,
 	})
 	if err != nil {
 		l.transport.Close()

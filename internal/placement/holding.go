@@ -17,6 +17,8 @@ type Holding struct {
 	Commit              uint64 // as far as it knows
 	// Log is the end of its log. It is nil unless every node can replay one.
 	Log ident.Outline
+	// Parents are the logs that lead up to Log on a store that was set aside. They are nil unless every node can replay them.
+	Parents ident.ParentLogs
 	// SplitTo, unless zero, is the upper half of a split that is in its log, and may yet be committed.
 	SplitTo ident.Shard
 	// Remnant says that it is only some slices of a replica, and takes part in no group.
@@ -91,11 +93,21 @@ type source struct {
 // A log and rows of two histories would make a third, so neither may be doubted.
 func donorFor(h survivor, among []survivor) survivor {
 	for _, f := range among {
-		if _, ok := f.Log.Continues(h.Log, h.Commit); ok && f.SetAside && !f.Doubted && !h.Doubted && f.Shard == h.Shard && f.Epoch == h.Epoch {
+		if f.continues(h.Holding) && f.SetAside && !f.Doubted && !h.Doubted && f.Epoch == h.Epoch {
 			return f
 		}
 	}
 	return survivor{}
+}
+
+// continues reports whether h has all the entries that another lacks, which may have missed the split that made h's shard.
+func (h *Holding) continues(behind *Holding) (ok bool) {
+	if h.Shard == behind.Shard {
+		_, ok = h.Log.Continues(behind.Log, behind.Commit)
+	} else {
+		_, _, ok = h.Parents.Continue(behind.Shard, behind.Log, behind.Commit)
+	}
+	return ok
 }
 
 // sources gives each slice to the furthest holding that can read it. Where the furthest of all is

@@ -31,10 +31,11 @@ func (r remnant) outline(before ident.Outline) ident.Outline {
 }
 
 // appliedOutline describes the applied entries of a replica that was set aside, from the last back to any that cannot be read.
-func appliedOutline(from *disk.Store, shard ident.Shard, applied uint64) (ident.Outline, error) {
+// It also lists the splits among them, in order.
+func appliedOutline(from *disk.Store, shard ident.Shard, applied uint64) (_ ident.Outline, splits []loggedSplit, _ error) {
 	var truncated pb.Mark
 	if err := get(from, rowKey(shard, rowTruncated), &truncated); err != nil {
-		return nil, unlessDamage(err)
+		return nil, nil, unlessDamage(err)
 	}
 	var backwards ident.Outline
 	add := func(index, term uint64) {
@@ -51,13 +52,66 @@ func appliedOutline(from *disk.Store, shard ident.Shard, applied uint64) (ident.
 		var e *pb.Entry
 		if e, err = log.get(r, index); err == nil {
 			add(e.Index, e.Term)
+			if split := splitOf(e); split != nil {
+				splits = append(splits, loggedSplit{index, split})
+			}
 		}
 	}
 	if err == nil {
 		add(truncated.Index, truncated.Term)
 	}
 	slices.Reverse(backwards)
-	return backwards, unlessDamage(err)
+	slices.Reverse(splits)
+	return backwards, splits, unlessDamage(err)
+}
+
+// parentLogs finds the logs that lead up to a replica's, among those of its store.
+func parentLogs(child Salvageable, all []Salvageable) (parents ident.ParentLogs) {
+	for !child.Remnant && child.Log[0].Index == birthIndex {
+		lower := slices.DeleteFunc(slices.Clone(all), func(p Salvageable) bool {
+			return p.Remnant || p.Epoch != child.Epoch || p.Range.End > child.Range.Start
+		})
+		i := slices.IndexFunc(lower, func(p Salvageable) bool { return splitAt(p.splits, child.Range.Start) != 0 })
+		if i < 0 { // a split has the log truncated as soon as every replica has it
+			i = slices.IndexFunc(lower, func(p Salvageable) bool { return p.Range.End == child.Range.Start })
+		}
+		if i < 0 {
+			break
+		}
+		// If this is only a neighbour, no replica of its shard has the child's slices, so none asks for them.
+		parent := lower[i]
+		end := max(splitAt(parent.splits, child.Range.Start), parent.Log[0].Index)
+		parents, child = slices.Insert(parents, 0, ident.ParentLog{Shard: parent.Shard, Log: parent.Log.UpTo(end)}), parent
+		if end == parent.Log[0].Index {
+			break
+		}
+	}
+	return parents
+}
+
+// splitAt is the index of the entry that split a shard at a slice, or zero. It is the last attempt,
+// since a leader makes none before it has applied the one before.
+func splitAt(splits []loggedSplit, at ident.Slice) (index uint64) {
+	for _, s := range splits {
+		if ident.Slice(s.At) == at {
+			index = s.index
+		}
+	}
+	return index
+}
+
+// splitOff is the index of the entry that takes a slice out of the remnant's shard, or zero.
+func (r remnant) splitOff(slice ident.Slice) uint64 {
+	var splits []loggedSplit
+	for _, e := range r.Unapplied {
+		if split := splitOf(e); split != nil && ident.Slice(split.At) <= slice {
+			splits = append(splits, loggedSplit{e.Index, split})
+		}
+	}
+	if len(splits) == 0 {
+		return 0
+	}
+	return splitAt(splits, ident.Slice(splits[0].At))
 }
 
 func unlessDamage(err error) error {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,6 +26,10 @@ import (
 //     log of the new group, so nothing votes or acknowledges on the strength of a condemned disk.
 //   - The remnant stays as it is until the one write that makes the new replica. A transfer that fails
 //     leaves all as it was.
+//
+// If the keeper has missed the split that made the donor's shard, it gets the parent's log up to that split, and
+// then the whole log of the upper half. They become one log. That gives the rows which the donor had, since a split
+// moves no row, the upper half inherits [Tx.Meta], and the machine is not told an entry's index or term.
 
 // errOtherHistory says that two logs have different entries of the same index and term.
 var errOtherHistory = errors.New("the two logs are of different histories")
@@ -34,14 +39,26 @@ type Replay struct {
 	Descriptor // of its remnant, with the slices that are to restart
 	Log        ident.Outline
 	Applied    uint64
+	// SplitOff, unless zero, is the shard whose log is wanted. The remnant is from before its birth.
+	SplitOff ident.Shard
 }
 
-// JointWith reports whether a replica that was set aside can be the donor, and after which entry.
-func (r Replay) JointWith(donor Salvageable) (joint uint64, ok bool) {
-	joint, ok = donor.Log.Continues(r.Log, r.Applied)
+// Fits reports whether a replica that was set aside can be the donor.
+func (r Replay) Fits(donor Salvageable) bool {
+	_, _, ok := r.jointWith(donor)
+	return ok
+}
+
+// jointWith also says which logs come before the donor's own, and after which entry the first of them all is needed.
+func (r Replay) jointWith(donor Salvageable) (parents ident.ParentLogs, joint uint64, ok bool) {
+	if r.SplitOff == 0 {
+		joint, ok = donor.Log.Continues(r.Log, r.Applied)
+	} else {
+		parents, joint, ok = donor.Parents.Continue(r.Shard, r.Log, r.Applied)
+	}
 	// After a split its log says nothing of the other half.
 	covers := donor.Range.Start <= r.Range.Start && r.Range.End <= donor.Range.End
-	return joint, ok && covers && donor.Shard == r.Shard && donor.Epoch == r.Epoch
+	return parents, joint, ok && covers && donor.Shard == cmp.Or(r.SplitOff, r.Shard) && donor.Epoch == r.Epoch
 }
 
 // FindDonor picks and opens the store that is to answer a [Replay].
@@ -55,7 +72,7 @@ func (s *Store) SendLog(conn net.Conn, find FindDonor) error {
 	if st.read(&asked, nil) != nil {
 		return nil
 	}
-	replay := Replay{descriptorOf(asked.Desc), outlineOf(asked.Log), asked.Applied}
+	replay := Replay{descriptorOf(asked.Desc), outlineOf(asked.Log), asked.Applied, ident.Shard(asked.SplitOff)}
 
 	// To open a store may take long, and much memory. So it is one at a time, and the keeper is told to wait.
 	ctx, stopWaiting := st.keepWaiting()
@@ -71,10 +88,10 @@ func (s *Store) SendLog(conn net.Conn, find FindDonor) error {
 	}
 	defer remains.Close()
 
-	joint, _ := replay.JointWith(donor)
+	parents, joint, _ := replay.jointWith(donor)
 	piece, size := new(pb.LogPiece), 0
-	err = donor.entriesAfter(remains.Rows(), joint, func(e *pb.Entry) bool {
-		piece.Entries, piece.Last = append(piece.Entries, e), e.Index == donor.LastIndex
+	err = donor.logsAfter(remains.Rows(), parents, joint, func(e *pb.Entry, last bool) bool {
+		piece.Entries, piece.Last = append(piece.Entries, e), last
 		if size += e.SizeVT(); size < chunkBytes && !piece.Last {
 			return true
 		}
@@ -104,34 +121,49 @@ func (st *stream) keepWaiting() (_ context.Context, stop func()) {
 	}
 }
 
-// entriesAfter visits the rest of the log in order, until visit returns false.
-func (s Salvageable) entriesAfter(from *disk.Store, index uint64, visit func(*pb.Entry) bool) error {
-	if s.Remnant {
-		remains, err := s.read(from)
-		if err != nil {
+// logsAfter visits the rest of the first parent's log, the later ones, and then the replica's own, until
+// visit returns false. Each log after the first begins with an empty entry at [birthIndex].
+func (s Salvageable) logsAfter(from *disk.Store, parents ident.ParentLogs, index uint64, visit func(e *pb.Entry, last bool) bool) error {
+	for i, p := range parents {
+		more, err := visitLog(from, p.Shard, index+1, p.Log.Last().Index, func(e *pb.Entry) bool { return visit(e, false) })
+		if !more || !visit(&pb.Entry{Index: birthIndex, Term: 1}, i == len(parents)-1 && s.LastIndex == birthIndex) {
 			return err
 		}
-		for _, e := range remains.Unapplied {
-			if e.Index > index && !visit(e) {
-				break
-			}
-		}
-		return nil
+		index = birthIndex
 	}
-	log := &raftLog{db: from, shard: s.Shard}
-	r := from.Entries(s.Shard)
-	defer r.Close()
-	for index++; index <= s.LastIndex; index++ {
-		if e, err := log.get(r, index); err != nil || !visit(e) {
-			return err
+	visitOwn := func(e *pb.Entry) bool { return visit(e, e.Index == s.LastIndex) }
+	if !s.Remnant {
+		_, err := visitLog(from, s.Shard, index+1, s.LastIndex, visitOwn)
+		return err
+	}
+	remains, err := s.read(from)
+	if err != nil {
+		return err
+	}
+	for _, e := range remains.Unapplied {
+		if e.Index > index && !visitOwn(e) {
+			break
 		}
 	}
 	return nil
 }
 
+// visitLog reports whether it has visited all the entries from first to last.
+func visitLog(from *disk.Store, shard ident.Shard, first, last uint64, visit func(*pb.Entry) bool) (bool, error) {
+	log := &raftLog{db: from, shard: shard}
+	r := from.Entries(shard)
+	defer r.Close()
+	for index := first; index <= last; index++ {
+		if e, err := log.get(r, index); err != nil || !visit(e) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
 // RecoverWithLog is [Store.Recover] from a remnant, with the rest of its log from a donor.
-// If it cannot get all of that, at least up to the promised entry, it fails and changes nothing.
-func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Range, generation uint64, epoch uint32, promised ident.Entry) error {
+// If it cannot get all of that, at least up to the promised entry of shard logOf, it fails and changes nothing.
+func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Range, generation uint64, epoch uint32, logOf ident.Shard, promised ident.Entry) error {
 	own, err := s.remnantOver(r)
 	if err != nil {
 		return err
@@ -146,7 +178,11 @@ func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Rang
 	defer closeStream()
 	asked := own.descriptor()
 	asked.Range = r
-	if err := st.write(&pb.Replay{Desc: asked.proto(), Log: wireOutline(own.outline(nil)), Applied: own.Applied.Index}); err != nil {
+	request := &pb.Replay{Desc: asked.proto(), Log: wireOutline(own.outline(nil)), Applied: own.Applied.Index}
+	if logOf != asked.Shard {
+		request.SplitOff = uint32(logOf)
+	}
+	if err := st.write(request); err != nil {
 		return err
 	}
 	first, err := nextPiece(st) // without the lock, since the donor may take long
@@ -167,8 +203,8 @@ func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Rang
 		}
 		b := s.Disk.DB.NewBatch()
 		defer b.Close()
-		last, err := s.stageLog(shard, now, first, st)
-		if err == nil && promised.Later(ident.Entry{Index: last.Index, Term: last.Term}) {
+		last, term, err := s.stageLog(shard, r, now, first, st)
+		if err == nil && promised.Later(last) {
 			err = fmt.Errorf("the donor's log now ends at entry %d, and not at %d", last.Index, promised.Index)
 		}
 		if err != nil {
@@ -177,7 +213,7 @@ func (s *Store) RecoverWithLog(donor ident.Node, shard ident.Shard, r ident.Rang
 			return errors.Join(err, s.fatal(s.Disk.Sync(b)))
 		}
 		rows := at(Descriptor{Shard: shard, Range: r, Generation: now.cede(b, r).Generation, NextReplica: 1}, now.Applied)
-		rows.hard.Term = max(last.Term, now.lastEntry().term)
+		rows.hard.Term = max(term, now.lastEntry().term)
 		return s.restartAlone(b, rows, generation, epoch)
 	})
 }
@@ -208,12 +244,15 @@ func nextPiece(st *stream) (*pb.LogPiece, error) {
 	}
 }
 
-// stageLog writes the log of a shard that has no replica here yet: the remnant's entries up to
-// where the donor's begin, and then those. It returns the last.
-func (s *Store) stageLog(shard ident.Shard, own remnant, piece *pb.LogPiece, st *stream) (last *pb.Entry, err error) {
+// stageLog writes the log of a shard that has no replica here yet: the remnant's entries up to where
+// the donor's begin, and then those. It returns the last as the donor numbers it, and the term that it has here.
+func (s *Store) stageLog(shard ident.Shard, r ident.Range, own remnant, piece *pb.LogPiece, st *stream) (last ident.Entry, term uint64, err error) {
 	next := piece.Entries[0].Index
+	if next == birthIndex { // it has the split, and had not learnt that this was committed
+		next = own.splitOff(r.Start) + 1
+	}
 	if next <= own.Applied.Index || next > own.lastEntry().index+1 {
-		return nil, fmt.Errorf("the donor's entries begin at %d, which does not fit", next)
+		return last, 0, fmt.Errorf("the donor's entries begin at %d, which does not fit", next)
 	}
 	b := s.Disk.DB.NewBatch()
 	defer b.Close()
@@ -222,26 +261,32 @@ func (s *Store) stageLog(shard ident.Shard, own remnant, piece *pb.LogPiece, st 
 	for _, e := range own.Unapplied[:kept] {
 		putEntry(b, shard, e)
 	}
+	last.Index, term = next-1, own.outline(nil).UpTo(next-1).Last().Term
 	for replaced := own.Unapplied[kept:]; ; {
-		for _, last = range piece.Entries {
-			if last.Index != next {
-				return nil, fmt.Errorf("the donor has sent entry %d in place of %d", last.Index, next)
+		for _, e := range piece.Entries {
+			if e.Index == birthIndex {
+				replaced = nil // what is left of those is the lower half's
+			} else if e.Index != last.Index+1 {
+				return last, 0, fmt.Errorf("the donor has sent entry %d in place of %d", e.Index, last.Index+1)
 			}
-			if next++; len(replaced) > 0 {
+			if len(replaced) > 0 {
 				// Terms do not show up a copy that has run elsewhere, since that holds its own elections.
-				if replaced[0].Term == last.Term && !bytes.Equal(replaced[0].Data, last.Data) {
-					return nil, errOtherHistory
+				if replaced[0].Term == e.Term && !bytes.Equal(replaced[0].Data, e.Data) {
+					return last, 0, errOtherHistory
 				}
 				replaced = replaced[1:]
 			}
-			putEntry(b, shard, last)
+			last, term = ident.Entry{Index: e.Index, Term: e.Term}, max(term, e.Term)
+			e.Index, e.Term = next, term // which changes only those after a split, where both begin again
+			putEntry(b, shard, e)
+			next++
 		}
 		if err := s.fatal(s.Disk.Sync(b)); err != nil || piece.Last {
-			return last, err
+			return last, term, err
 		}
 		b.Reset()
 		if piece, err = nextPiece(st); err != nil {
-			return nil, err
+			return last, 0, err
 		}
 	}
 }

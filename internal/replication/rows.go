@@ -79,8 +79,13 @@ func at(d Descriptor, applied *pb.Mark) saved {
 	}
 }
 
+// birthIndex comes before the first entry of every log.
+const birthIndex = 1
+
 // newborn is a replica at the start of its shard's life.
-func newborn(d Descriptor, meta []byte) saved { return at(d, &pb.Mark{Index: 1, Term: 1, Meta: meta}) }
+func newborn(d Descriptor, meta []byte) saved {
+	return at(d, &pb.Mark{Index: birthIndex, Term: 1, Meta: meta})
+}
 
 func load(r disk.Reader, shard ident.Shard) (saved, error) {
 	s := saved{hard: new(pb.HardState), applied: new(pb.Mark), truncated: new(pb.Mark)}

@@ -41,8 +41,11 @@ type Salvageable struct {
 	Cut     bool
 	Applied uint64
 	// Log begins as far back as it can be read.
-	Log     ident.Outline
-	Remnant bool // it is only the remnant of one
+	Log ident.Outline
+	// Parents are the logs on the same store that lead up to Log, if that is whole.
+	Parents ident.ParentLogs
+	splits  []loggedSplit // among its applied entries
+	Remnant bool          // it is only the remnant of one
 	// Unreadable are the slices that may have lost a row. An actor's rows all lie in
 	// one slice, so leaving these out whole keeps every other actor as it was.
 	Unreadable []ident.Range
@@ -61,7 +64,7 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		s.Unreadable, err = unreadable(r, actors, s.Descriptor)
 		var applied ident.Outline
 		if err == nil && !isRemnant {
-			applied, err = appliedOutline(r, s.Shard, s.Applied)
+			applied, s.splits, err = appliedOutline(r, s.Shard, s.Applied)
 		}
 		s.Log = remains.outline(applied)
 		found = append(found, s)
@@ -89,6 +92,9 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 		if err := add(remains, true, false); err != nil {
 			return nil, err
 		}
+	}
+	for i := range found {
+		found[i].Parents = parentLogs(found[i], found)
 	}
 	return found, nil
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 )
@@ -59,6 +61,14 @@ func splitIn(command []byte) *pb.Split {
 	var c pb.Command
 	_ = c.UnmarshalVT(command) // an entry that does not decode fails the disk when it is applied
 	return c.GetSplit()
+}
+
+// splitOf is [splitIn] for an entry of any type.
+func splitOf(e *pb.Entry) *pb.Split {
+	if raftEntry(e).GetType() != raftpb.EntryNormal {
+		return nil
+	}
+	return splitIn(e.Data)
 }
 
 // pendingSplit is the shard that the log would split off if all of it were committed, or zero.

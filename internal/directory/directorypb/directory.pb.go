@@ -1510,7 +1510,8 @@ type Holding struct {
 	Commit        uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
 	SplitTo       uint32                 `protobuf:"varint,9,opt,name=split_to,json=splitTo,proto3" json:"split_to,omitempty"`
 	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`
-	Log           []*Mark                `protobuf:"bytes,11,rep,name=log,proto3" json:"log,omitempty"` // its outline
+	Log           []*Mark                `protobuf:"bytes,11,rep,name=log,proto3" json:"log,omitempty"`         // its outline
+	Parents       []*ParentLog           `protobuf:"bytes,12,rep,name=parents,proto3" json:"parents,omitempty"` // heeded from cluster version 8 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1623,65 @@ func (x *Holding) GetLog() []*Mark {
 	return nil
 }
 
+func (x *Holding) GetParents() []*ParentLog {
+	if x != nil {
+		return x.Parents
+	}
+	return nil
+}
+
+type ParentLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Log           []*Mark                `protobuf:"bytes,2,rep,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentLog) Reset() {
+	*x = ParentLog{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentLog) ProtoMessage() {}
+
+func (x *ParentLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
+func (*ParentLog) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ParentLog) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ParentLog) GetLog() []*Mark {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
@@ -1632,7 +1692,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1704,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1717,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -1684,7 +1744,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1756,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1769,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1861,7 +1921,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05Tally\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x14\n" +
-	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xf6\x02\n" +
+	"\x05turns\x18\x03 \x01(\x04R\x05turns\"\xaf\x03\n" +
 	"\aHolding\x122\n" +
 	"\x06report\x18\x01 \x01(\v2\x1a.keelhaul.directory.ReportR\x06report\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -1877,7 +1937,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bsplit_to\x18\t \x01(\rR\asplitTo\x12\x18\n" +
 	"\adoubted\x18\n" +
 	" \x01(\bR\adoubted\x12*\n" +
-	"\x03log\x18\v \x03(\v2\x18.keelhaul.directory.MarkR\x03log\"0\n" +
+	"\x03log\x18\v \x03(\v2\x18.keelhaul.directory.MarkR\x03log\x127\n" +
+	"\aparents\x18\f \x03(\v2\x1d.keelhaul.directory.ParentLogR\aparents\"M\n" +
+	"\tParentLog\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12*\n" +
+	"\x03log\x18\x02 \x03(\v2\x18.keelhaul.directory.MarkR\x03log\"0\n" +
 	"\x04Mark\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"/\n" +
@@ -1897,7 +1961,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 	return file_internal_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
@@ -1915,8 +1979,9 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Counters)(nil),    // 13: keelhaul.directory.Counters
 	(*Tally)(nil),       // 14: keelhaul.directory.Tally
 	(*Holding)(nil),     // 15: keelhaul.directory.Holding
-	(*Mark)(nil),        // 16: keelhaul.directory.Mark
-	(*Range)(nil),       // 17: keelhaul.directory.Range
+	(*ParentLog)(nil),   // 16: keelhaul.directory.ParentLog
+	(*Mark)(nil),        // 17: keelhaul.directory.Mark
+	(*Range)(nil),       // 18: keelhaul.directory.Range
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
@@ -1938,13 +2003,15 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	10, // 16: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
 	14, // 17: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
 	5,  // 18: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	17, // 19: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	16, // 20: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 19: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	17, // 20: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	16, // 21: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	17, // 22: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1974,7 +2041,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1675,6 +1675,7 @@ type Replay struct {
 	Desc          *Descriptor            `protobuf:"bytes,1,opt,name=desc,proto3" json:"desc,omitempty"`
 	Log           []*Mark                `protobuf:"bytes,2,rep,name=log,proto3" json:"log,omitempty"` // the outline of the asker's
 	Applied       uint64                 `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
+	SplitOff      uint32                 `protobuf:"varint,4,opt,name=split_off,json=splitOff,proto3" json:"split_off,omitempty"` // from cluster version 8 on, unless zero: go on into the log of this shard, whose split the asker missed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1730,7 +1731,14 @@ func (x *Replay) GetApplied() uint64 {
 	return 0
 }
 
-// LogPiece is part of the answer. An empty one says to wait.
+func (x *Replay) GetSplitOff() uint32 {
+	if x != nil {
+		return x.SplitOff
+	}
+	return 0
+}
+
+// LogPiece is part of the answer. An empty one says to wait. An entry of index 1 begins the log of a shard that was split off.
 type LogPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Entry               `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -2004,11 +2012,12 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x86\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xa3\x01\n" +
 	"\x06Replay\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x12,\n" +
 	"\x03log\x18\x02 \x03(\v2\x1a.keelhaul.replication.MarkR\x03log\x12\x18\n" +
-	"\aapplied\x18\x03 \x01(\x04R\aapplied\"o\n" +
+	"\aapplied\x18\x03 \x01(\x04R\aapplied\x12\x1b\n" +
+	"\tsplit_off\x18\x04 \x01(\rR\bsplitOff\"o\n" +
 	"\bLogPiece\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.keelhaul.replication.EntryR\aentries\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\bR\x04last\x12\x18\n" +

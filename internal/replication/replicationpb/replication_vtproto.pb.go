@@ -1514,6 +1514,11 @@ func (m *Replay) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SplitOff != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitOff))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Applied != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
 		i--
@@ -2259,6 +2264,9 @@ func (m *Replay) SizeVT() (n int) {
 	}
 	if m.Applied != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
+	}
+	if m.SplitOff != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitOff))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5798,6 +5806,25 @@ func (m *Replay) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitOff", wireType)
+			}
+			m.SplitOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitOff |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9557,6 +9584,25 @@ func (m *Replay) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitOff", wireType)
+			}
+			m.SplitOff = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitOff |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
