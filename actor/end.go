@@ -11,6 +11,7 @@ import (
 // state, as the first one did.
 //
 // Like [Collection.Delete], it counts as reading the items: the turn fails if this release could not.
+// The time that this takes does not count against the handler's limit.
 //
 // What the actor has begun still happens: its reply and its messages go out, and
 // an open [Ask] or [Call] has its sequel, which may End again.

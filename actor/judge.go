@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -21,15 +20,14 @@ func (c *collection) judge(name string, data []byte) error {
 	return c.conversions.judge(data, c.value, "a value of the collection "+name, "actor.Holds")
 }
 
-// End should take no longer for a million items than a handler may for one scan. So it judges this much of each collection, and
-// the rest only if the [census] has a shape that gives a reason to.
+// These bound a page of the items that End judges. Each page has the time limit to itself, so that a collection may be of any size.
 const (
-	judgedItems = MaxScan
-	judgedBytes = 1 << 20
+	judgedItems = 256
+	judgedBytes = 64 << 10
 )
 
-// judgeEnd fails if the actor has items that this release could not read.
-func (e *effects) judgeEnd() error {
+// judgeEnd fails if the actor has items that this release could not read. It takes an [app.Input]'s Renew.
+func (e *effects) judgeEnd(renew func() error) error {
 	for from := ""; ; {
 		var next app.Row
 		if err := e.rows.Scan(from, app.AfterKeys, func(r app.Row) bool { next = r; return false }); err != nil || next.Name == "" {
@@ -39,40 +37,49 @@ func (e *effects) judgeEnd() error {
 			continue
 		}
 		name := strings.TrimSuffix(next.Name, app.LengthRow(""))
-		if err := e.judgeCollection(name, next.Value); err != nil {
+		if err := e.judgeCollection(name, next.Value, renew); err != nil {
 			return fmt.Errorf("cannot end the actor: %w", err)
 		}
 		from = next.Name + "\x00"
 	}
 }
 
-func (e *effects) judgeCollection(name string, length []byte) (misfit error) {
+// judgeCollection reads every item, but for those whose shape proves that they can be read.
+func (e *effects) judgeCollection(name string, length []byte, renew func() error) error {
 	c := e.collections[name]
 	if c == nil {
 		return fmt.Errorf("it has items in the collection %q, which this program does not hold; to discard them, give actor.Holds a collection of that name whose values are actor.Dropped, or if a later release added it, %w", name, app.ErrNewer)
-	} else if c.value == reflect.TypeFor[Dropped]() {
-		return nil
 	}
-	doubted := slices.DeleteFunc(censusIn(length), func(g group) bool { return !c.doubts(g.shape) })
-	count, size, left := 0, 0, doubted.items()
-	err := e.rows.Scan(app.ItemRow(name, ""), app.ItemRow(name, app.AfterKeys), func(r app.Row) bool {
-		sampled, shape := count < judgedItems && size < judgedBytes, schema.ShapeIn(r.Value)
-		if !sampled && left == 0 {
-			return false
+	proven := slices.DeleteFunc(censusIn(length), func(g group) bool { return !c.covers(g.shape) })
+	items, err := app.Length(length)
+	if err != nil || proven.items() == items || c.value == reflect.TypeFor[Dropped]() {
+		return err
+	}
+	for next := app.ItemRow(name, ""); ; {
+		var page []app.Row
+		size := 0
+		err := e.rows.Scan(next, app.ItemRow(name, app.AfterKeys), func(r app.Row) bool {
+			page, size = append(page, r), size+len(r.Value)
+			return len(page) < judgedItems && size < judgedBytes
+		})
+		if err == nil && renew != nil {
+			err = renew()
 		}
-		suspect := doubted.find(shape) >= 0
-		if suspect {
-			left--
+		if err != nil || len(page) == 0 {
+			return err
 		}
-		if sampled || suspect || shape == nil { // an overfull turn saves items without the shapes that it has counted
-			count, size, misfit = count+1, size+len(r.Value), c.judge(name, r.Value)
+		for _, r := range page {
+			if proven.find(schema.ShapeIn(r.Value)) >= 0 {
+				continue
+			} else if err := c.judge(name, r.Value); err != nil {
+				return err
+			}
 		}
-		return misfit == nil
-	})
-	return cmp.Or(err, misfit)
+		next = page[len(page)-1].Name + "\x00"
+	}
 }
 
-// doubts reports whether no form of the collection's values covers a shape.
-func (c *collection) doubts(shape []byte) bool {
-	return !schema.Covers(c.value, shape) && !slices.ContainsFunc(c.conversions, func(c Conversion) bool { return schema.Covers(c.from, shape) })
+// covers reports whether some form of the collection's values reads all that a shape can have written.
+func (c *collection) covers(shape []byte) bool {
+	return schema.Covers(c.value, shape) || slices.ContainsFunc(c.conversions, func(c Conversion) bool { return schema.Covers(c.from, shape) })
 }

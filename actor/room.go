@@ -33,6 +33,8 @@ func makeRoom(out *app.Output, in *app.Input, binaryState bool) {
 	for _, r := range out.Rows {
 		if strings.Contains(r.Name, app.ItemRow("", "")) { // not a length
 			r.Value = schema.WithoutShape(r.Value)
+		} else {
+			r.Value = app.Unstamped(r.Value) // a census may count too few, but never an item that does not say its shape
 		}
 	}
 }

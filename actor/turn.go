@@ -187,7 +187,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 
 	out := app.Output{Sends: t.sends, Timers: t.timers, Rows: t.rows.Changes()}
 	if t.ends {
-		out, err = t.ending(), t.judgeEnd()
+		out, err = t.ending(), t.judgeEnd(in.Renew)
 	} else {
 		out.State, err = k.state.store(&t.State, in.State, in.Stamp)
 	}

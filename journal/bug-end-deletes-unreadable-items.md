@@ -12,4 +12,4 @@
 
 **Cost.** `End` reads every item of a collection of unions, within the handler's time limit. A shape takes a byte more for each number, list and map.
 
-**What is left.** Beyond 1,000 items, a change in a marshaler alone, such as a new name of an enum, is still not seen, nor is anything in an item without a stamp. To read them all would stop `End` for any large collection that has an enum. That is open as `end_deletes_unjudged_items`: `TestBugEndDeletesUnjudgedItems` is expected to fail.
+**What was left,** a change in a marshaler alone and items without a stamp, [has been fixed since](bug-end-deletes-unjudged-items.md).

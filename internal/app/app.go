@@ -74,6 +74,9 @@ type Input struct {
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool
+	// Renew, unless nil, starts the run's time limit again. It is for the runtime's own work, which grows with the
+	// actor's data and shows that it is getting on. After an error that work is no longer wanted.
+	Renew func() error
 }
 
 // Output is everything that a turn does.

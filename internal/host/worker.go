@@ -58,6 +58,7 @@ func (p *workers) close() {
 
 func (p *workers) work(t task) {
 	w := new(worker)
+	w.renew = w.renewAlarm
 	for ; t != nil; t = p.rest() {
 		if !t.perform(w) {
 			return // its successor has its place in all
@@ -81,6 +82,7 @@ func (p *workers) rest() task {
 // given bytes that it may not change, and returns bytes that are then ignored.
 type worker struct {
 	alarm *time.Timer
+	renew func() error // [worker.renewAlarm], made once
 	// What is running, for the alarm.
 	call  quarantine.Call
 	shard *shard
@@ -131,7 +133,16 @@ func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 }
 
 // forget keeps an idle worker from holding on to its last call.
-func (w *worker) forget() { *w = worker{alarm: w.alarm} }
+func (w *worker) forget() { *w = worker{alarm: w.alarm, renew: w.renew} }
+
+// renewAlarm is an [app.Input]'s Renew.
+func (w *worker) renewAlarm() error {
+	if !w.alarm.Stop() {
+		return errOverran
+	}
+	w.alarm.Reset(w.shard.TurnTimeout)
+	return w.shard.session.Context().Err()
+}
 
 func (w *worker) overrun() {
 	w.countHung(+1)
@@ -158,6 +169,7 @@ func (w *worker) handle(a *activation, j *job, in app.Input) (app.Output, error)
 	if j.slow = resting && j.parked == nil; j.slow { // a parked one is seldom tried, and must get its chance
 		return app.Output{}, errors.New("it is still running from an earlier try")
 	}
+	in.Renew = w.renew
 	w.call = j.call(sandbox.Code{Role: sandbox.Handler, Name: a.typ.Name, Part: j.message}, in)
 	w.call.Hung = hangs
 	r, err := w.run(a.shard, j)

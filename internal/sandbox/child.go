@@ -176,7 +176,9 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 		case r := <-responses:
 			switch {
 			case r.Scan != nil:
-				waited += r.Scan.Waited
+				if waited += r.Scan.Waited; r.Scan.Renew {
+					deadline, waited = time.Now().Add(timeout), 0
+				}
 				overrun.Reset(time.Until(deadline) + min(waited, timeout/2))
 				requests, next = c.requests, &request{Number: number, Page: read(in.Rows, r.Scan)}
 			case r.Lacks:

@@ -114,6 +114,12 @@ func (p *parentRows) Scan(from, to string, visit func(app.Row) bool) error {
 	}
 }
 
+// renew asks for no rows, and only for more time.
+func (p *parentRows) renew() error {
+	_, err := p.fetch(scan{Renew: true})
+	return err
+}
+
 func (p *parentRows) fetch(s scan) (page, error) {
 	asked := time.Now()
 	defer func() { p.waited = time.Since(asked) }()

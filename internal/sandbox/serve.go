@@ -81,9 +81,10 @@ func (s *server) run(ctx context.Context, number uint64, b *begin) {
 	if b.Follow > 0 && s.offspring != nil {
 		defer s.offspring.follow(number, b.Follow)()
 	}
+	rows := &parentRows{server: s, number: number}
 	_, err := s.program.Run(ctx, &Call{Code: b.Code, Key: b.Key, Items: b.Items, Input: app.Input{
 		Actor: b.Actor, Position: b.Position, Now: b.Now, Body: b.Body, Stored: b.Stored, HoldMarks: b.HoldMarks, Stamp: b.Stamp, State: b.State, Result: b.Result,
-		Rows: &parentRows{server: s, number: number}, Rand: s.random,
+		Rows: rows, Renew: rows.renew, Rand: s.random,
 	}})
 	r.Failure, _ = err.(*Failure)
 }

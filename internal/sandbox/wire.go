@@ -57,6 +57,7 @@ type scan struct {
 	Rows     int           // the page ends once it has so many
 	Bytes    int           // or once they take so much room
 	Waited   time.Duration // by the call, for the answer to its last scan
+	Renew    bool          // the call's time starts again, as [app.Input] has it
 }
 
 type page struct {

@@ -106,12 +106,18 @@ func (d *distance) measure(field *slot, writer, reader *shape) {
 // missingShape stands for a field that a type lacks.
 var missingShape = &shape{}
 
-// Covers reports whether a type has a place for every field of a stored shape, so that the shape gives no reason to doubt any value.
-// An interface behind a marshaler is such a reason, since no shape says what that holds.
+// Covers reports whether a type can read every value that has a stored shape. No shape shows that of a type with methods.
 func Covers(t reflect.Type, storedShape []byte) bool {
-	writer, err := stamp{shape: storedShape}.writer(shapeOf(t))
-	union := func(s *shape) bool { return s.kind == kindAny && s.code }
-	return err == nil && writer != nil && covers(shapeOf(t).shape, writer, map[[2]*shape]bool{}) && !writer.contains(union, map[*shape]bool{})
+	reader := shapeOf(t)
+	writer, err := stamp{shape: storedShape}.writer(reader)
+	if err != nil || writer == nil || !reader.complete || writer.contains((*shape).hasMethods, map[*shape]bool{}) {
+		return false
+	}
+	requoted := false
+	eachPair(writer, reader.shape, func(p pair) {
+		requoted = requoted || p.is != nil && p.is.kind != kindDropped && p.was.quoted != p.is.quoted
+	})
+	return !requoted && covers(reader.shape, writer, map[[2]*shape]bool{})
 }
 
 // HasShapeOf reports whether a stored value was written by a type with the very shape of another.
