@@ -171,10 +171,10 @@ func TestWaitingForRowsEarnsHalfAsMuchTimeAgain(t *testing.T) {
 }
 
 // A field that is added to app.Input must be added to begin, or the sandbox would lose it.
-// Rows, Renew and Rand travel in other ways, and MayEncode guards the node's memory, not the child's.
+// Rows, Renew and Rand travel in other ways, and MayEncode and BodyRead guard the node, not the child.
 func TestAllOfAnInputTravels(t *testing.T) {
 	for f := range reflect.TypeFor[app.Input]().Fields() {
-		if _, ok := reflect.TypeFor[begin]().FieldByName(f.Name); !ok && f.Name != "Rows" && f.Name != "Renew" && f.Name != "Rand" && f.Name != "MayEncode" {
+		if _, ok := reflect.TypeFor[begin]().FieldByName(f.Name); !ok && f.Name != "Rows" && f.Name != "Renew" && f.Name != "Rand" && f.Name != "MayEncode" && f.Name != "BodyRead" {
 			t.Errorf("begin lacks %s", f.Name)
 		}
 	}

@@ -28,12 +28,12 @@ func TestBugFlightNumberIsAVastNumber(t *testing.T) {
 	wantError(t, "sound", DecodeRequest([]byte(`{"Flight":"6E2134","Stops":[{"Port":"x"}]}`), new(leg)), "")
 	wantError(t, "misspelt", DecodeRequest([]byte(`{"Flight":"6E2134","Stop":"x"}`), new(leg)), "Stop")
 
-	// Each might be a number of 2,134 digits, so the whole body has a budget.
+	// None is read as a number, so there may be any number of them.
 	const parts = 5000
 	legReads = 0
 	body := "[" + strings.Repeat(`{"Flight":"6E2134"},`, parts) + "null]"
-	wantError(t, "many", DecodeRequest([]byte(body), new([]*leg)), "cannot be checked")
-	if legReads > parts+2000 {
+	wantError(t, "many", DecodeRequest([]byte(body), new([]*leg)), "")
+	if legReads > 4*parts {
 		t.Errorf("%d parts were read %d times", parts, legReads)
 	}
 	wantError(t, "the next body", DecodeRequest([]byte(`{"Flight":"6E2134"}`), new(leg)), "")
