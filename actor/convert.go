@@ -183,13 +183,21 @@ func (c Conversion) swallows(data []byte, misfit error) bool {
 	return with != nil && without != nil && schema.Equal(with, without)
 }
 
-// decodedSize is [schema.DecodedSize] for all the forms that [conversions.read] tries.
-func (cs conversions) decodedSize(t reflect.Type, data []byte) int {
-	size := schema.DecodedSize(t, data)
+// forms returns the types that [conversions.read] tries.
+func (cs conversions) forms(t reflect.Type) []reflect.Type {
+	types := []reflect.Type{t}
 	for _, c := range cs {
 		if c.to == t {
-			size += schema.DecodedSize(c.from, data)
+			types = append(types, c.from)
 		}
+	}
+	return types
+}
+
+// decodedSize is [schema.DecodedSize] for all of those.
+func (cs conversions) decodedSize(t reflect.Type, data []byte) (size int) {
+	for _, form := range cs.forms(t) {
+		size += schema.DecodedSize(form, data)
 	}
 	return size
 }

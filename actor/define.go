@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"regexp"
+	"slices"
 
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/limits"
@@ -127,6 +128,12 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 		}
 		h := &app.Handler{Open: o.flags&Internal == 0, ForgetID: o.flags&ForgetID != 0, Message: reflect.TypeFor[M](), Reply: sig.gives}
 		h.Decoded = func(body []byte) int { return o.conversions.decodedSize(h.Message, body) }
+		if forms := o.conversions.forms(h.Message); slices.ContainsFunc(forms, schema.HasUnmarshalers) {
+			h.ReadBody = func(body []byte) { _ = decodeRequest(body, new(M), o.conversions) }
+			if slices.ContainsFunc(forms, schema.HasBigNumbers) {
+				h.Vast = schema.HasVastExponents
+			}
+		}
 		h.Run = func(in app.Input) (app.Output, error) {
 			m, err := decodeMessage[M](in, o.conversions)
 			if err != nil {

@@ -214,6 +214,9 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 }
 
 func decodeMessage[M any](in app.Input, earlier conversions) (m M, err error) {
+	if in.BodyRead != nil {
+		defer in.BodyRead()
+	}
 	if in.Stored {
 		err = earlier.decode(in.Body, &m, "the stored message", "its actor.On, OnQuestion or OnAnswer")
 	} else if err = decodeRequest(in.Body, &m, earlier); err != nil {

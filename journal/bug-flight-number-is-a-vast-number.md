@@ -15,4 +15,4 @@ and a body may spend a million. Beyond that it gets 400, so the work stays bound
 
 **Cost.** The checks of a hostile body may handle a million more digits, in numbers of 10,000 at most. The time is not measured.
 
-**What is left.** A longer code, or a body with hundreds of short ones, still gets 400 if the type refuses the copies. That is `checksum_like_a_vast_number`.
+**Since then** this has been [replaced](bug-vast-number-inside-a-text.md) by a budget for the numbers that a value really holds, which takes longer codes too.

@@ -16,9 +16,6 @@ as bytes in hexadecimal or base64 need. If it refuses that too, the body gets 40
 
 **Cost.** Some sound bodies are refused: see below.
 
-## What is left
+## What was left
 
-- A sound body gets 400 if its unmarshaler verifies a text that looks like a vast number, by a checksum or in any other way, unless that is [a short code](bug-flight-number-is-a-vast-number.md). To check the original ended nodes twice, and to check nothing could lose a field. `TestBugChecksumLikeAVastNumber` shows it.
-- A number that an unmarshaler finds inside a longer text, or in a member's name, is not made small, and so is written out. To treat every such text as a number would change most hashes and many UUIDs,
-  and so refuse nearly every signed body. That is `vast_number_inside_a_text`, which is open, and `TestBugVastNumberInsideAText` shows it.
-- The one read for the handler is the program's own code. A body can give a `big.Rat` many slow numbers there.
+A sound body whose text only looked like a vast number was refused, and a number inside a longer text was written out. Both [have been fixed since](bug-vast-number-inside-a-text.md).

@@ -50,6 +50,10 @@ type Handler struct {
 	Run func(Input) (Output, error)
 	// Decoded, if not nil, estimates the bytes that Run makes of a body, whether or not it fits.
 	Decoded func(body []byte) int
+	// ReadBody is nil unless the message has unmarshalers of its own. It reads a client's body as Run does, and does no more.
+	ReadBody func(body []byte)
+	// Vast, if not nil, reports whether the numbers in a body may take far more memory to read than its length shows.
+	Vast func(body []byte) bool
 	// Message and Reply are the Go types. Reply is nil if there is none.
 	Message, Reply reflect.Type
 }
@@ -77,6 +81,8 @@ type Input struct {
 	// Renew, unless nil, starts the run's time limit again. It is for the runtime's own work, which grows with the
 	// actor's data and shows that it is getting on. After an error that work is no longer wanted.
 	Renew func() error
+	// BodyRead, unless nil, is called as soon as the body has been decoded, or that has failed.
+	BodyRead func()
 }
 
 // Output is everything that a turn does.

@@ -102,7 +102,10 @@ var errOverran = errors.New("the application overran")
 // run makes w.call. After errOverran, the owner is another goroutine's.
 func (w *worker) run(sh *shard, owner callOwner) (r sandbox.Return, err error) {
 	ctx := sh.session.Context()
-	if err := sh.Quarantine.Vet(ctx, &w.call, sh.TurnTimeout); err != nil {
+	if err = sh.Quarantine.Vet(ctx, &w.call, sh.TurnTimeout); err == nil {
+		err = sh.Quarantine.VetBody(ctx, &w.call, sh.TurnTimeout)
+	}
+	if err != nil {
 		w.forget()
 		return r, err
 	}

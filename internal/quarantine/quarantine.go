@@ -105,6 +105,8 @@ type Config struct {
 	File string
 	// Launch starts a sandbox. If it is nil, calls run in the node until they are convicted.
 	Launch sandbox.Launch
+	// Cores, unless zero, is how many processors the node has: see [Quarantine.VetBody].
+	Cores int
 }
 
 // Quarantine is the one door to the application's code.
@@ -118,6 +120,8 @@ type Quarantine struct {
 	overran  chan struct{} // a call has been abandoned
 	proved   chan struct{} // there is proof that peers may lack
 	hung     chan struct{} // a call has been abandoned, or has returned after all
+
+	readers *readers // nil if bodies are not vetted
 
 	providers *sandbox.Pool // in place of pool; see [Quarantine.providerPool]
 	launch    sandbox.Launch
@@ -167,6 +171,7 @@ func Open(c Config) *Quarantine {
 	q.life, q.end = context.WithCancel(context.Background())
 	if c.Launch != nil {
 		q.pool, q.providers = q.newPool(), q.newPool()
+		q.readers = newReaders(c.Cores)
 	}
 	q.recorder = newRecorder(mapFile(c))
 	q.archive = archive{env: c.Env, file: c.File, busy: make(chan struct{}, 1)}

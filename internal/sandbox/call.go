@@ -66,6 +66,8 @@ type Call struct {
 	Follow bool
 	// Cancelled gives a provider a context that is over already, so that it does not reach its service.
 	Cancelled bool
+	// BodyOnly has a handler read its body, and not take the turn.
+	BodyOnly bool
 }
 
 // Return is what a call gave back. A view's JSON is in Output.Reply.
@@ -104,7 +106,11 @@ func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
 	}()
 	switch c.Role {
 	case Handler:
-		r.Output, err = p.Types[c.Name].Handlers[c.Part].Run(c.Input)
+		if h := p.Types[c.Name].Handlers[c.Part]; !c.BodyOnly {
+			r.Output, err = h.Run(c.Input)
+		} else if h.ReadBody != nil {
+			h.ReadBody(c.Input.Body)
+		}
 	case View:
 		r.Output.Reply, err = p.Types[c.Name].View(c.Input.State)
 	case ViewItems:

@@ -12,7 +12,7 @@ import (
 func (c *Call) Detach(lacking func()) (_ *Call, size int) {
 	copied := *c
 	size = len(c.Input.Body) + len(c.Input.State.Data) + len(c.Input.Result.Data) + sizeOf(c.Items)
-	copied.Input.MayEncode, copied.Input.Renew = nil, nil
+	copied.Input.MayEncode, copied.Input.Renew, copied.Input.BodyRead = nil, nil, nil
 	if c.Input.Rows == nil {
 		return &copied, size
 	}

@@ -27,6 +27,7 @@ type begin struct {
 	Code      Code
 	Key       string
 	Cancelled bool
+	BodyOnly  bool
 	Follow    time.Duration // how long to wait for its goroutines
 	Items     []app.Row
 	Actor     ident.Actor

@@ -88,7 +88,7 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writ
 		return refused
 	}
 	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
-	unknown, err := s.fit(data, from, gaps, writer, refused == nil && from != request && s.root.lends && rewrites(into, data))
+	unknown, err := s.fit(data, into, from, gaps, writer, refused == nil && from != request && s.root.lends && rewrites(into, data))
 	if err = cmp.Or(refused, err); err == nil && s.custom && len(lent) < len(data) {
 		err = checkMarks(data, reflect.ValueOf(into).Elem())
 	}
@@ -129,7 +129,7 @@ type fitting struct {
 	reshaped bool   // and that is not the reader's
 	verdicts verdicts
 
-	digits int // spent of [codeDigits]
+	digits digitBudget // for a client's body
 }
 
 type unknownFields struct {
@@ -147,11 +147,12 @@ var (
 	namesOnce  = []jsontext.Options{jsontext.AllowInvalidUTF8(true)}
 )
 
-func (s *schema) fit(data []byte, from source, gaps Gaps, writer *shape, rewritten bool) (unknownFields, error) {
+// fit takes some JSON, and a pointer to what has been read from it.
+func (s *schema) fit(data []byte, read any, from source, gaps Gaps, writer *shape, rewritten bool) (unknownFields, error) {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
-	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, 0
+	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, digitBudget{body: data, message: read}
 	f.reshaped = writer != nil && writer.typ == nil
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
@@ -159,6 +160,7 @@ func (s *schema) fit(data []byte, from source, gaps Gaps, writer *shape, rewritt
 		f.dec.Reset(&f.input, syntaxOnly...)
 	}
 	err := f.value(s.root, s.root.typ.String())
+	f.digits = digitBudget{}
 	return f.unknown, err
 }
 

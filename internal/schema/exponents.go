@@ -2,61 +2,39 @@ package schema
 
 import (
 	"bytes"
-	"errors"
 	"regexp"
 	"slices"
-	"strconv"
 )
 
 // A number of any size, such as a big.Float, reads 1e600000000 at once, and takes hours and gigabytes to write it out.
 // A big.Rat is slow to read it too. A handler can refuse such a number, so the checks of a client's body must never see it.
 // They leave out a part that was given only a text or a number, and give any other part a copy with small exponents.
-// If the type refuses that copy, which a client can arrange, the body is refused, unless it has only short codes: see [fitting.rewriteCodes].
+// But the type may refuse that copy, or find a number inside a longer text. So all that they read is also held to a budget: see digits.go.
 
-// ErrVastNumber is the error for a client's body that may fit its type, but cannot be checked.
-var ErrVastNumber = errors.New("it has a number, or a text like one, with an exponent of 100 or more or with 400 digits, " +
-	"and cannot be checked, since the message refuses a smaller number in its place")
-
-// tamed returns the JSON on which a part of a client's body is checked.
-func (c coding) tamed(data []byte) ([]byte, error) {
-	for _, shrink := range []shrinker{cutDigits, zeroDigits} {
-		if small := withSmallExponents(data, shrink); small == nil {
-			return data, nil
-		} else if c.reads(small) {
-			return small, nil
-		}
+// rewriteBody is [fitting.rewrite] for a part of a client's body.
+func (f *fitting) rewriteBody(data []byte, c coding) error {
+	c = f.digits.meter(c, data)
+	small, ok := c.tamed(data)
+	if !ok && !f.digits.affordsMessage() { // to read the original again may be slow already
+		return ErrVastNumber
 	}
-	return nil, ErrVastNumber
+	err := f.rewrite(small, nil, c)
+	if f.digits.exhausted() { // the probes have taken that error for the type's own
+		return ErrVastNumber
+	}
+	return err
 }
 
-// shortCode matches a text such as a flight's number, 6E2134, which is quick to write out even if it is taken for a number.
-var shortCode = regexp.MustCompile(`^"[0-9]{1,9}[eEpP]([0-9]{3,4})"$`)
-
-// codeDigits is how many digits the checks of one body may have its short codes stand for, over all their reads.
-const codeDigits = 1 << 20
-
-// rewriteCodes checks the original of a part that refuses its copies, if all that looks vast in it is short codes.
-func (f *fitting) rewriteCodes(data []byte, c coding) error {
-	digits := 0
-	for start, end := range scalars(data) {
-		if code := shortCode.FindSubmatch(data[start:end]); code != nil {
-			exponent, _ := strconv.Atoi(string(code[1]))
-			digits += exponent
-		} else if withSmallExponents(data[start:end], cutDigits) != nil {
-			return ErrVastNumber
+// tamed returns a copy with small numbers. If the type refuses that, it returns the original, and false.
+func (c coding) tamed(data []byte) (_ []byte, ok bool) {
+	for _, shrink := range []shrinker{cutDigits, zeroDigits} {
+		if small := withSmallExponents(data, shrink); small == nil {
+			return data, true
+		} else if c.reads(small) {
+			return small, true
 		}
 	}
-	unmarshal := c.unmarshal
-	c.unmarshal = func(data []byte, into any) error {
-		if f.digits += digits; f.digits > codeDigits {
-			return ErrVastNumber
-		}
-		return unmarshal(data, into)
-	}
-	if err := f.rewrite(data, nil, c); f.digits <= codeDigits {
-		return err
-	}
-	return ErrVastNumber // the probes have taken that error for the type's own
+	return data, false
 }
 
 // shrinker is given the digits of a lengthy number, and returns those of a modest one.

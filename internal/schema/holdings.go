@@ -22,14 +22,14 @@ type holding struct {
 }
 
 func holdingsOf(v reflect.Value) holdings {
-	c := counting{held: holdings{}, seen: map[visit]bool{}, budget: limits.Output}
+	c := counting{held: holdings{}, seen: visits{}, budget: limits.Output}
 	c.add(v, maxSteps)
 	return c.held
 }
 
 type counting struct {
 	held   holdings
-	seen   map[visit]bool
+	seen   visits
 	budget int
 }
 
@@ -51,11 +51,11 @@ func (c *counting) add(v reflect.Value, steps int) {
 		for i := 0; i < v.Len() && v.Type().Elem().Kind() > reflect.Complex128; i++ { // not those of numbers
 			c.add(v.Index(i), steps-1)
 		}
-	case kind == reflect.Map && c.first(v.UnsafePointer(), v.Type()):
+	case kind == reflect.Map && c.seen.first(v.UnsafePointer(), v.Type()):
 		for _, value := range v.Seq2() {
 			c.add(withAddress(value), steps-1)
 		}
-	case kind == reflect.Pointer && !v.IsNil() && !guarded(v.Type()) && c.first(v.UnsafePointer(), v.Type()), kind == reflect.Interface && !v.IsNil():
+	case kind == reflect.Pointer && !v.IsNil() && !guarded(v.Type()) && c.seen.first(v.UnsafePointer(), v.Type()), kind == reflect.Interface && !v.IsNil():
 		c.add(withAddress(v.Elem()), steps-1)
 	case kind == reflect.Struct && v.Type() != timeType:
 		for i := range v.NumField() {
@@ -68,10 +68,13 @@ func (c *counting) add(v reflect.Value, steps int) {
 	}
 }
 
-func (c *counting) first(at unsafe.Pointer, t reflect.Type) bool {
+// visits are the pointers and maps that a walk has followed.
+type visits map[visit]bool
+
+func (v visits) first(at unsafe.Pointer, t reflect.Type) bool {
 	key := visit{was: at, typ: t}
-	seen := c.seen[key]
-	c.seen[key] = true
+	seen := v[key]
+	v[key] = true
 	return !seen
 }
 

@@ -32,11 +32,7 @@ func (f *fitting) opaque(n *node) error {
 	if kind := data.Kind(); f.from == request && (kind == '"' || kind == '0' && !mayBeRounded(data)) {
 		return nil // it has no members to pass over
 	} else if f.from == request {
-		small, err := c.tamed(data)
-		if err != nil {
-			return f.rewriteCodes(data, c)
-		}
-		data = small
+		return f.rewriteBody(data, c)
 	}
 	return f.rewrite(data, marked, c)
 }
