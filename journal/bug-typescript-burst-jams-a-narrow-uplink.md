@@ -1,13 +1,17 @@
-# A burst from the TypeScript client jams a narrow uplink
+# A burst from the TypeScript client jammed a narrow uplink
 
-`typescript_burst_jams_a_narrow_uplink`. **Open.**
+`typescript_burst_jams_a_narrow_uplink`.
 
 **Who found it.** One of our testers.
 
-**How it showed.** At `379c13b`, of 6,000 small sends begun together over 1 Mbit/s with TLS, under 1,500 were acknowledged in 100 s, and hardly any after the first 30. Kept to 100 at a time, all took 41 s.
+**How it showed.** At `379c13b`, of 6,000 small sends begun together over 1 Mbit/s with TLS, under 1,500 were acknowledged in 100 s. Kept to 100 at a time, all took 41 s.
+Later fixes hid that case, but of 20,000 only 3,088 got through in 100 s.
 
-**The cause,** by reading. The client widens its window by what the node says of its own queue, and so also while the wait is on the link. Attempts are then cut off, and each costs a new handshake.
+**The cause.** The client widened its window by what the node said of its own queue, and so also while the wait was on the link. Most of the link then carried attempts that were cut off.
 
-**The fix.** There is none for the window yet. It should narrow when an attempt is cut off. Other fixes have since given attempts more time, and the script has held once, so it may now take a larger burst.
+**The fix.** In Python and TypeScript, an attempt that gets no answer in its time halves the window, and for 30 s that grows by one in a round trip. It must grow from its present size: a first
+try reckoned from what had been under way, and late answers undid each halving. The 6,000 now take 34 s, and 18,444 of the 20,000 get through in 100 s, which is what the link can carry.
 
-**Test.** `test/bugs/real/typescript_burst_jams_a_narrow_uplink/run.py`, which is expected to fail.
+**Tests.** "an attempt that is cut off narrows the window", in both clients' suites.
+
+**Cost.** After a host has been silent, as in a pause, a far client's backlog for that host starts more slowly, for 30 s.

@@ -255,6 +255,31 @@ class ClientTest(unittest.TestCase):
                     gate.set()
                 self.assertEqual([read.result().position for read in reads], [1] * 20)
 
+    def test_an_attempt_that_is_cut_off_narrows_the_window(self) -> None:
+        clock, ahead = time.monotonic, [0]
+        gate, arrived = threading.Event(), threading.Semaphore(0)
+        state = answer(200, '{"position": 1, "state": {}}')
+
+        def held(h: BaseHTTPRequestHandler) -> None:
+            arrived.release()
+            gate.wait()
+            state(h)
+
+        actor = self.serve(lambda _: ahead.append(20), state, *[held] * 20)
+        with mock.patch("time.monotonic", lambda: clock() + ahead[-1]), mock.patch("keelhaul._window.STUCK_AFTER", 3600):
+            actor.read(timeout=60)  # its retry is answered promptly, which would double the window
+            with ThreadPoolExecutor(20) as pool:
+                try:
+                    for _ in range(20):
+                        pool.submit(actor.read)
+                    for _ in range(4):
+                        arrived.acquire()
+                    with self.assertRaisesRegex(keelhaul.Unavailable, "behind other requests"):
+                        actor.send("m", timeout=0.3)
+                    self.assertEqual(len(self.paths), 2 + 4)
+                finally:
+                    gate.set()
+
     def test_requests_that_hang_keep_no_others_out(self) -> None:
         gate, arrived = threading.Event(), threading.Semaphore(0)
 

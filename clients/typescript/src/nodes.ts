@@ -78,7 +78,7 @@ export class Nodes {
         const answer = await (request.entry && !alone
           ? this.#batcher(host, node, retry).send(request, request.entry, patience)
           : node.document(request, patience));
-        waitedMs = answer.waitedMs;
+        [waitedMs, silence] = [answer.waitedMs, false];
         return answer.body as T;
       } catch (error) {
         silence = !(error instanceof Rejected);
@@ -86,8 +86,10 @@ export class Nodes {
         if (error instanceof Rejected && error.status === 429) waitedMs = Infinity;
         throw error;
       } finally {
-        host.window.leave(underWay, waitedMs);
-        if (performance.now() - began >= patience.ms / 2) cutOffs++;
+        const tookMs = performance.now() - began;
+        if (tookMs >= patience.ms / 2) cutOffs++;
+        if (silence && !signal?.aborted && tookMs >= this.attemptTimeoutMs / 2) host.window.cutOff(underWay);
+        else host.window.leave(underWay, waitedMs);
       }
     });
   }

@@ -2,12 +2,16 @@
 //
 // These are the rules of the Go client's windows. What the cluster cannot take soon waits here,
 // where it costs the cluster nothing and is not refused.
+//
+// The cluster cannot see a queue on the way to it. That shows only when attempts are cut off. Then, as in TCP, the
+// window halves, and for a while grows by one in a round trip, where it would double.
 
 /** The wait in a node's queue at which it is never idle, and far from refusing. */
 const targetMs = 100;
 const first = 32;
 const least = 4;
 const stuckAfterMs = 2 * targetMs;
+const carefulMs = 30_000; // after a cut-off
 const earlyRetries = 2; // of each call, which go ahead of those that wait
 const longestTimerMs = 2 ** 31 - 1;
 
@@ -20,13 +24,14 @@ const longestTimerMs = 2 ** 31 - 1;
 export class Window {
   #size = first;
   #underWay = 0;
+  #carefulUntil = 0;
   readonly #early = new Set<(underWay: number) => void>();
   readonly #waiting = new Set<(underWay: number) => void>();
   #stuck?: ReturnType<typeof setTimeout>;
 
   /** Waits for room, and returns how many are then under way, or nothing at the deadline or the signal. */
   enter(deadline: number, failures: number, signal?: AbortSignal): Promise<number | undefined> {
-    if (this.#underWay < this.#size) return Promise.resolve(++this.#underWay); // so none waits
+    if (this.#underWay + 1 <= this.#size) return Promise.resolve(++this.#underWay); // so none waits
     const queue = failures > 0 && failures <= earlyRetries ? this.#early : this.#waiting;
     return new Promise((resolve) => {
       const end = (underWay?: number) => {
@@ -52,10 +57,17 @@ export class Window {
     this.#underWay--;
     if (waitedMs !== undefined) {
       const ratio = targetMs / Math.min(Math.max(waitedMs, targetMs / 2), 2 * targetMs);
-      const fits = Math.max(Math.floor(underWay * ratio), least);
+      const most = performance.now() < this.#carefulUntil ? this.#size + 1 / this.#size : Infinity;
+      const fits = Math.max(Math.min(Math.floor(underWay * ratio), most), least);
       this.#size = waitedMs > targetMs ? Math.min(this.#size, fits) : Math.max(this.#size, fits);
     }
-    this.#admit(this.#size - this.#underWay);
+    this.#admit(Math.floor(this.#size) - this.#underWay);
+  }
+
+  /** Ends a request that has had no answer in its time. */
+  cutOff(underWay: number): void {
+    this.#carefulUntil = performance.now() + carefulMs;
+    this.leave(underWay, Infinity);
   }
 
   /**

@@ -232,6 +232,24 @@ test("a long queue or a refusal narrows the window, and prompt answers widen it"
   }
 });
 
+test("an attempt that is cut off narrows the window, and prompt answers then widen it slowly", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const { actor, open, reply } = held();
+  const first = actor.read({ timeoutMs: 20_000 }).catch(() => {});
+  await settle();
+  now = 20_000;
+  open.shift()!(Promise.reject(new Error("cut off")) as never);
+  await first;
+  for (let i = 0; i < 100; i++) void actor.read().catch(() => {});
+  for (const size of [4, 4, 5]) {
+    await settle();
+    assert.equal(open.length, size);
+    for (let i = 0; i < size; i++) reply(0);
+  }
+});
+
 test("requests that hang keep no others out, and one that waits in vain is not applied", async () => {
   const { actor, open, reply } = held();
   const reads = Array.from({ length: 33 }, () => actor.read());

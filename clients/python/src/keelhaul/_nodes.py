@@ -67,6 +67,7 @@ class Nodes:
         def attempt(call: _Call) -> Any:
             host = call.host()
             waited: float | None = None
+            silence = False
             under_way = host.window.enter(deadline, call.failures)
             if under_way is None:
                 raise Unavailable("the time ran out behind other requests, as the cluster is busy")
@@ -91,9 +92,16 @@ class Nodes:
                 # A refusal counts as the longest of waits. Other failures say nothing of the load.
                 waited = math.inf if rejected.status == 429 else None
                 raise
+            except BROKEN:
+                silence = True
+                raise
             finally:
-                host.window.leave(under_way, waited)
-                call.cut_offs += time.monotonic() - began >= patience / 2
+                took = time.monotonic() - began
+                call.cut_offs += took >= patience / 2
+                if silence and took >= self._attempt_timeout / 2:
+                    host.window.cut_off(under_way)
+                else:
+                    host.window.leave(under_way, waited)
 
         return self._persist(request, attempt, deadline)
 

@@ -2,8 +2,12 @@
 
 These are the rules of the Go client's windows. What the cluster cannot take soon waits here,
 where it costs the cluster nothing and is not refused.
+
+The cluster cannot see a queue on the way to it. That shows only when attempts are cut off. Then, as in TCP, the
+window halves, and for a while grows by one in a round trip, where it would double.
 """
 
+import math
 import threading
 import time
 from collections import deque
@@ -11,6 +15,7 @@ from collections import deque
 TARGET = 0.1  # seconds in a node's queue: it is then never idle, and far from refusing
 FIRST, LEAST = 32, 4  # requests
 STUCK_AFTER = 2 * TARGET  # seconds without an answer, after which one more may go
+CAREFUL = 30.0  # seconds after a cut-off
 EARLY_RETRIES = 2  # of each call, which go ahead of those that wait
 
 
@@ -23,7 +28,8 @@ class Window:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._size, self._under_way = FIRST, 0
+        self._size: float = FIRST
+        self._under_way, self._careful_until = 0, 0.0
         self._waiting: deque[threading.Condition] = deque()
         self._moved = 0.0  # when a request last began or ended
 
@@ -34,7 +40,7 @@ class Window:
         answer, if prompt, widens the window.
         """
         with self._lock:
-            if not self._waiting and self._under_way < self._size:
+            if not self._waiting and self._under_way + 1 <= self._size:
                 return self._admit()
             turn = threading.Condition(self._lock)
             if 0 < failures <= EARLY_RETRIES:
@@ -45,7 +51,7 @@ class Window:
                 while True:
                     now, wake = time.monotonic(), deadline
                     if self._waiting[0] is turn:
-                        if self._under_way < self._size or now >= self._moved + STUCK_AFTER:
+                        if self._under_way + 1 <= self._size or now >= self._moved + STUCK_AFTER:
                             return self._admit()
                         wake = min(wake, self._moved + STUCK_AFTER)
                     if now >= deadline:
@@ -63,9 +69,16 @@ class Window:
         with self._lock:
             self._under_way, self._moved = self._under_way - 1, time.monotonic()
             if waited is not None:
-                fits = max(int(under_way * TARGET / min(max(waited, TARGET / 2), 2 * TARGET)), LEAST)
+                most = self._size + 1 / self._size if self._moved < self._careful_until else math.inf
+                fits = max(min(int(under_way * TARGET / min(max(waited, TARGET / 2), 2 * TARGET)), most), LEAST)
                 self._size = min(self._size, fits) if waited > TARGET else max(self._size, fits)
             self._wake()
+
+    def cut_off(self, under_way: int) -> None:
+        """End a request that has had no answer in its time."""
+        with self._lock:
+            self._careful_until = time.monotonic() + CAREFUL
+        self.leave(under_way, math.inf)
 
     def _admit(self) -> int:
         self._under_way, self._moved = self._under_way + 1, time.monotonic()
