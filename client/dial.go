@@ -24,13 +24,15 @@ type dialer struct {
 	dial func(ctx context.Context, address string) (net.Conn, error)
 	tls  *tls.Config
 
-	connectWithin, greetWithin time.Duration
+	// Each step is given more than a request is, since the next request can use what comes too late for this one.
+	within time.Duration
+	far    time.Duration // a connection that takes longer shows that requests need more time
 }
 
 func (c *Client) newTransport(config Config) *http.Transport {
-	d := &dialer{life: c.ctx, dial: config.Dial, tls: config.TLS.Clone(), connectWithin: c.attemptTimeout, greetWithin: c.mostPatience()}
+	d := &dialer{life: c.ctx, dial: config.Dial, tls: config.TLS.Clone(), within: c.mostPatience(), far: c.attemptTimeout}
 	if d.dial == nil {
-		d.dial = anyAddress{net.DefaultResolver.LookupHost, new(net.Dialer).DialContext, d.connectWithin}.connect
+		d.dial = anyAddress{net.DefaultResolver.LookupHost, new(net.Dialer).DialContext, c.attemptTimeout}.connect
 	}
 	if d.tls == nil {
 		d.tls = new(tls.Config)
@@ -112,10 +114,13 @@ func inTurn(dial dialFunc) dialFunc {
 	}
 }
 
+// nodeKey is under which every request's context has the node that it is for.
+type nodeKey struct{}
+
 // forTransport makes a dial function for net/http.
-func forTransport(open func(address string) (net.Conn, error)) dialFunc {
-	return func(_ context.Context, _, address string) (net.Conn, error) {
-		conn, err := open(address)
+func forTransport(open func(address string, to *node) (net.Conn, error)) dialFunc {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := open(address, ctx.Value(nodeKey{}).(*node))
 		if err != nil {
 			return nil, dialError{err}
 		}
@@ -123,12 +128,17 @@ func forTransport(open func(address string) (net.Conn, error)) dialFunc {
 	}
 }
 
-func (d *dialer) plain(address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(d.life, d.connectWithin)
+func (d *dialer) plain(address string, to *node) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(d.life, d.within)
 	defer cancel()
+	began := time.Now()
 	conn, err := d.dial(ctx, address)
 	if err != nil {
 		return nil, err
+	}
+	// No answer of so far a node is ever in time to tell of the distance. A paused node's kernel connects at once.
+	if took := time.Since(began); took > d.far {
+		to.latency.note(took)
 	}
 	return &link{Conn: conn}, nil
 }
@@ -157,9 +167,8 @@ func linkOf(conn net.Conn) *link {
 	return l
 }
 
-// secure is patient, since the next request can use what comes too late for this one.
-func (d *dialer) secure(address string) (net.Conn, error) {
-	raw, err := d.plain(address)
+func (d *dialer) secure(address string, to *node) (net.Conn, error) {
+	raw, err := d.plain(address, to)
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +176,7 @@ func (d *dialer) secure(address string) (net.Conn, error) {
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // net/http has joined them
 	}
-	ctx, cancel := context.WithTimeout(d.life, d.greetWithin)
+	ctx, cancel := context.WithTimeout(d.life, d.within)
 	defer cancel()
 	conn := tls.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {

@@ -123,7 +123,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
 	c.identity.name(req)
 	api.AskFresh(req)
-	resp, err := c.transport.RoundTrip(req)
+	resp, err := c.transport.RoundTrip(req.WithContext(context.WithValue(req.Context(), nodeKey{}, n)))
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", n.url, err)
 	}

@@ -1,13 +1,18 @@
-# A Go client that is further away than its `AttemptTimeout` never gets through
+# A Go client that was further away than its `AttemptTimeout` never got through
 
-`far_client_never_connects`. **Open.** It breaks P78. It gives no wrong answer.
+`far_client_never_connects`.
 
-**How it shows.** [A stream at round trips of 1.6 s](bug-overload-outlasts-heal.md#cost) was known to take minutes. In `TestBugFarClientNeverConnects` the client's connections have expired, and it has never had a slow answer.
-Its one message is still unanswered after five minutes.
+**Who found it.** A test.
 
-**Cause.** A dial gets `AttemptTimeout`, 1.4 s by default. A request gets more only once that node has given a slow answer, which it never has time for.
+**How it showed.** [A stream at round trips of 1.6 s](bug-overload-outlasts-heal.md#cost) was known to take minutes. A client whose connections had expired, and that had never had a slow answer, had no answer to one message after five minutes.
 
-**Tried.** We gave a dial three times as long. The client's other tests passed, and this one failed as before: by reading, the request is given up after 1.4 s all the same.
-Patience would have to grow with silence itself. That delays leaving a paused node, for every client, which is why [its like was dropped](bug-overload-outlasts-heal.md#tried-and-dropped) before.
+**The cause.** A dial got `AttemptTimeout`, 1.4 s by default. A request gets more only once that node has given a slow answer, which it never had time for. A longer dial alone did not help.
 
-**Meanwhile.** Set `Config.AttemptTimeout` well above the round trip. With 2, 3 and 5 s the message took 6.8, 7.7 and 4.8 s (one run each).
+**The fix.** A dial gets three times as long, and one that takes longer than `AttemptTimeout` counts as a slow answer. So the distance is measured. Patience does not grow with silence, which
+[would delay leaving a paused node](bug-overload-outlasts-heal.md#tried-and-dropped): that node's kernel connects at once.
+
+**Test.** `TestBugFarClientNeverConnects`.
+
+**Cost.** If a dial was slow for another reason, as across a cut that has just healed, that node is given up to 4.2 s until its next answers have been prompt.
+
+**The limit.** Beyond a round trip of 4.2 s the setting must be raised. Python and TypeScript allow 2 s, and do not adapt: `fetch` does not say how long it took to connect.
