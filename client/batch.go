@@ -39,7 +39,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	})
 	body, cutOffs, attempt := encodeBatch(calls), 0, api.Attempt{Sender: c.name, Number: c.requests.Add(1)}
 	for _, k := range calls {
-		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.uncertain
+		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.settles
 	}
 	upload := uploadTime(len(body), cutOffs)
 	outcomes := make([]outcome, len(calls))

@@ -72,6 +72,7 @@ func (c *Client) dispatch() {
 func (c *Client) start(s *sender, b *batch) {
 	leader, failures := b.calls[0].line, 0
 	for _, k := range b.calls {
+		k.settles = c.wantsSettled(k)
 		if b.retry && k.line.failures > failures {
 			leader, failures = k.line, k.line.failures
 		}

@@ -46,7 +46,8 @@
 // up. So does one whose context ends, provided that it is certainly not applied.
 // If it might be, its caller gets [ErrUnknown] at once, but the Client goes on
 // sending it, until Close if need be. To drop it would let a delayed copy land
-// after its successors.
+// after its successors. Only if messages for actors that wait for an upgrade have used up
+// [Config.MaxPendingBytes] does it have the cluster bar the copies of such a one, and drop it.
 //
 // For the same reason a message stays if one attempt is in doubt and a later one is
 // rejected, as when its token has been revoked. Its caller gets the rejection

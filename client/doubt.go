@@ -14,7 +14,7 @@ import (
 // a saved turn ends the doubt. A rejection does not, since the copy may meet another
 // token, program or state than the attempt that was rejected.
 //
-// A handler that fails may do so for ever, so there the cluster helps. Each request has
+// A handler that fails may do so for ever, as may one that is too old for its actor, so there the cluster helps. Each request has
 // a number, and one with a message in doubt asks that a failure bar the earlier copies; see [api.Attempt].
 //
 // After any other rejection, the message can neither leave its line nor be sent in a loop, for it
@@ -43,6 +43,15 @@ func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 		l.cursor = l.head
 		l.failures = max(l.failures, 1)
 	}
+}
+
+// wantsSettled reports whether a call's next attempt asks that its failure end the doubt. That costs the host
+// a commit. So a stuck actor's message asks only once its room is needed, and no caller waits for it.
+func (c *Client) wantsSettled(k *call) bool {
+	if last, _ := k.lastErr.(*api.Error); last != nil && last.ActorOnly && k.handlerFailures == 0 {
+		return k.uncertain && k.done == nil && c.stalled > c.maxPending
+	}
+	return k.uncertain
 }
 
 // beginDoubt notes that the latest attempt may be applied.

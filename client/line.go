@@ -30,6 +30,7 @@ type call struct {
 
 	inFlight        bool
 	after           string // the predecessor that the attempt in flight names
+	settles         bool   // the attempt in flight asks for that; see [Client.wantsSettled]
 	uncertain       bool   // some past attempt may have been applied, or may yet be
 	repeat          bool   // it was taken while an earlier call with its id was unsettled
 	forgotten       bool   // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
@@ -281,10 +282,10 @@ func (c *Client) land(k *call, o outcome, out *results) {
 	problem, _ := o.err.(*api.Error)
 	if problem != nil && problem.Code == api.CodeHandlerFailed {
 		k.handlerFailures++
-		if problem.Settled {
-			k.uncertain = false
-			k.endDoubt()
-		}
+	}
+	if problem != nil && problem.Settled && (k.settles || !problem.ActorOnly) { // another in its batch may have asked
+		k.uncertain, o.uncertain = false, false
+		k.endDoubt()
 	}
 	switch {
 	case o.err == nil, problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeIDReused):
@@ -311,7 +312,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 			o.retryAfter = stuckPause(l.failures)
 		}
 		c.rest(l, o.retryAfter)
-		if o.uncertain || problem == nil {
+		if o.uncertain || problem == nil || problem.ActorOnly {
 			c.setStalled(l, true)
 		}
 	}

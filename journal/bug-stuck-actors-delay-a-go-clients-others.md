@@ -17,8 +17,4 @@ On real processes the sound messages now took under 0.1 s. Python and TypeScript
 **Cost.** A new field in errors, and in answers between nodes, with version 7. Earlier nodes and clients ignore it, and behave as before. With no breaker to hold them, each stuck actor is tried every 4 to 8 s,
 which is more load than before, and its message may wait that long after the upgrade has ended.
 
-## What is left
-
-`stuck_actors_stop_a_go_client` is **open**. A message that has had a 503 stays in the client even after its context has ended, to keep its actor's order. An actor is known to be stuck only once it has been tried,
-so messages to new ones are let in until 192 MiB are held, and then nobody's are. The mark does not change that: the tester's script still fails. A quota for small messages would only put it off.
-The fix left to try is for the host to bar the message and say `settled`, as it does [for a handler that fails](bug-hung-message-blocks-its-sender.md). That costs a commit for each, and frees only those whose callers have left.
+That left [their messages filling the client](bug-stuck-actors-stop-a-go-client.md).

@@ -17,7 +17,7 @@ const HeaderDoubt = "Keelhaul-Doubt-Seconds"
 type Attempt struct {
 	Sender string // drawn by the client, for its lifetime
 	Number uint64 // rises with each request
-	// Settle asks that if a send's handler fails, the sender's copies of it up to this
+	// Settle asks that if a send's handler fails, or is too old for its actor, the sender's copies of it up to this
 	// request are barred for good. The error then says so: see [Error.Settled].
 	Settle bool
 }

@@ -84,7 +84,7 @@ type Error struct {
 	// Position is that of the turn that refused the message or, for a history that
 	// has expired, of the oldest turn that it can still give.
 	Position ident.Position `json:"position,omitempty"`
-	// Settled says of a handler's failure that the message is not applied, and that no
+	// Settled says of a handler's failure, or an ActorOnly 503, that the message is not applied, and that no
 	// copy which the same client has sent so far ever will be.
 	Settled bool `json:"settled,omitempty"`
 	// ActorOnly says of a 503 that the actor's host gave it, for a reason which does not hold up the shard's other actors.

@@ -122,6 +122,9 @@ func (a *activation) turnAway(j *job, why error) {
 	} else if ok && failure.Code == api.CodeInvalid && j.id != "" {
 		a.answerWhenConfirmed(j, why) // a successor that runs another release may have applied this very id
 		return
+	} else if ok && failure.ActorOnly && j.sentIn.Settle && sh.room() < ident.RoomSpent {
+		a.settleFailure(j, failure) // or its client must hold the message until an upgrade ends
+		return
 	} else if !ok || failure.Code != api.CodeHandlerFailed && failure.Code != api.CodeUnknownMessage {
 		sh.answer(j, api.Ack{}, why)
 		return

@@ -86,7 +86,7 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 }
 
 // errBarred promises nothing, since a later request may have been applied, and so it needs no confirming.
-var errBarred error = api.Errorf(api.CodeUnavailable, "this copy is older than its sender's last, whose handler failed; retry with the same id")
+var errBarred error = api.Errorf(api.CodeUnavailable, "this copy is older than its sender's last, which failed; retry with the same id")
 
 // tellFailure answers a client whose handler has failed. A failure may come of an old
 // state, or quote an unsaved one, so it takes a majority's word or a commit. The caller must be the worker.
@@ -98,6 +98,11 @@ func (a *activation) tellFailure(j *job, failure *api.Error) {
 		a.shard.answer(j, api.Ack{}, errNoRoom)
 		return
 	}
+	a.settleFailure(j, failure)
+}
+
+// settleFailure bars the sender's copies of a message that has no receipt, and says so once that is saved.
+func (a *activation) settleFailure(j *job, failure *api.Error) {
 	settled := *failure
 	settled.Settled = true
 	if a.aside(j, journal.Bar(j.id, j.sentIn), func() { a.shard.answer(j, api.Ack{}, &settled) }) != nil {
