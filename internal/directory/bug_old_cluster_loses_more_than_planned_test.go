@@ -15,6 +15,7 @@ func TestBugOldClusterLosesMoreThanPlanned(t *testing.T) {
 		second := ident.Range{Start: 5000, End: 6000}
 		inv, err := m.donor.inventory(m.Context())
 		m.must(err)
+		m.donor.keepFinding(inv)
 		m.confirmAndThen(m.donor, func() { inv.replicas[0].Unreadable = []ident.Range{badBlock, second} })
 		if !m.keeper.Table().Locate(second.Start).Recovering {
 			t.Error("it has emptied slices that the plan kept")
