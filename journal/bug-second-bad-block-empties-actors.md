@@ -22,7 +22,4 @@ and a shard that was being recovered counted as working for as long as its keepe
 
 **Cost.** Cluster version 7, for a field in the table's rows. Such a shard is unavailable until an operator confirms a second plan, even if that loses nothing.
 
-## What is left
-
-Before cluster version 7 a row cannot carry the promise, since an older node would drop it. A lost folder is planned anew there too. But after more damage the shard still waits unexplained,
-and takes what is left when its node restarts: `old_cluster_loses_more_than_planned`. To refuse every damaged disk there would leave no way to salvage one.
+Before cluster version 7 a row cannot carry the promise. There [the keeper saves it](bug-old-cluster-loses-more-than-planned.md).

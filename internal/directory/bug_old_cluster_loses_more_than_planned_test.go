@@ -1,11 +1,13 @@
-//go:build openbugs
-
 package directory
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/placement"
 )
 
 // As TestBugSecondBadBlockEmptiesActors, in a cluster whose rows cannot yet say what the plan promised.
@@ -20,5 +22,17 @@ func TestBugOldClusterLosesMoreThanPlanned(t *testing.T) {
 		if !m.keeper.Table().Locate(second.Start).Recovering {
 			t.Error("it has emptied slices that the plan kept")
 		}
+		if row := m.keeper.Table().Locate(second.Start); row.Promised != (placement.Promise{}) {
+			t.Errorf("the table has what an older node would drop: %+v", *row)
+		}
+
+		m.forgetMissed()
+		m.marked = append(m.marked[:m.early:m.early], slices.DeleteFunc(m.marked[m.early:], second.Contains)...)
+		plan := m.salvage(m.keeper)
+		if !slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return s.Start == second.Start && s.Forgone > 0 }) {
+			t.Errorf("the second plan is %+v", plan)
+		}
+		m.lost.wipe()
+		m.awaitWhole(3 * time.Minute)
 	})
 }

@@ -36,12 +36,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	}
 	t := found.table
 	d.limitReplays(t, found.survivors)
-	salvage := t.Salvage(found.survivors, d.Self.ID, found.successors...)
-	if t.ClusterVersion < d.ReplayVersion {
-		for i := range salvage.Rows.Shards {
-			salvage.Rows.Shards[i].Promised = placement.Promise{}
-		}
-	}
+	salvage := found.withPromises().Salvage(found.survivors, d.Self.ID, found.successors...)
 	next := t.With(t.Version, salvage.Rows)
 	if !next.Seated(d.Self.ID) {
 		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s has no seat in the cluster; ask a node that has", d.Self.Name)
@@ -61,6 +56,11 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 		return plan, nil
 	case request.Confirm != plan.Confirm:
 		return plan, api.Errorf(api.CodeConflict, "that plan no longer fits the cluster, and nothing was done; ask for a new one")
+	}
+	if t.ClusterVersion < d.ReplayVersion {
+		if err := d.handOverPromises(ctx, next, salvage.Rows.Shards, found.promises); err != nil {
+			return plan, err
+		}
 	}
 
 	d.Env.Log.Warn("recovering by force "+why, "shards", len(plan.Shards), "directory", plan.Directory, "retiring", nameList(t, salvage.Retire))
@@ -95,7 +95,8 @@ func (d *Directory) votelessInDirectory(t *placement.Table) []ident.Node {
 type findings struct {
 	table      *placement.Table // the newest copy
 	survivors  map[ident.Node][]placement.Holding
-	successors []placement.Member // the survivors that have set their disks aside
+	successors []placement.Member               // the survivors that have set their disks aside
+	promises   map[ident.Node][]placement.Shard // of each survivor that can save any
 }
 
 // survey asks every living node of the cluster for its replicas, and takes the newest table.
@@ -105,7 +106,7 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 		return nil, err
 	}
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
-	found := &findings{survivors: make(map[ident.Node][]placement.Holding)}
+	found := &findings{survivors: make(map[ident.Node][]placement.Holding), promises: make(map[ident.Node][]placement.Shard)}
 	var doubted string // whose disk found.table is from, if that was set aside as out of date
 	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor)}
 	for i, o := range d.callAll(ctx, nodes, request) {
@@ -126,6 +127,9 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 			return nil, api.Errorf(asProblem(o.err).Code, "cannot plan without %s: %s", living[i].Name, asProblem(o.err).Detail)
 		}
 		found.survivors[nodes[i]] = mapped(o.answer.Holdings, decodeHolding)
+		if o.answer.Promises != nil {
+			found.promises[nodes[i]] = decodeRows(o.answer.Promises).Shards
+		}
 		if o.answer.Version == 0 {
 			found.successors = append(found.successors, describedBy(placement.Member{}, living[i]))
 		}
@@ -187,6 +191,9 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 	defer cancel()
 	setAside, err := d.inventory(ctx)
 	if err != nil {
+		return err
+	}
+	if a.Promises, err = d.savedPromises(); err != nil {
 		return err
 	}
 	var replicas, remnants []replication.Status

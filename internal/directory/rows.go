@@ -82,6 +82,7 @@ type shelf byte
 const (
 	replicated shelf = disk.KindDirectory // the Raft group's state, on its few replicas
 	copied     shelf = disk.KindTableCopy // each node's own copy
+	promises   shelf = disk.KindPromise   // only a few rows: see promises.go
 )
 
 func (s shelf) span() replication.Span {

@@ -217,6 +217,11 @@ func (im *importer) bringIn(row *placement.Shard) error {
 	if err != nil {
 		return err
 	}
+	saved, err := d.savedPromises()
+	if err != nil {
+		return err
+	}
+	row = new(withPromise(*row, decodeRows(saved).Shards))
 	var best *keptReplica
 	for _, r := range inv.replicas {
 		if h := r.holding(); row.MayRestartFrom(&h) && (best == nil || h.Better(new(best.holding()), row.Range)) {

@@ -9,7 +9,7 @@ import (
 // A Promise is what a confirmed plan said that a shard would keep of a store that was set aside. Such a disk is
 // failing, and may lose more before it is read. Its shard then waits, and the next [Table.Salvage] plans it anew.
 //
-// The zero Promise asks for nothing. A row has it if it needs no such store, or was planned before cluster version 7.
+// The zero Promise asks for nothing. A row has it if it needs no such store, and in a table from before cluster version 7.
 type Promise struct {
 	// The log is that of this Shard and Epoch, and reaches at least to Last.
 	Shard ident.Shard

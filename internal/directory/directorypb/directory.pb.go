@@ -737,6 +737,7 @@ type Request struct {
 	//	*Request_Count
 	//	*Request_Keeps
 	//	*Request_Sum
+	//	*Request_Promise
 	//	*Request_Admit
 	//	*Request_Report
 	//	*Request_SetState
@@ -860,6 +861,15 @@ func (x *Request) GetSum() *Entries {
 	return nil
 }
 
+func (x *Request) GetPromise() *Update {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_Promise); ok {
+			return x.Promise
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetAdmit() *Member {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_Admit); ok {
@@ -965,6 +975,10 @@ type Request_Sum struct {
 	Sum *Entries `protobuf:"bytes,21,opt,name=sum,proto3,oneof"` // hash these entries of your logs
 }
 
+type Request_Promise struct {
+	Promise *Update `protobuf:"bytes,27,opt,name=promise,proto3,oneof"` // save these rows; only for a node whose survey had the field promises
+}
+
 type Request_Admit struct {
 	// To the directory's leader.
 	Admit *Member `protobuf:"bytes,6,opt,name=admit,proto3,oneof"`
@@ -1005,6 +1019,8 @@ func (*Request_Count) isRequest_Kind() {}
 func (*Request_Keeps) isRequest_Kind() {}
 
 func (*Request_Sum) isRequest_Kind() {}
+
+func (*Request_Promise) isRequest_Kind() {}
 
 func (*Request_Admit) isRequest_Kind() {}
 
@@ -1237,6 +1253,7 @@ type Answer struct {
 	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                               // for count
 	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                              // for keeps: the shards
 	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                             // for sum: zero for an entry that it lacks
+	Promises      *Update                `protobuf:"bytes,27,opt,name=promises,proto3" json:"promises,omitempty"`                              // for survey: the rows that promise has had it save; absent if it does not know that request
 	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`              // if set, update has only some members' rows, and the rest begin here
 	MostReplicas  uint32                 `protobuf:"varint,40,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"` // for reserve: how many its memory is enough for; zero before version 7
 	unknownFields protoimpl.UnknownFields
@@ -1325,6 +1342,13 @@ func (x *Answer) GetKept() []uint32 {
 func (x *Answer) GetSums() []uint64 {
 	if x != nil {
 		return x.Sums
+	}
+	return nil
+}
+
+func (x *Answer) GetPromises() *Update {
+	if x != nil {
+		return x.Promises
 	}
 	return nil
 }
@@ -1864,7 +1888,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xf2\x04\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xaa\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1873,7 +1897,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x16\n" +
 	"\x05count\x18\v \x01(\bH\x00R\x05count\x123\n" +
 	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x12/\n" +
-	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x122\n" +
+	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x126\n" +
+	"\apromise\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\apromise\x122\n" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
@@ -1895,7 +1920,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xfb\x02\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xb3\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
@@ -1904,7 +1929,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
 	"\x04kept\x18\x14 \x03(\rR\x04kept\x12\x12\n" +
-	"\x04sums\x18\x15 \x03(\x06R\x04sums\x127\n" +
+	"\x04sums\x18\x15 \x03(\x06R\x04sums\x126\n" +
+	"\bpromises\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateR\bpromises\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
 	"\rmost_replicas\x18( \x01(\rR\fmostReplicas\"\xe9\x01\n" +
 	"\bCounters\x12\x1b\n" +
@@ -1991,27 +2017,29 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	5,  // 4: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
 	6,  // 5: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
 	8,  // 6: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
-	2,  // 7: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	5,  // 8: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	11, // 9: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 10: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	10, // 11: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	9,  // 12: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
-	0,  // 13: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	15, // 14: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	13, // 15: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	10, // 16: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	14, // 17: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	5,  // 18: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	18, // 19: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	17, // 20: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	16, // 21: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	17, // 22: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	0,  // 7: keelhaul.directory.Request.promise:type_name -> keelhaul.directory.Update
+	2,  // 8: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	5,  // 9: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	11, // 10: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 11: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	10, // 12: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	9,  // 13: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	0,  // 14: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	15, // 15: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	13, // 16: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	0,  // 17: keelhaul.directory.Answer.promises:type_name -> keelhaul.directory.Update
+	10, // 18: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	14, // 19: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	5,  // 20: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	18, // 21: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	17, // 22: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	16, // 23: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	17, // 24: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -2028,6 +2056,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 		(*Request_Count)(nil),
 		(*Request_Keeps)(nil),
 		(*Request_Sum)(nil),
+		(*Request_Promise)(nil),
 		(*Request_Admit)(nil),
 		(*Request_Report)(nil),
 		(*Request_SetState)(nil),
