@@ -19,4 +19,4 @@ and for a donor's log that no longer fits or has lost its end.
 ## What is left
 
 The node notices a mended disk only at its next reading: after a few seconds, or after twice as long as the last reading took. A plan that is made before then goes without the disk, and says what that loses.
-An inventory is not taken again merely because a plan that has yet to be confirmed would lose something. In both cases, a restart of the node has it read the disk at once.
+A restart of the node has it read the disk at once. At first the disk was read again [only for a plan that had been confirmed](bug-plan-hides-an-unreadable-disk.md).

@@ -154,6 +154,11 @@ A repeating timer's next beats count as the lost ones, taken again.
 				"were taken before the cluster reached version 4, the kept turns' messages may be LOST.")
 		}
 	}
+	if len(plan.Unread) > 0 {
+		fmt.Fprintf(w, "On %s, a disk that was set aside CANNOT BE READ, in whole or in part. The replicas that it had count as lost,\n"+
+			"and may have LATER turns than those kept. `keelhaul disk inspect` there says what is wrong. If that can be\n"+
+			"mended, do so and ask for a new plan.\n", strings.Join(plan.Unread, ", "))
+	}
 	if plan.Directory {
 		fmt.Fprintln(w, "The directory restarts from the newest copy of its table. That loses no actor's data.")
 	}

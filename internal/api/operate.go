@@ -36,6 +36,9 @@ type Recovery struct {
 	Readmit   []string        `json:"readmit,omitempty"`
 	Directory bool            `json:"directory"` // whether it too is restarted
 	Shards    []ShardRecovery `json:"shards,omitempty"`
+	// Unread lists the nodes that have set aside a disk on which some replicas, or all, cannot be read.
+	// Those count as lost, and may have had later turns than any that is kept.
+	Unread []string `json:"unread,omitempty"`
 }
 
 // ShardRecovery is one shard's part in a [Recovery].

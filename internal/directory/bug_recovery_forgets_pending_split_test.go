@@ -40,7 +40,7 @@ func TestBugRecoveryForgetsPendingSplit(t *testing.T) {
 		}
 		time.Sleep(15 * time.Second)
 
-		found, err := followers[0].survey(c.Context())
+		found, err := followers[0].survey(c.Context(), false)
 		c.must(err)
 		planned := found.table.With(found.table.Version, found.table.Salvage(found.survivors, followers[0].Self.ID).Rows)
 		if got := planned.Shard(row.ID); got.SplitTo != 2 {

@@ -79,6 +79,9 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 	case *pb.Request_Promise:
 		err = d.savePromises(r.Promise)
 	case *pb.Request_Survey:
+		if request.Reread {
+			d.surveyor.doubtDamage()
+		}
 		err = d.describeHoldings(ctx, &a, request.Page)
 	default:
 		if g := d.governor.Load(); g != nil && d.members.InMajority() {
@@ -106,7 +109,7 @@ func transient(err error) bool { return err != nil && asProblem(err).Code == api
 // call returns a node's answer, with all the pages of its update.
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	return inPages(request.Page, func(from *pb.Cursor) (*pb.Answer, error) {
-		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from, Relay: request.Relay})
+		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from, Relay: request.Relay, Reread: request.Reread})
 	})
 }
 

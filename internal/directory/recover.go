@@ -30,7 +30,8 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 }
 
 func (d *Directory) recover(ctx context.Context, request api.Recover, why string) (api.Recovery, error) {
-	found, err := d.survey(ctx)
+	// A confirmation goes by the reading that its plan had. Another might outlast every call.
+	found, err := d.survey(ctx, request.Confirm == "")
 	if err != nil {
 		return api.Recovery{}, asProblem(err)
 	}
@@ -50,7 +51,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	if err := d.compareLogs(ctx, next, salvage, found.survivors); err != nil {
 		return api.Recovery{}, err
 	}
-	plan := describeSalvage(next, salvage)
+	plan := describeSalvage(next, salvage, found.unread)
 	switch {
 	case request.Confirm == "":
 		return plan, nil
@@ -97,10 +98,11 @@ type findings struct {
 	survivors  map[ident.Node][]placement.Holding
 	successors []placement.Member               // the survivors that have set their disks aside
 	promises   map[ident.Node][]placement.Shard // of each survivor that can save any
+	unread     []string                         // the survivors that have set aside a disk of which they cannot tell what it held
 }
 
 // survey asks every living node of the cluster for its replicas, and takes the newest table.
-func (d *Directory) survey(ctx context.Context) (*findings, error) {
+func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) {
 	living := slices.DeleteFunc(d.members.View().Members(), func(m membership.Member) bool { return m.Cluster == 0 })
 	if err := d.mayCoordinate(living); err != nil {
 		return nil, err
@@ -108,7 +110,7 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
 	found := &findings{survivors: make(map[ident.Node][]placement.Holding), promises: make(map[ident.Node][]placement.Shard)}
 	var doubted string // whose disk found.table is from, if that was set aside as out of date
-	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor)}
+	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor), Reread: reread}
 	for i, o := range d.callAll(ctx, nodes, request) {
 		if _, answered := errors.AsType[*api.Error](o.err); o.err != nil && !answered && !errors.Is(o.err, context.DeadlineExceeded) {
 			// The connection may have been to the node before its reboot, and idle since.
@@ -127,6 +129,9 @@ func (d *Directory) survey(ctx context.Context) (*findings, error) {
 			return nil, api.Errorf(asProblem(o.err).Code, "cannot plan without %s: %s", living[i].Name, asProblem(o.err).Detail)
 		}
 		found.survivors[nodes[i]] = mapped(o.answer.Holdings, decodeHolding)
+		if o.answer.Unread {
+			found.unread = append(found.unread, living[i].Name)
+		}
 		if o.answer.Promises != nil {
 			found.promises[nodes[i]] = decodeRows(o.answer.Promises).Shards
 		}
@@ -193,6 +198,7 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 	if err != nil {
 		return err
 	}
+	a.Unread = setAside.unread
 	if a.Promises, err = d.savedPromises(); err != nil {
 		return err
 	}
@@ -244,7 +250,7 @@ func checkForks(t *placement.Table, salvage placement.Salvage) error {
 	return nil
 }
 
-func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery {
+func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []string) api.Recovery {
 	plan := api.Recovery{Retire: names(t, salvage.Retire), Replace: names(t, salvage.Replace), Readmit: names(t, salvage.Readmit), Directory: salvage.Forced}
 	digest := xxhash.New()
 	fmt.Fprint(digest, t.Cluster, lineage(t.Version), salvage.Retire, salvage.Replace)
@@ -280,6 +286,10 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage) api.Recovery
 			}
 		}
 		plan.Shards = append(plan.Shards, shard)
+	}
+	if len(plan.Shards) > 0 && len(unread) > 0 {
+		plan.Unread = slices.Sorted(slices.Values(unread))
+		fmt.Fprint(digest, plan.Unread)
 	}
 	if len(salvage.Rescues) > 0 {
 		plan.Confirm = fmt.Sprintf("%08x", uint32(digest.Sum64()))

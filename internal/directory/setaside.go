@@ -37,7 +37,9 @@ type inventory struct {
 
 	table    *placement.Table // the newest copy; nil if none can be read
 	replicas []keptReplica
-	err      error
+	// unread says that a store may have more replicas than those, and damaged that anything at all could not be read.
+	unread, damaged bool
+	err             error
 
 	began, ended time.Time
 }
@@ -45,7 +47,11 @@ type inventory struct {
 // stale reports whether the stores should be read again, since the fault that hid something may have passed.
 // If it has not, `keelhaul recover` needs an answer, and gets none during a reading. So those take at most a third of the time.
 func (inv *inventory) stale() bool {
-	return inv.fellShort.Load() && time.Since(inv.ended) > max(time.Second, 2*inv.ended.Sub(inv.began))
+	return inv.fellShort.Load() && inv.rested()
+}
+
+func (inv *inventory) rested() bool {
+	return time.Since(inv.ended) > max(time.Second, 2*inv.ended.Sub(inv.began))
 }
 
 type keptReplica struct {
@@ -73,6 +79,21 @@ func (s *surveyor) forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.latest = nil
+}
+
+// doubtDamage has the stores read again if the last reading found damage, and was not just now.
+func (s *surveyor) doubtDamage() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if inv := s.latest; inv != nil {
+		select {
+		case <-inv.done:
+			if inv.damaged && inv.rested() {
+				s.latest = nil
+			}
+		default:
+		}
+	}
 }
 
 // inventory waits for the inventory until ctx ends.
@@ -114,11 +135,16 @@ func (d *Directory) takeInventory(inv *inventory) error {
 			return d.ctx.Err()
 		} else if disk.IsDamage(err) {
 			d.Env.Log.Warn("nothing can be salvaged from a disk that was set aside", "path", store.Path, "error", err)
+			inv.noteUnread(store)
 		} else if err != nil {
 			return fmt.Errorf("reading %s: %w", store.Path, err)
 		}
 	}
 	return nil
+}
+
+func (inv *inventory) noteUnread(store disk.Condemned) {
+	inv.unread, inv.damaged = inv.unread || !store.Superseded, true
 }
 
 func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
@@ -128,6 +154,9 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 	}
 	defer remains.Close()
 	if remains.Cluster != d.Disk.Remembered() {
+		if remains.Cut != nil { // before it enrolled, as far as can be read
+			inv.noteUnread(store)
+		}
 		return nil
 	}
 	if t, err := copied.read(remains.Rows()); err != nil && !disk.IsDamage(err) {
@@ -139,6 +168,10 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 	for _, r := range replicas {
 		r.Cut = r.Cut || remains.Cut != nil // the whole store lacks its last writes
 		inv.replicas = append(inv.replicas, keptReplica{r, store})
+		inv.damaged = inv.damaged || r.Cut || len(r.Unreadable) > 0
+	}
+	if all, err := replication.Descriptors(remains.Rows()); err != nil || len(all) > len(replicas) {
+		inv.noteUnread(store)
 	}
 	return err
 }

@@ -748,6 +748,7 @@ type Request struct {
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
 	// From cluster version 7 on, for report, set_state and leap: the caller cannot reach the leader, so call it in its stead.
 	Relay         bool `protobuf:"varint,31,opt,name=relay,proto3" json:"relay,omitempty"`
+	Reread        bool `protobuf:"varint,37,opt,name=reread,proto3" json:"reread,omitempty"` // for survey: this is for a new plan, so see whether a fault of a store that was set aside has passed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -934,6 +935,13 @@ func (x *Request) GetPage() *Cursor {
 func (x *Request) GetRelay() bool {
 	if x != nil {
 		return x.Relay
+	}
+	return false
+}
+
+func (x *Request) GetReread() bool {
+	if x != nil {
+		return x.Reread
 	}
 	return false
 }
@@ -1253,6 +1261,7 @@ type Answer struct {
 	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                               // for count
 	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                              // for keeps: the shards
 	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                             // for sum: zero for an entry that it lacks
+	Unread        bool                   `protobuf:"varint,28,opt,name=unread,proto3" json:"unread,omitempty"`                                 // for survey: it has set aside a store that may have more replicas than could be listed
 	Promises      *Update                `protobuf:"bytes,27,opt,name=promises,proto3" json:"promises,omitempty"`                              // for survey: the rows that promise has had it save; absent if it does not know that request
 	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`              // if set, update has only some members' rows, and the rest begin here
 	MostReplicas  uint32                 `protobuf:"varint,40,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"` // for reserve: how many its memory is enough for; zero before version 7
@@ -1344,6 +1353,13 @@ func (x *Answer) GetSums() []uint64 {
 		return x.Sums
 	}
 	return nil
+}
+
+func (x *Answer) GetUnread() bool {
+	if x != nil {
+		return x.Unread
+	}
+	return false
 }
 
 func (x *Answer) GetPromises() *Update {
@@ -1888,7 +1904,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xaa\x05\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xc2\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1907,7 +1923,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	" \x01(\bH\x00R\rfinishRestore\x12\x14\n" +
 	"\x04leap\x18\x16 \x01(\x04H\x00R\x04leap\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
-	"\x05relay\x18\x1f \x01(\bR\x05relayB\x06\n" +
+	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
+	"\x06reread\x18% \x01(\bR\x06rereadB\x06\n" +
 	"\x04kind\">\n" +
 	"\aEntries\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.keelhaul.directory.EntryR\aentries\"I\n" +
@@ -1920,7 +1937,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xb3\x03\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xcb\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
@@ -1929,7 +1946,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
 	"\x04kept\x18\x14 \x03(\rR\x04kept\x12\x12\n" +
-	"\x04sums\x18\x15 \x03(\x06R\x04sums\x126\n" +
+	"\x04sums\x18\x15 \x03(\x06R\x04sums\x12\x16\n" +
+	"\x06unread\x18\x1c \x01(\bR\x06unread\x126\n" +
 	"\bpromises\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateR\bpromises\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
 	"\rmost_replicas\x18( \x01(\rR\fmostReplicas\"\xe9\x01\n" +
