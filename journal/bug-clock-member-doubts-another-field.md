@@ -6,8 +6,11 @@
 
 **The cause.** A part that is written differently each time may be encrypted, and so hide a field. The reader must therefore cover the whole of the innermost shape that the part is known to lie in. Without names to follow, that is the outer struct, with its lost pointer.
 
-**Not fixed.** To narrow that would take a guess at which field has the member. Declare a conversion.
+**The fix.** It needs no guess, since the reader has its own type at hand. A member without a namesake belongs to the one field that is written, by itself, just as that member is (`fieldThatWrites`).
+The search for the innermost shape goes on from there. An encrypted text is no list or object, and so is never placed.
 
-**Test.** `TestBugClockMemberDoubtsAnotherField`, in `test/pairs`, is expected to fail.
+The same mended seed 204734, in which a lost pointer elsewhere cast doubt on an omitted `false`.
 
-**Cost.** None.
+**Test.** `TestBugClockMemberDoubtsAnotherField`, in `test/pairs`.
+
+**Cost.** A reader of another shape reads and writes such a struct once more for each member that it must place. Not measured.

@@ -6,8 +6,13 @@
 
 **The cause.** A field's digest counts a pointer to a struct or an array as a value of its own, so that nil is told from zero. The stored digest therefore differs from the reader's.
 
-**Not fixed.** Digests are part of the disk format. A reader could also try the digest without its pointers, but would then take a stored nil for a zero wherever the stamp does not list nils: in unexported fields, and in states from before cluster version 7. Give the state a `Migrate`.
+**The fix.** The reader also tries its digest without the pointers. A stored nil has that digest too, so there must be proof that the writer had none:
+the digests of fields within the struct, which a nil has not, or a gob that is written again with as many bytes of values.
+For the way back it tries the digest with a pointer to each struct, which matches only if none was nil. The format is unchanged.
 
-**Test.** `TestBugGobStructCannotBecomeAPointer`, in `internal/schema`, is expected to fail.
+**Tests.** `TestBugGobStructCannotBecomeAPointer` and `TestNilInABinaryStateDoesNotPassForAStructThatGainedAPointer`, in `internal/schema`.
 
-**Cost.** None.
+**Cost.** One more multiplication for each struct in a digest, and one more encoding when an array has gained a pointer.
+
+**Still refused, in doubt.** An array that gains a pointer, if the form is no gob or grows in the same release. And the way back for an `int` that became a `*int`, once a zero has been saved as nil:
+a binary state has no list of former zeros, and one without a stamp does not say whether it had a nil. Both fail or wait with advice, and lose nothing.

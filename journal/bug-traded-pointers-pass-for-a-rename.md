@@ -6,8 +6,10 @@
 
 **The cause.** Nothing is stored for either member, and reflection cannot find the second struct. Each release has one number and one pointer to a number. That is just what a rename of the Go fields leaves, which is free.
 
-**Not fixed.** In this pair the kinds of the numbers differ, but with equal ones nothing would. To refuse in doubt would stop every program that renames an unexported pointer. Make such changes in two releases, or do not omit the new members.
+**The fix.** Fields count as only renamed if they also keep their order (`keepOrder`). Otherwise a nil may have become any of the new fields, and the reader waits unless each can hold one.
 
-**Test.** `TestBugTradedPointersPassForARename`, in `test/pairs`, is expected to fail.
+**Test.** `TestBugTradedPointersPassForARename`, in `test/pairs`.
 
-**Cost.** None.
+**Cost.** A release that both renames and reorders unexported fields waits for values in which one of them is nil, until it declares a conversion.
+
+**What no shape can show.** If the two fields also change places, the types are those of a plain rename, field for field, and each nil stays a nil. That is two fields swapped, a [new meaning](../docs/actors.md#changing-a-type).

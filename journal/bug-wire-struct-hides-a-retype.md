@@ -19,4 +19,4 @@ Beneath JSON methods, a release that removes a nil pointer and adds a plain fiel
 
 **What is left.** A field that is tagged `json:"-"`, and stored by a marshaler all the same, is not paired if it is renamed too. Nor is what lies in an interface.
 
-The pairing can also refuse what is sound, if one release both gains or loses such methods and changes a pointer (seed 103206). That is open as `renamed_fields_are_refused`, and `TestBugRenamedFieldsAreRefused` is expected to fail.
+The pairing also refused what was sound, which [has been fixed](bug-renamed-fields-are-refused.md).

@@ -14,3 +14,6 @@ That check had a hole of its own: a renamed optional's `null` inside such a stru
 **Test.** `TestBugZeroStructIsRefused`, in `test/pairs` and in `internal/schema`, and the others in its file there.
 
 **Cost.** One more round trip, for a save that used to fail.
+
+**Two more,** from later seeds, are in `TestPairsThatOnceFailed`. The struct was judged without its writer's shape, so one within it that had also become zero was refused (208371).
+And a decimal's own fields counted as lost when it became a number (217494).

@@ -33,6 +33,8 @@ const (
 	// vacancyKey is the writer's word that the form is the same if the field is nil. A reader that finds it nil
 	// cannot try that if it takes an interface, for want of a value to put there. Earlier builds take this for an empty field.
 	vacancyKey = math.MaxUint32
+	// notNil is the digest of a pointer itself.
+	notNil = math.MaxUint32 + 1
 )
 
 // part is one of a state's fields, or all of a state that is no struct.
@@ -89,6 +91,9 @@ type column struct {
 	name    string
 	sum     uint64
 	ignored bool
+	// A pointer to a struct or an array adds to the sum by itself. pointers is what those in the
+	// column have added, and pointees what they would if each of its structs and arrays were behind one.
+	pointers, pointees uint64
 	// loose says that its digest, and those within it, might change though the stored form does not. They are not stored.
 	loose  bool
 	within map[uint32]*column // by the checksums of their names
@@ -331,6 +336,8 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 	d.lax = lax || comparesItself(v.Type())
 	if (kind == reflect.Slice || kind == reflect.Map) && v.Len() > 0 || kind == reflect.Pointer && !v.IsNil() && v.Type().Elem().Size() > 0 {
 		d.visit(v)
+	} else if kind == reflect.Struct || kind == reflect.Array {
+		c.pointees += mix(place, notNil)
 	}
 	switch {
 	case kind == reflect.Bool && v.Bool():
@@ -373,8 +380,10 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 			v.Set(inner)
 		}
 		// A pointer to zero is not nil. Whether a struct is zero may depend on a derived field.
-		if d.nonzero == before || inner.Kind() == reflect.Array || inner.Kind() == reflect.Struct && !isTime(inner) {
-			d.add(c, place, math.MaxUint32+1)
+		if whole := inner.Kind() == reflect.Array || inner.Kind() == reflect.Struct && !isTime(inner); whole || d.nonzero == before {
+			if d.add(c, place, notNil); whole && kind == reflect.Pointer {
+				c.pointers += mix(place, notNil)
+			}
 		}
 	case kind == reflect.Struct:
 		c.opaque = c.opaque || hasOpaqueValue(v, d.pkg)
@@ -507,6 +516,8 @@ func checkDigests(state any, form, digests []byte) error {
 		}
 		if c == nil && want == 0 || c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
 			continue
+		} else if c != nil && (c.hasLostPointers(want) || c.hasGainedPointers(want) && (storesFieldsWithin(digests) || isSameGob(state, form))) {
+			continue
 		}
 		vacancy := c != nil && (want == 0 || bytes.HasPrefix(digests[digestEntry:], vacancyEntry(depth)))
 		var toStored int64
@@ -522,6 +533,28 @@ func checkDigests(state any, form, digests []byte) error {
 		}
 	}
 	return nil
+}
+
+// hasLostPointers reports whether a stored digest is that of the column's structs or arrays, each behind a pointer that is not nil.
+func (c *column) hasLostPointers(stored uint32) bool {
+	return c.pointers == 0 && digestOfSum(c.sum+c.pointees) == stored
+}
+
+// hasGainedPointers reports whether a stored digest is that of the column without its pointers. So is that of pointers
+// which were all nil, and have been read as something. It takes [storesFieldsWithin] or [isSameGob] to rule that out.
+func (c *column) hasGainedPointers(stored uint32) bool {
+	return digestOfSum(c.sum-c.pointers) == stored
+}
+
+// storesFieldsWithin reports whether the first of some entries has fields of its own, which a nil has not.
+func storesFieldsWithin(entries []byte) bool {
+	return len(entries) > digestEntry && entries[digestEntry] > entries[0]
+}
+
+// isSameGob reports whether a state is written with as many bytes of values as a gob has. A nil takes none.
+func isSameGob(state any, form []byte) bool {
+	again, err := marshalBinary(state)
+	return err == nil && gobValueBytes(form) > 0 && gobValueBytes(again) == gobValueBytes(form)
 }
 
 func errNoPlace(t reflect.Type) error {

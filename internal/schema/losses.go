@@ -15,7 +15,7 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 		varies      = variation{write: func() ([]byte, error) { return p.marshal(value) }, first: again}
 		found, lost divergences
 	)
-	p.writer, p.reshaped, p.verdicts = f.writerHere(), f.reshaped, &f.verdicts
+	p.writer, p.reshaped, p.verdicts, p.placed = f.writerHere(), f.reshaped, &f.verdicts, map[placing]*slot{}
 	varies.learn(1) // which is cheaper than to probe a list that has only moved
 	for first := true; first || len(lost) > 0 && varies.learn(maxWrites); first = false {
 		found = nil
@@ -93,7 +93,8 @@ func (p *probe) readsAsZero(d divergence) (does bool) {
 func mayHoldLacking(data []byte, writer, reader *shape) (may bool) {
 	eachPair(writer, reader, func(p pair) {
 		name, _ := json.Marshal(p.was.name)
-		may = may || p.is == nil && (p.was.hidden || bytes.Contains(data, name))
+		retyped := p.reader.pointee().kind < kindPointer // as a decimal is to a number, which has no members
+		may = may || p.is == nil && !retyped && (p.was.hidden || bytes.Contains(data, name))
 	})
 	return may
 }
@@ -101,7 +102,7 @@ func mayHoldLacking(data []byte, writer, reader *shape) (may bool) {
 func (f *slot) takesForZero(data []byte, writer *slot) bool {
 	defer func() { _ = recover() }() // it may be another field's JSON
 	return f.kind != kindDropped && !losesPointer(writer.shape, f.shape) && (&slot{shape: f.shape, tag: omitZero}).wouldOmit(data) &&
-		checkRules(data, nil, writer.shape, shapeOf(f.typ).shape) == nil && Decode(data, reflect.New(f.typ).Interface()) == nil
+		checkRules(data, nil, writer.shape, shapeOf(f.typ).shape) == nil && schemaOf(f.typ).decodeFully(data, reflect.New(f.typ).Interface(), stored, nil, writer.shape) == nil
 }
 
 // markedDerived reports whether a path leads to, or through, a member that its writer has found to be derived.
@@ -137,10 +138,13 @@ func (p *probe) mayHideField(at path) bool {
 // shapesAround returns the innermost shapes that a part is known to lie in.
 func (p *probe) shapesAround(at path) (writer, reader *shape) {
 	writer, reader = p.writer, shapeOf(p.typ).shape
-	for _, step := range at {
-		name, _ := step.(string)
+	for i, step := range at {
+		name, named := step.(string)
 		w, _ := writer.step(name)
 		r, _ := reader.step(name)
+		if named && p.reshaped && (w == unknownShape || r == unknownShape) {
+			w, r = p.place(at[:i+1], writer, reader)
+		}
 		if w == unknownShape || r == unknownShape {
 			break
 		}

@@ -24,6 +24,7 @@ type probe struct {
 	writer   *shape // of this JSON, if it was stored with a stamp
 	reshaped bool   // and the stamp is not the reader's
 	verdicts *verdicts
+	placed   map[placing]*slot // see [probe.place]
 
 	baseline  any             // what the type makes of it unchanged
 	blind     bool            // it makes something else each time, so only its errors tell

@@ -173,7 +173,8 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 		case own == nil && !w.hidden && (omitted && w.omits || !writer.code && !reader.code): // rule 1
 			if gained := reader.gainedOver(writer); gained != nil {
 				return errRenamed(reader.typ, w, gained)
-			} else if omitted && w.mayBeOptional(nil) && slices.ContainsFunc(successors(w, writer, reader), func(f *slot) bool { return w.mayBeOptional(f) && f.takesUnsetForZero(w) }) {
+			} else if omitted && w.mayBeOptional(nil) && slices.ContainsFunc(successors(w, writer, reader), func(f *slot) bool { return w.mayBeOptional(f) && f.takesUnsetForZero(w) }) &&
+				!reader.keepsUnset(w, writer) {
 				r.wait(w.name, readsNilAsZero) // rule 3, where an unexported field may have the member
 			}
 		case own == nil || !omitted || r.formerZeros[w] && own.omitsZeroOf(w):

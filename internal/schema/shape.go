@@ -119,6 +119,9 @@ func (begun shaping) of(t setting) *shape {
 	case t.hidden > maxHidden || t.ConvertibleTo(timeType):
 		s.kind = kindUnknown
 	case s.kind == kindStruct:
+		if t.hidden == maxHidden && has(t.Type, jsonMarshaler) && !t.ConvertibleTo(bigIntType) {
+			t.hidden-- // its fields are what it writes, however deep it lies
+		}
 		begun.addFields(s, setting{t.Type, s.code, t.shown, t.hidden}, nil, nil, false)
 		s.indexNames()
 	default:

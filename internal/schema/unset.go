@@ -90,7 +90,7 @@ func checkUnset(st stamp, writer, reader *shape) error {
 		case p.is == nil && p.was.omits && !p.was.hidden && gained != nil:
 			err = errRenamed(p.reader.typ, p.was, gained)
 		case p.is != nil && formerZeros[p.was] && p.is.omitsZeroOf(p.was):
-		case p.is != nil && !p.is.embedded && p.is.takesUnsetForZero(p.was):
+		case p.is != nil && !p.is.embedded && p.is.takesUnsetForZero(p.was) && !p.reader.keepsUnset(p.was, p.writer):
 			err = &UnknownField{Name: p.was.name, In: reader.typ, because: fmt.Sprintf(readsNilAsZero, p.was.name)}
 		}
 	})

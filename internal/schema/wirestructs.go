@@ -57,8 +57,8 @@ func namesake(was *slot, writer, reader *shape) *slot {
 }
 
 // successors returns what a field beneath JSON methods may have become, if it has no namesake: any field that its struct has
-// gained. But if as many of its shape have come as have gone, they have only been renamed. And a type that writes no object
-// has no member to omit, so a library may do as it likes within a decimal.
+// gained. But if as many of its shape have come as have gone, and none has changed places, they have only been renamed.
+// And a type that writes no object has no member to omit, so a library may do as it likes within a decimal.
 func successors(was *slot, writer, reader *shape) []*slot {
 	if !was.code && !reader.code || was.cache || was.kind == kindDropped || writer.bareBeside(reader) != writer {
 		return nil
@@ -69,16 +69,35 @@ func successors(was *slot, writer, reader *shape) []*slot {
 	gone := slices.DeleteFunc(slices.Clone(writer.fields), func(f *slot) bool {
 		return f.cache || f.kind == kindDropped || namesake(f, writer, reader) != nil
 	})
-	if renamed := shapedLike(was, gained); len(renamed) >= len(shapedLike(was, gone)) {
+	inOrder := keepOrder(gone, gained)
+	if renamed := shapedLike(was, gained); inOrder && len(renamed) >= len(shapedLike(was, gone)) {
 		return renamed
 	}
 	others := slices.DeleteFunc(slices.Clone(gained), func(f *slot) bool { // not those that other fields have been renamed to
-		return len(shapedLike(f, []*slot{was})) == 0 && len(shapedLike(f, gone)) >= len(shapedLike(f, gained))
+		return inOrder && len(shapedLike(f, []*slot{was})) == 0 && len(shapedLike(f, gone)) >= len(shapedLike(f, gained))
 	})
 	if len(others) > 0 && reader.own && !reader.writesObject() { // last, since it calls a marshaler
 		return nil
 	}
 	return others
+}
+
+// keepOrder reports whether the fields that have gone, and those of like shapes that have come, are in the same order.
+// If not, two may have traded a pointer: an int and a *int that become a *int and an int look like that.
+func keepOrder(gone, gained []*slot) bool {
+	matched := func(fields, others []*slot) []*slot {
+		return slices.DeleteFunc(slices.Clone(fields), func(f *slot) bool { return len(shapedLike(f, others)) == 0 })
+	}
+	fewer, more := matched(gone, gained), matched(gained, gone)
+	if len(fewer) > len(more) {
+		fewer, more = more, fewer
+	}
+	for _, f := range more {
+		if len(fewer) > 0 && len(shapedLike(f, fewer[:1])) > 0 {
+			fewer = fewer[1:]
+		}
+	}
+	return len(fewer) == 0
 }
 
 // shapedLike returns those of some fields that have the shape of another.

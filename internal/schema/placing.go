@@ -1,0 +1,104 @@
+package schema
+
+import (
+	"encoding/json"
+	"reflect"
+	"slices"
+)
+
+// Where a member is named like none of a struct's fields, the [rules] must allow for its being any of them. That refuses
+// too much. But this program's own types are at hand, and can be asked which field they give a member to.
+
+// keepsUnset reports whether a struct reads a writer's member into a field that is nil without it.
+func (s *shape) keepsUnset(was *slot, writer *shape) bool {
+	s = s.pointee()
+	return !was.hidden && s.own && slices.ContainsFunc(successors(was, writer, s), func(f *slot) bool {
+		return f.kind == kindPointer && slices.Contains(s.fields, f) && s.pointsWith(was.name, f)
+	})
+}
+
+// pointsWith reports whether a member of some name is what makes a pointer other than nil.
+func (s *shape) pointsWith(name string, pointer *slot) (does bool) {
+	defer func() { _ = recover() }()
+	isNil := func(members map[string]any) bool {
+		data, _ := json.Marshal(members)
+		value := reflect.New(s.typ)
+		_ = json.Unmarshal(data, value.Interface()) // it may miss other members
+		return value.Elem().FieldByIndex(pointer.index).IsNil()
+	}
+	sample := reflect.New(pointer.typ.Elem())
+	if v := sample.Elem(); v.CanInt() && !pointer.elem.own { // a zero may be a step that never ends
+		v.SetInt(1)
+	}
+	return isNil(map[string]any{}) && !isNil(map[string]any{name: sample.Interface()})
+}
+
+// placing is a member of one of this program's structs.
+type placing struct {
+	in   *shape
+	name string
+}
+
+// place returns the two releases' shapes for a member that one of them has no name for, or [unknownShape].
+func (p *probe) place(member path, writer, reader *shape) (_, _ *shape) {
+	name := member.name()
+	_, is := reader.step(name)
+	if is == nil {
+		key := placing{reader, name}
+		if _, asked := p.placed[key]; !asked {
+			p.placed[key] = reader.pointee().fieldThatWrites(name, member.parent().find(p.given))
+		}
+		is = p.placed[key]
+	}
+	if is == nil {
+		return unknownShape, unknownShape
+	} else if was, _ := writer.step(name); was != unknownShape {
+		return was, is.shape
+	}
+	for _, was := range writer.pointee().fields {
+		if namesake(was, writer.pointee(), reader) == is {
+			return was.shape, is.shape
+		}
+	}
+	return unknownShape, unknownShape
+}
+
+// fieldThatWrites has a struct read an object. It returns the one field that is then written, by itself, just as a member is. It
+// returns nil if there is no such field, or if the member has no members within it, since too many could be written so.
+func (s *shape) fieldThatWrites(name string, object any) (only *slot) {
+	defer func() { _ = recover() }()
+	data, _ := json.Marshal(object) // it came from JSON
+	if s.kind != kindStruct || !s.own {
+		return nil
+	}
+	value := reflect.New(s.typ)
+	if json.Unmarshal(data, value.Interface()) != nil {
+		return nil
+	}
+	data, _ = json.Marshal(value.Interface())
+	members, _ := tree(data).(map[string]any)
+	var found []*slot
+	for _, f := range s.fields {
+		if !f.cache && f.innermost().kind == kindStruct && writtenAs(exposed(value.Elem().FieldByIndex(f.index)), members[name]) {
+			found = append(found, f)
+		}
+	}
+	if len(found) != 1 {
+		return nil
+	}
+	return found[0]
+}
+
+// writtenAs reports whether a value is written as a list or an object, but for the members that differ at each write.
+func writtenAs(v reflect.Value, member any) bool {
+	write := func() ([]byte, error) { return json.Marshal(v.Addr().Interface()) }
+	first, err := write()
+	if kind := reflect.ValueOf(member).Kind(); err != nil || empty(member) || kind != reflect.Map && kind != reflect.Slice {
+		return false
+	}
+	varies := variation{write: write, first: first}
+	varies.learn(1)
+	var found divergences
+	found.find(member, varies.inOrderOf(member, tree(first)), nil)
+	return !slices.ContainsFunc(found, func(d divergence) bool { return d.how != changed || len(d.at) == 0 || !varies.excuses(d) })
+}
