@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"slices"
@@ -39,8 +40,22 @@ func (c *changedFields) ignores(d divergence) bool {
 	if c.spent() { // a type has few fields, so each can still be asked about once
 		asker = &probe{coding: c.coding, given: c.given}
 	}
-	c.read[field] = asker.knows(member)
+	c.read[field] = asker.knows(member) || asker.decodesAsAny(member)
 	return !c.read[field]
+}
+
+// beyondFloat is the one value that encoding/json will not put in an any. It passes over it in a member that it has no field for.
+const beyondFloat = json.Number("1e999")
+
+// decodesAsAny reports whether an unmarshaler has an any for just this member. Its output need not show that, if it takes most values for its default.
+func (p *probe) decodesAsAny(member path) bool {
+	readsWith := func(name string) bool {
+		small, at := p.narrowed(member)
+		at.parent().of(small.given).(map[string]any)[name] = beyondFloat
+		defer func() { p.bytes += small.bytes }()
+		return small.reads()
+	}
+	return !readsWith(member.name()) && readsWith(member.name()+" for which no type has a field")
 }
 
 // respells reports whether a value is written in another case, or as something of another kind of JSON that is not zero, or is an empty text. A client that sends it so
