@@ -15,3 +15,4 @@ A `big.Float` of under 64 bits is saved, and the [stamp's originals](bug-raw-mes
 **Cost.** Some 20 to 40 bytes of stamp for each such float. Without a stamp it comes back with 64 bits, as it did before.
 
 **What is left.** The time is still refused, since its offset would be lost, and with it the date. The stamp could keep the offset. But a program that counts on reading UTC would then get another date than it used to, with no error.
+So each of the three ways, to drop the offset, to keep it and to refuse it, breaks some program, and only the last gives no wrong answer. This stays open under its name, and `TestBugRuntimeUpgradeRefusesAnOffset` is expected to fail.

@@ -15,7 +15,7 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 		varies      = variation{write: func() ([]byte, error) { return p.marshal(value) }, first: again}
 		found, lost divergences
 	)
-	p.writer, p.reshaped, p.verdicts, p.placed = f.writerHere(), f.reshaped, &f.verdicts, map[placing]*slot{}
+	p.writer, p.reshaped, p.verdicts, p.placed = f.writerHere(), f.reshaped, &f.verdicts, map[string]*slot{}
 	varies.learn(1) // which is cheaper than to probe a list that has only moved
 	for first := true; first || len(lost) > 0 && varies.learn(maxWrites); first = false {
 		found = nil

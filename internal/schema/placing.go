@@ -33,20 +33,15 @@ func (s *shape) pointsWith(name string, pointer *slot) (does bool) {
 	return isNil(map[string]any{}) && !isNil(map[string]any{name: sample.Interface()})
 }
 
-// placing is a member of one of this program's structs.
-type placing struct {
-	in   *shape
-	name string
-}
-
 // place returns the two releases' shapes for a member that one of them has no name for, or [unknownShape].
 func (p *probe) place(member path, writer, reader *shape) (_, _ *shape) {
 	name := member.name()
 	_, is := reader.step(name)
 	if is == nil {
-		key := placing{reader, name}
-		if _, asked := p.placed[key]; !asked {
-			p.placed[key] = reader.pointee().fieldThatWrites(name, member.parent().find(p.given))
+		key := member.key() // the elements of a list may be of different kinds, so none stands for another
+		if _, asked := p.placed[key]; !asked && p.placing < probeBytes/4+4*p.size {
+			object, _ := json.Marshal(member.parent().find(p.given)) // it came from JSON
+			p.placed[key], p.placing = reader.pointee().fieldThatWrites(name, object), p.placing+len(object)
 		}
 		is = p.placed[key]
 	}
@@ -65,17 +60,16 @@ func (p *probe) place(member path, writer, reader *shape) (_, _ *shape) {
 
 // fieldThatWrites has a struct read an object. It returns the one field that is then written, by itself, just as a member is. It
 // returns nil if there is no such field, or if the member has no members within it, since too many could be written so.
-func (s *shape) fieldThatWrites(name string, object any) (only *slot) {
+func (s *shape) fieldThatWrites(name string, object []byte) (only *slot) {
 	defer func() { _ = recover() }()
-	data, _ := json.Marshal(object) // it came from JSON
 	if s.kind != kindStruct || !s.own {
 		return nil
 	}
 	value := reflect.New(s.typ)
-	if json.Unmarshal(data, value.Interface()) != nil {
+	if json.Unmarshal(object, value.Interface()) != nil {
 		return nil
 	}
-	data, _ = json.Marshal(value.Interface())
+	data, _ := json.Marshal(value.Interface())
 	members, _ := tree(data).(map[string]any)
 	var found []*slot
 	for _, f := range s.fields {

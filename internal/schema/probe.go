@@ -24,7 +24,8 @@ type probe struct {
 	writer   *shape // of this JSON, if it was stored with a stamp
 	reshaped bool   // and the stamp is not the reader's
 	verdicts *verdicts
-	placed   map[placing]*slot // see [probe.place]
+	placed   map[string]*slot // see [probe.place]
+	placing  int              // the bytes that it has had read
 
 	baseline  any             // what the type makes of it unchanged
 	blind     bool            // it makes something else each time, so only its errors tell
