@@ -179,12 +179,16 @@ func (p *probe) mayEraseZero(member path) (may bool) {
 
 // fillsIn is rules 3 and 5, for a member that was not stored, and that a type with methods writes.
 func (p *probe) fillsIn(d divergence) bool {
-	if !p.reshaped || d.how != gained || d.written == nil {
+	if p.writer == nil || d.how != gained || d.written == nil {
 		return false
 	}
 	writer, reader := p.shapesAround(d.at.parent())
 	was, is := writer.counterpart(d.at.name()), reader.counterpart(d.at.name())
 	switch {
+	case was != nil && is != nil && p.isNewDefault(d, was, is):
+		return true
+	case !p.reshaped:
+		return false
 	case was == nil: // any field there may have the member
 		return d.written == zeroTime && anyTextBecameTime(writer, reader)
 	case is != nil && (is.kind == was.kind || is.nullable()):
