@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 
@@ -16,6 +17,8 @@ import (
 // An actor is migrated when it is next used. Old must hold all that was stored, or
 // the turn fails and the state is left alone. So it is when a node meets state newer
 // than its code, which lets old and new nodes run side by side.
+//
+// A Migrate may come late. The actors that were begun in the new type meanwhile are known by their stamps, and need none.
 func Migrate[Old, S any](from uint32, upgrade func(Old) (S, error)) Part[S] {
 	return Part[S]{func(k *kind[S]) error {
 		if next := k.state.version(); from != next {
@@ -24,37 +27,38 @@ func Migrate[Old, S any](from uint32, upgrade func(Old) (S, error)) Part[S] {
 		if err := schema.CheckState(reflect.TypeFor[Old]()); err != nil {
 			return fmt.Errorf("the old type of Migrate(%d, ...): %w", from, err)
 		}
-		k.state.migrations = append(k.state.migrations, func(data []byte) (state S, err error) {
+		k.state.migrations = append(k.state.migrations, migration[S]{reflect.TypeFor[Old](), func(data []byte) (state S, misfit, err error) {
 			var old Old
-			if err := schema.DecodeState(data, &old); err != nil {
-				return state, fmt.Errorf("cannot read state of version %d as %v; give that actor.Migrate the type as it was stored, %s: %w", from, reflect.TypeFor[Old](), orDrop, err)
+			if misfit = schema.DecodeState(data, &old); misfit == nil {
+				state, err = upgrade(old)
 			}
-			if state, err = upgrade(old); err != nil {
-				return state, fmt.Errorf("cannot migrate state of version %d to %v: %w", from, reflect.TypeFor[S](), err)
-			}
-			return state, nil
-		})
+			return state, misfit, err
+		}})
 		return nil
 	}}
 }
 
 // stateCodec moves state between its Go and stored forms.
 type stateCodec[S any] struct {
-	migrations []func([]byte) (S, error) // [i] reads version i+1
+	migrations []migration[S] // [i] reads version i+1
+}
+
+type migration[S any] struct {
+	old   reflect.Type
+	apply func(data []byte) (state S, misfit, err error) // misfit is from decoding, and err from the program
 }
 
 // version is the one that this code writes. Version 0 is an actor with no state.
 func (c *stateCodec[S]) version() uint32 { return uint32(len(c.migrations)) + 1 }
 
-func (c *stateCodec[S]) load(stored app.State, state *S) (err error) {
+func (c *stateCodec[S]) load(stored app.State, state *S) error {
 	switch {
 	case stored.Version == 0:
 		return nil
 	case stored.Version > c.version():
 		return fmt.Errorf("the state is at version %d, and this program knows only up to %d: %w", stored.Version, c.version(), app.ErrNewer)
 	case stored.Version < c.version():
-		*state, err = c.migrations[stored.Version-1](stored.Data)
-		return err
+		return c.migrate(stored, state)
 	}
 	if err := schema.DecodeState(stored.Data, state); err != nil {
 		t := reflect.TypeFor[S]()
@@ -62,6 +66,44 @@ func (c *stateCodec[S]) load(stored app.State, state *S) (err error) {
 			t, stored.Version, t.Name(), orDrop, perhapsNewer(err))
 	}
 	return nil
+}
+
+func (c *stateCodec[S]) migrate(stored app.State, state *S) error {
+	m := c.migrations[stored.Version-1]
+	migrated, misfit, err := m.apply(stored.Data)
+	if err != nil {
+		return fmt.Errorf("cannot migrate state of version %d to %v: %w", stored.Version, reflect.TypeFor[S](), err)
+	} else if misfit == nil {
+		*state = migrated
+		return nil
+	} else if later := c.versionThatWrote(stored, misfit); later != 0 {
+		return c.load(app.State{Version: later, Data: stored.Data}, state)
+	}
+	return fmt.Errorf("cannot read state of version %d as %v; give that actor.Migrate the type as it was stored, with the fields of both if the version has had two, %s: %w",
+		stored.Version, m.old, orDrop, misfit)
+}
+
+// versionThatWrote returns the next version whose type has the very shape of a state's writer, or 0. A release that
+// has forgotten its Migrate saves its new actors in the new type, but under the old version.
+//
+// That must have been a change which takes a Migrate. A field may be added, or a number widened, within a version, and such a state is still owed its own.
+func (c *stateCodec[S]) versionThatWrote(stored app.State, misfit error) uint32 {
+	if _, lacks := errors.AsType[*schema.UnknownField](misfit); lacks || schema.HasShapeOf(stored.Data, c.typeAt(stored.Version)) {
+		return 0
+	}
+	for later := stored.Version + 1; later <= c.version(); later++ {
+		if t := c.typeAt(later); schema.HasShapeOf(stored.Data, t) && schema.Distinct(c.typeAt(stored.Version), t) {
+			return later
+		}
+	}
+	return 0
+}
+
+func (c *stateCodec[S]) typeAt(version uint32) reflect.Type {
+	if version == c.version() {
+		return reflect.TypeFor[S]()
+	}
+	return c.migrations[version-1].old
 }
 
 func (c *stateCodec[S]) store(state *S, old app.State, stamp bool) (app.State, error) {
