@@ -213,7 +213,7 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 // just as easy to save. A node's is in the local zone and has nanoseconds, which a value may fail to keep.
 // The zone here is that of a node whose machine is set to UTC, so that no test depends on its own machine.
 func tryWithNodeClock(handler *app.Handler, in app.Input) error {
-	in.Now, in.Rand = in.Now.Add(1_001_001).In(time.FixedZone("Local", 0)), rand.New(rand.NewPCG(0, 1))
+	in.Now, in.Rand = in.Now.Add(1_001_001).In(schema.NodeZone), rand.New(rand.NewPCG(0, 1))
 	if _, err := handler.Run(in); failed(err) {
 		return fmt.Errorf("with a clock like a node's, which is in the local zone and has nanoseconds: %w", err)
 	}

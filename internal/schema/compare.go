@@ -254,11 +254,14 @@ func comparedBy(t reflect.Type, method string, same any) equality {
 	}
 }
 
+// NodeZone stands for the local zone of a node that is set to UTC, in a test on a machine that may not be.
+var NodeZone = time.FixedZone("Local", 0)
+
 // sameTime also compares the offsets, on which the date depends. UTC and the local zone are what a time has if nobody chose one.
 func sameTime(was, is time.Time) bool {
 	_, before := was.Zone()
 	_, after := is.Zone()
-	return was.Equal(is) && (before == after || was.Location() == time.UTC || was.Location() == time.Local)
+	return was.Equal(is) && (before == after || was.Location() == time.UTC || was.Location() == time.Local || was.Location() == NodeZone)
 }
 
 // sameFloat also compares what decides how later sums are rounded. A precision of 0 is none yet.
