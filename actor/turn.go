@@ -209,7 +209,9 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 		out.State.Data = schema.AsOfVersion3(out.State.Data)
 	}
 	_, binary := any(&t.State).(schema.Binary)
-	makeRoom(&out, &in, binary)
+	if err := makeRoom(&out, &in, binary); err != nil {
+		return app.Output{}, err
+	}
 	return out, nil
 }
 

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/app"
 )
 
 // The first byte of a stamp's originals. The edits for indented JSON are longer than its white space, and much alike.
@@ -34,12 +36,34 @@ func packEntries(entries map[uint64][]byte) []byte {
 	if len(plain) < deflateFrom {
 		return plain
 	}
+	return deflate(plain)
+}
+
+func deflate(plain []byte) []byte {
 	deflated, w := bytes.NewBuffer([]byte{isDeflated}), deflaters.Get().(*flate.Writer)
 	defer deflaters.Put(w)
 	w.Reset(deflated)
 	_, _ = w.Write(plain[1:]) // a buffer takes anything
 	_ = w.Close()
 	return deflated.Bytes()
+}
+
+// Deflater returns a function that deflates even short originals in stored values, for a turn that has many.
+// It leaves a collection's length alone, since no part of that one's stamp begins with [isPlain].
+func Deflater() func(data []byte) []byte {
+	var plain, deflated []byte // the latest, since a turn often sends one document to many
+	return func(data []byte) []byte {
+		value, parts := app.CutStamp(data)
+		if len(parts) < 2 || len(parts[1]) == 0 || parts[1][0] != isPlain {
+			return data
+		} else if !bytes.Equal(parts[1], plain) {
+			plain, deflated = parts[1], deflate(parts[1])
+		}
+		if len(deflated) < len(plain) {
+			parts[1] = deflated
+		}
+		return app.Stamped(value, parts...)
+	}
 }
 
 func unpackEntries(stored []byte) (_ map[uint64][]byte, err error) {
