@@ -516,7 +516,7 @@ func checkDigests(state any, form, digests []byte) error {
 		}
 		if c == nil && want == 0 || c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
 			continue
-		} else if c != nil && (c.hasLostPointers(want) || c.hasGainedPointers(want) && (storesFieldsWithin(digests) || isSameGob(state, form))) {
+		} else if c != nil && (c.hasLostPointers(want) && isSameGob(state, form) || c.hasGainedPointers(want) && (storesFieldsWithin(digests) || isSameGob(state, form))) {
 			continue
 		}
 		vacancy := c != nil && (want == 0 || bytes.HasPrefix(digests[digestEntry:], vacancyEntry(depth)))
@@ -536,6 +536,7 @@ func checkDigests(state any, form, digests []byte) error {
 }
 
 // hasLostPointers reports whether a stored digest is that of the column's structs or arrays, each behind a pointer that is not nil.
+// It takes [isSameGob] to rule out that one of them is a zero which would now be left out, and so come back as nil.
 func (c *column) hasLostPointers(stored uint32) bool {
 	return c.pointers == 0 && digestOfSum(c.sum+c.pointees) == stored
 }
