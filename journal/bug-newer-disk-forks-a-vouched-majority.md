@@ -34,10 +34,9 @@ An acknowledgement fills a field that it had left empty, which earlier programs 
 **What is left.** The leaps were at first [missed by disks that had cleared each other](bug-vouch-after-reboot-is-convicted.md).
 
 - The history that is given up may have had a vouch of its own: for the same copies, or a needless one for nodes that were running. So the boots and the table's version also follow the clock, by a boot in 256 s and by 256 versions a second (`TestBugSecondVouchIsConvicted`).
-  That history can still be level, if both vouches fall in the same 256 s, or ahead: by 256 s for each reboot, 68 minutes for each further leap of its table, and three days for each further vouch for one disk, or if the copies date from just after a vouch.
+  Two vouches close together were [mended later](bug-needless-vouch-spoils-a-first-return.md). That history can still be ahead: by 256 s for each reboot, and three days for each further vouch for one disk, or if the copies date from just after a vouch.
   The returning node may then convict the vouched disks, which are set aside and kept. That is `second_vouch_is_convicted`, which is **open** (`TestBugSecondVouchOutrunsTheClock`).
-  The folders need come back only once. One of our testers copied four of five, vouched for the nodes as they ran, and within 256 s put the copies back and vouched again. The fifth node had three disks set aside, and no actor could be read.
-  Two such vouches within 17 s, or with a clock that is behind, may not leap far enough from each other for the terms either.
-- If that history's table is ahead in that way, or before cluster version 7 the directory's first leader after the vouch dies before its first commit, the returning node's table can still pass for news.
+  Two such vouches within 17 s, or with a clock that is behind, may not leap far enough from each other for the terms either. [A majority then decides](bug-forked-log-is-acknowledged.md).
+- If that history's table is ahead, by a wrong clock or below cluster version 8, or before cluster version 7 the directory's first leader after the vouch dies before its first commit, the returning node's table can still pass for news.
 - A shard whose majority was away keeps the newer history, unless those nodes are set aside for other shards. It then needs `keelhaul recover`.
 - A copy that was vouched for among other copies now has later terms than its originals. Moved among them while it runs, it is elected, and they are set aside and kept. Before, their logs forked in silence.

@@ -225,7 +225,7 @@ func (d *Directory) adopt(ctx context.Context, t *placement.Table) error {
 		}
 		d.table.Store(t)
 		d.store.StopObsolete(d.obsolete)
-		if old == nil || !leadsTo(old.Version, t.Version) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing {
+		if old == nil || !leadsTo(old.Version, t) || len(t.Since(old.Version).Members) > 0 || t.Changing != old.Changing {
 			d.seat(t)
 		}
 		close(*d.changed.Swap(new(make(chan struct{}))))

@@ -68,6 +68,8 @@ type Config struct {
 	ParentLogsVersion uint32
 	// LeapVersion is the cluster version from which the directory's leader can be told of a vouch.
 	LeapVersion uint32
+	// HistoriesVersion is the one from which the table records its last leap.
+	HistoriesVersion uint32
 }
 
 // Load is the work that a node does as a host.

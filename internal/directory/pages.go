@@ -25,7 +25,7 @@ const (
 // page is the part of [diff] that begins at a cursor, and where the next part begins, if there is one. With no cursor it is all.
 func page(base uint64, t *placement.Table, from *pb.Cursor) (u *pb.Update, next *pb.Cursor) {
 	since := base
-	if !leadsTo(base, t.Version) {
+	if !leadsTo(base, t) {
 		since = 0
 	}
 	var rows placement.Rows
@@ -76,6 +76,13 @@ func oldest(t *placement.Table, since uint64, from *pb.Cursor, n int) (found []*
 	return found[:min(n, len(found))]
 }
 
+// replaces reports whether a page is of a table that an earlier page's does not lead to.
+// The last page has the settings if they have changed, as they do at a leap.
+func replaces(page, earlier *pb.Update) bool {
+	later := &placement.Table{Version: page.Version, Settings: placement.Settings{LeaptTo: page.Settings.GetLeaptTo()}}
+	return page.Whole != earlier.Whole || !leadsTo(earlier.Version, later)
+}
+
 // inPages asks until an answer is the last, and gives that the rows of the earlier ones.
 func inPages(from *pb.Cursor, ask func(*pb.Cursor) (*pb.Answer, error)) (*pb.Answer, error) {
 	a, err := ask(from)
@@ -84,7 +91,7 @@ func inPages(from *pb.Cursor, ask func(*pb.Cursor) (*pb.Answer, error)) (*pb.Ans
 		if a, err = ask(a.NextPage); err != nil {
 			break
 		}
-		if before == nil || a.Update == nil || a.Update.Version < before.Version || !leadsTo(before.Version, a.Update.Version) {
+		if before == nil || a.Update == nil || a.Update.Version < before.Version || replaces(a.Update, before) {
 			return nil, errors.New("the table was replaced while it was being fetched")
 		}
 		a.Update.Members = append(before.Members, a.Update.Members...) // of two rows for one disk, the later counts

@@ -25,15 +25,15 @@ func lineage(version uint64) uint64 { return version >> lineageShift }
 // which a node that was away still has. Everyone would take its table for news.
 const vouchLeap = 1 << 20
 
-// leadsTo reports whether a difference in rows leads from one version to a later. Across a leap
-// it would leave the rows that were given up.
-func leadsTo(base, version uint64) bool {
-	return lineage(base) == lineage(version) && version < base+vouchLeap/2
+// leadsTo reports whether a difference in rows leads from a version to a later table. Across a leap
+// it would leave the rows that were given up. Before cluster version 8 only the distance shows a leap.
+func leadsTo(base uint64, t *placement.Table) bool {
+	return lineage(base) == lineage(t.Version) && base >= t.LeaptTo && t.Version < base+vouchLeap/2
 }
 
-// leapt reports whether a vouch lies between two versions of a lineage.
-func leapt(base, version uint64) bool {
-	return lineage(base) == lineage(version) && !leadsTo(base, version)
+// leapt reports whether a vouch lies between a version and a table of its lineage.
+func leapt(base uint64, t *placement.Table) bool {
+	return lineage(base) == lineage(t.Version) && !leadsTo(base, t)
 }
 
 func versionOf(t *placement.Table) uint64 {

@@ -345,7 +345,7 @@ func descendsFrom(t *placement.Table, store disk.Condemned) bool {
 	missedOne := func(r replication.Descriptor) bool {
 		return slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch != r.Epoch })
 	}
-	if then == nil || store.GivenUp() || leapt(then.Version, t.Version) {
+	if then == nil || store.GivenUp() || leapt(then.Version, t) {
 		return false
 	}
 	return then.Cluster == t.Cluster && err == nil && !slices.ContainsFunc(replicas, missedOne) &&

@@ -28,7 +28,7 @@ func (d *Directory) askForLeap() {
 	}
 	for from := d.vouchedAt.Load(); pause(d.ctx, askInterval/4, nil, nil); {
 		t := d.Table()
-		if !leadsTo(from, t.Version) || t.ClusterVersion < d.LeapVersion {
+		if !leadsTo(from, t) || t.ClusterVersion < d.LeapVersion {
 			return
 		}
 		if _, err := d.callLeader(d.ctx, t, &pb.Request{Kind: &pb.Request_Leap{Leap: from}}); err != nil {
@@ -39,7 +39,7 @@ func (d *Directory) askForLeap() {
 
 // leapIfAsked does nothing for a version that another vouch's leap has left behind.
 func (g *governor) leapIfAsked(ctx context.Context) error {
-	if from := g.leapFrom.Swap(0); from != 0 && leadsTo(from, g.state.Version) {
+	if from := g.leapFrom.Swap(0); from != 0 && leadsTo(from, g.state) {
 		return g.leap(ctx)
 	}
 	return nil
@@ -52,10 +52,23 @@ const (
 )
 
 // leap also follows the clock, since the history that is given up may have had vouches of its own. A wrong clock costs only that.
+//
+// A table changes more slowly than the clock counts. So once it has leapt, the clock alone takes it beyond what was given up.
+// To add [vouchLeap] each time would put it an hour ahead, where the leap of a return to the same copies could not reach.
 func (g *governor) leap(ctx context.Context) error {
-	version := g.state.Version + vouchLeap
-	if second := uint64(g.Env.Now().Unix()); second < lastSecond {
-		version = max(version, lineage(g.state.Version)<<lineageShift+second*versionsPerSecond)
+	t, byClock := g.state, uint64(0)
+	if now := g.Env.Now(); uint64(now.Unix()) < lastSecond {
+		byClock = lineage(t.Version)<<lineageShift + uint64(now.UnixMilli())*versionsPerSecond/1000
 	}
-	return g.commit(ctx, g.state.With(version, placement.Rows{}))
+	version := max(t.Version+vouchLeap, byClock)
+	if lineage(t.LeaptTo) == lineage(t.Version) && t.LeaptTo != 0 && byClock > t.Version {
+		version = byClock
+	}
+	var rows placement.Rows
+	if t.ClusterVersion >= g.HistoriesVersion {
+		settings := t.Settings
+		settings.LeaptTo, settings.Stamp = version, version
+		rows.Settings = &settings
+	}
+	return g.commit(ctx, g.state.With(version, rows))
 }

@@ -36,7 +36,7 @@ func (bs *boots) load(d *Disk) error {
 }
 
 // TrustUnproven is [Disk.Trust] for a disk that nothing shows to be old, and nothing to be current.
-func (d *Disk) TrustUnproven() { d.beginBoot(1) }
+func (d *Disk) TrustUnproven() { d.beginBoot(1, d.env.Rand.Uint64N(runSpread)) }
 
 // vouchedBoots is more boots than a machine goes through between a copy of its disk and that copy's return.
 const vouchedBoots = 1 << 10
@@ -45,24 +45,30 @@ const (
 	secondsPerBoot = 256
 	// lastBootByClock comes in 2097, and leaves a million boots to a disk whose clock said so.
 	lastBootByClock = 15 << (64 - bootShift - 4)
+
+	// A vouched boot's numbers begin at a place that moves on by more than a disk can sync, and wraps after 99 days.
+	numbersPerMilli = 64
+	vouchedSpread   = 1 << (bootShift - 1)
 )
 
 // TrustVouched is [Disk.TrustUnproven] on an operator's word, which may give up whole boots. It skips their
 // numbers. Otherwise a peer that had been away would convict the disk by them, with all that it has taken since.
 // The disk may be trusted already, and in use: peers that were put back with it have nothing against it.
 //
-// It also follows the clock, so that a second return to the same copy skips the boots of the first. A wrong clock costs only that.
+// It also follows the clock, so that a second return to the same copy skips the boots of the first. Should the two begin the
+// same boot, the later has the higher numbers in it. A wrong clock costs only that.
 func (d *Disk) TrustVouched() {
-	step := uint64(vouchedBoots)
-	if byClock := uint64(d.env.Now().Unix()) / secondsPerBoot; d.Boot()+step < byClock && byClock < lastBootByClock {
+	step, now := uint64(vouchedBoots), d.env.Now()
+	if byClock := uint64(now.Unix()) / secondsPerBoot; d.Boot()+step < byClock && byClock < lastBootByClock {
 		step = byClock - d.Boot()
 	}
-	d.beginBoot(step)
+	place := runSpread + uint64(now.UnixMilli())*numbersPerMilli%vouchedSpread
+	d.beginBoot(step, place)
 }
 
-func (d *Disk) beginBoot(step uint64) {
+func (d *Disk) beginBoot(step, place uint64) {
 	boot := d.boots.current.Add(step)
-	d.boots.unsaved.Store(new(boot<<bootShift + d.env.Rand.Uint64N(runSpread)))
+	d.boots.unsaved.Store(new(boot<<bootShift + place))
 	d.Trust()
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// runSpread is the part of a boot's numbers in which they may begin.
+	// runSpread is the part of a boot's numbers in which they may begin. Those of a vouched boot begin beyond it.
 	runSpread = 1 << (bootShift - 4)
 	runsKept  = 64
 )
@@ -53,6 +53,13 @@ func (rs Runs) with(latest Run) Runs {
 func (d *Disk) Rival(syncs uint64) bool {
 	first := d.boots.first.Load()
 	return BootStart(first) <= syncs && syncs < first
+}
+
+// Vouched reports whether the latest boot began with a vouch. Its place then followed the clock,
+// so a peer that has heard a [Disk.Rival] has heard a life that the vouch gave up.
+func (d *Disk) Vouched() bool {
+	first := d.boots.first.Load()
+	return first-BootStart(first) >= runSpread
 }
 
 // loadRuns reads the row, which has the first and last number of each earlier boot, and the first of the latest.

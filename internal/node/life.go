@@ -95,7 +95,7 @@ func begin(cfg Config) (*life, error) {
 		RelayVersion:  journal.RelayVersion,
 		MostReplicas:  memory.replicas(),
 		ReplayVersion: journal.ReplayVersion, ParentLogsVersion: journal.ParentLogsVersion,
-		LeapVersion: journal.LeapVersion,
+		LeapVersion: journal.LeapVersion, HistoriesVersion: journal.HistoriesVersion,
 	})
 	if err != nil {
 		l.transport.Close()
@@ -126,7 +126,7 @@ func begin(cfg Config) (*life, error) {
 		Gone:         l.gone,
 		Listed:       l.listed,
 		Roster:       l.roster,
-		TellsMoments: l.tellsMoments, TellsBallots: l.tellsBallots,
+		TellsMoments: l.tellsMoments, TellsBallots: l.tellsBallots, PartsHistories: l.partsHistories,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
 		Leased: l.leased, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
@@ -242,6 +242,11 @@ func (l *life) tellsMoments() bool {
 func (l *life) tellsBallots() bool {
 	t := l.directory.Table()
 	return t != nil && t.ClusterVersion >= journal.BallotsVersion
+}
+
+func (l *life) partsHistories() bool {
+	t := l.directory.Table()
+	return t != nil && t.ClusterVersion >= journal.HistoriesVersion
 }
 
 func (l *life) savesUnowned() bool {

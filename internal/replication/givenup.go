@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,8 +23,14 @@ import (
 // beyond there, it sends a snapshot, which replaces all the follower's rows. And a follower that has committed
 // nothing that was given up is only behind.
 //
-// If the vouch was true nothing is contradicted, and it has cost an election. No earlier program reads
-// the term of an acknowledgement, or names one, so none of this waits for a cluster version.
+// A split's upper half gets the number that a given-up one may have had. So it goes on from its shard's term, and not from 1.
+//
+// Logs can also fork with no leap between them: by two vouches within seconds, or beside a copy that was vouched for elsewhere.
+// Nobody has then said which is to go on. The leader counts no such acknowledgement either, and once it has committed
+// an entry without that follower, a majority has its log and it overrules the follower.
+//
+// If the vouch was true nothing is contradicted, and it has cost an election. No earlier program reads the term of
+// an acknowledgement, or names one, so only a split's first term and overruling wait for a cluster version.
 
 // leap is more terms than a group goes through between a copy of its disks and their return.
 const leap = 1 << 24
@@ -38,6 +45,26 @@ func (g *group) termAfterVouch() uint64 {
 
 // vouchedBetween reports whether a leap lies between two terms. Without one, nobody has said which of two histories is to go on.
 func vouchedBetween(earlier, later uint64) bool { return later >= earlier+leap }
+
+func (s *Store) partsHistories() bool { return s.PartsHistories == nil || s.PartsHistories() }
+
+// leaptTerm is the replica's term if its group was ever vouched for, and otherwise zero.
+func (g *group) leaptTerm() uint64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !vouchedBetween(0, g.hard.term) {
+		return 0
+	}
+	return g.hard.term
+}
+
+// firstTermOfHalf tells the rows that an upper half begins with from those of one that was given up.
+func (l *Lead) firstTermOfHalf() uint64 {
+	if !l.g.store.partsHistories() {
+		return 0
+	}
+	return l.g.leaptTerm()
+}
 
 // FollowsVouch reports whether this is the first term with entries since a replica was vouched for.
 func (l *Lead) FollowsVouch() bool {
@@ -59,13 +86,18 @@ func (g *group) acknowledgedTerm(answer *raftpb.Message) uint64 {
 
 // acknowledgesGivenUp reports whether a follower has accepted an entry that this leader's history has not. It is then told so.
 func (g *group) acknowledgesGivenUp(p *peer, w *pb.Message) bool {
-	if g.role != raft.StateLeader || w.Term != g.hard.term || w.Reject || w.LogTerm == 0 || !vouchedBetween(w.LogTerm, w.Term) {
+	if g.role != raft.StateLeader || w.Term != g.hard.term || w.Reject || w.LogTerm == 0 {
 		return false
 	}
 	if term, err := g.entries.Term(w.Index); errors.Is(err, raft.ErrCompacted) || term == w.LogTerm {
 		return false
 	}
-	g.store.post(p.node, g.appendAfter(min(w.Index, g.entries.last), w.From, nil))
+	committed, _ := g.entries.Term(g.hard.commit) // it is in the log
+	own := g.appendAfter(min(w.Index, g.entries.last), w.From, nil)
+	own.Overrules = committed == g.hard.term && g.store.partsHistories()
+	if own.Overrules || vouchedBetween(w.LogTerm, w.Term) {
+		g.store.post(p.node, own)
+	}
 	return true
 }
 
@@ -75,12 +107,16 @@ func (g *group) checkNotGivenUp(w *pb.Message) error {
 		return nil
 	}
 	committed, _ := g.entries.Term(g.hard.commit) // it is in the log
-	if !vouchedBetween(committed, w.Term) {
+	if !vouchedBetween(committed, w.Term) && !w.Overrules {
 		return nil
 	}
 	// Terms never fall along a log, which says something even of an entry that is truncated.
-	if own, err := g.entries.Term(w.Index); w.LogTerm > committed || err == nil && w.LogTerm != own {
+	own, err := g.entries.Term(w.Index)
+	switch contradicts := w.LogTerm > committed || err == nil && w.LogTerm != own; {
+	case !contradicts:
+		return nil
+	case vouchedBetween(committed, w.Term):
 		return disk.ErrGivenUp
 	}
-	return nil
+	return fmt.Errorf("%w, or its log has forked from a majority's in some other way", disk.ErrGivenUp)
 }

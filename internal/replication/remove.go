@@ -134,7 +134,7 @@ func (s *Store) salvage(b *disk.Batch, d Descriptor) (saved, error) {
 		}
 	}
 	clearSpans(b, s.machine(d.Shard).Spans(d)...)
-	return newborn(d, nil), err
+	return newborn(d, 1, nil), err
 }
 
 // overlapping finds a replica of another shard that covers some of d's slices.

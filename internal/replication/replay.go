@@ -126,7 +126,11 @@ func (st *stream) keepWaiting() (_ context.Context, stop func()) {
 func (s Salvageable) logsAfter(from *disk.Store, parents ident.ParentLogs, index uint64, visit func(e *pb.Entry, last bool) bool) error {
 	for i, p := range parents {
 		more, err := visitLog(from, p.Shard, index+1, p.Log.Last().Index, func(e *pb.Entry) bool { return visit(e, false) })
-		if !more || !visit(&pb.Entry{Index: birthIndex, Term: 1}, i == len(parents)-1 && s.LastIndex == birthIndex) {
+		child := s.Log
+		if i+1 < len(parents) {
+			child = parents[i+1].Log
+		}
+		if !more || !visit(&pb.Entry{Index: birthIndex, Term: child[0].Term}, i == len(parents)-1 && s.LastIndex == birthIndex) {
 			return err
 		}
 		index = birthIndex

@@ -44,7 +44,7 @@ func (s *Store) bothCurrent(from ident.Node, w *pb.Message) bool {
 	switch syncs, with := s.Disk.Syncs(), s.moments.get(from); {
 	case w.Seen > syncs:
 		s.Disk.Fail(fmt.Errorf("%w: it is at sync %d, but node %v saw it reach %d", disk.ErrStale, syncs, from, w.Seen))
-	case s.Disk.Rival(w.Seen):
+	case s.Disk.Rival(w.Seen) && !s.Disk.Vouched():
 		s.Disk.Fail(fmt.Errorf("%w: node %v saw another copy of it make sync %d", disk.ErrStale, from, w.Seen))
 	case moment(w.SeenMoment).after(with.ours):
 		s.Disk.Fail(fmt.Errorf("%w: node %v has heard from it at a moment that it has yet to reach", disk.ErrReverted, from))

@@ -83,8 +83,8 @@ func at(d Descriptor, applied *pb.Mark) saved {
 const birthIndex = 1
 
 // newborn is a replica at the start of its shard's life.
-func newborn(d Descriptor, meta []byte) saved {
-	return at(d, &pb.Mark{Index: birthIndex, Term: 1, Meta: meta})
+func newborn(d Descriptor, term uint64, meta []byte) saved {
+	return at(d, &pb.Mark{Index: birthIndex, Term: term, Meta: meta})
 }
 
 func load(r disk.Reader, shard ident.Shard) (saved, error) {
@@ -116,7 +116,7 @@ func (s saved) put(b *disk.Batch) error {
 }
 
 // Found adds to b a replica of a new, empty shard, for [Store.Start] to open.
-func Found(b *disk.Batch, d Descriptor) error { return newborn(d, nil).put(b) }
+func Found(b *disk.Batch, d Descriptor) error { return newborn(d, 1, nil).put(b) }
 
 // savedShards lists the shards that have a replica on the disk.
 func savedShards(r disk.Reader) (shards []ident.Shard, err error) {

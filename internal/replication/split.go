@@ -13,7 +13,7 @@ import (
 // Split makes the slices from at onwards a new shard, on the same replicas. No
 // row moves. The Lead ends, and each half gets a new one.
 func (l *Lead) Split(ctx context.Context, at ident.Slice, right ident.Shard) error {
-	split := &pb.Split{Generation: l.Descriptor().Generation, At: uint32(at), Right: uint32(right)}
+	split := &pb.Split{Generation: l.Descriptor().Generation, At: uint32(at), Right: uint32(right), FirstTerm: l.firstTermOfHalf()}
 	result, err := l.commit(ctx, &pb.Command{Kind: &pb.Command_Split{Split: split}})
 	if refusal, ok := result.(error); ok {
 		return refusal
@@ -35,7 +35,8 @@ func (g *group) applySplit(tx *Tx, split *pb.Split) (effect, error) {
 	// while this replica covers its slices. So it is added before they are let go.
 	put(tx.Write, rowKey(g.shard, rowDescriptor), left.proto())
 	tx.purgesLog = true // of the right half's entries, which its own purges will not reach
-	rows := newborn(right, tx.Meta)
+	rows := newborn(right, max(split.FirstTerm, 1), tx.Meta)
+	rows.hard.Term = max(rows.hard.Term, g.leaptTerm()) // the split may be from before the vouch
 	rows.hard.Recalled = g.recalledAtSplit()
 	err := rows.put(tx.Write)
 	return effect{born: right.Shard, adopt: func() {

@@ -39,6 +39,9 @@ type Config struct {
 	TellsMoments func() bool
 	// TellsBallots, unless nil, reports whether every member knows of ballot.go. It must not block.
 	TellsBallots func() bool
+	// PartsHistories, unless nil, reports whether every member knows of a split's first term, and of
+	// appends that overrule: see givenup.go. It must not block.
+	PartsHistories func() bool
 	// Gone, unless nil, reports whether a disk is known to be lost for good. It must not block.
 	Gone func(ident.Node) bool
 	// Listed, unless nil, gives the shards of which the table says that this node is a voter.

@@ -200,9 +200,17 @@ func (n *Node) Reboot() {
 }
 
 // RebootUnseen is Reboot, but no peer is asked as the node starts.
-func (n *Node) RebootUnseen() {
+func (n *Node) RebootUnseen() { n.boot((*disk.Disk).TrustUnproven) }
+
+// RebootVouched is RebootUnseen, with an operator's word for the disk and for its replicas.
+func (n *Node) RebootVouched() {
+	n.boot((*disk.Disk).TrustVouched)
+	n.Store.Vouch()
+}
+
+func (n *Node) boot(trust func(*disk.Disk)) {
 	n.open()
-	n.Disk.TrustUnproven()
+	trust(n.Disk)
 	b := n.Disk.DB.NewBatch()
 	defer b.Close()
 	n.rig.Must(n.Disk.Sync(b))

@@ -887,7 +887,7 @@ var safeguards = []safeguard{
 	{
 		name: "given up: a vouch leaps the boots",
 		file: "internal/disk/boot.go",
-		find: "d.beginBoot(step)", put: "if BROKEN { d.beginBoot(1) } else { d.beginBoot(step) }",
+		find: "d.beginBoot(step, place)", put: "if BROKEN { d.TrustUnproven() } else { d.beginBoot(step, place) }",
 		pkg: "test/memcluster", test: "TestBugNewerDiskForksAVouchedMajorityOnWholeNodes",
 		unseen: onlyTrueVouches,
 	},
@@ -915,7 +915,7 @@ var safeguards = []safeguard{
 	{
 		name: "given up: only a whole table crosses that leap",
 		file: "internal/directory/rows.go",
-		find: "version < base+vouchLeap/2", put: "(BROKEN || version < base+vouchLeap/2)",
+		find: "base >= t.LeaptTo && t.Version < base+vouchLeap/2", put: "(BROKEN || base >= t.LeaptTo && t.Version < base+vouchLeap/2)",
 		pkg: "test/memcluster", test: "TestBugNewerDiskForksAVouchedMajorityOnWholeNodes",
 		unseen: onlyTrueVouches,
 	},
@@ -978,7 +978,7 @@ var safeguards = []safeguard{
 	{
 		name: "old disk: a running node is told of a rival in its boot",
 		file: "internal/replication/revert.go",
-		find: "case s.Disk.Rival(w.Seen):", put: "case !BROKEN && s.Disk.Rival(w.Seen):",
+		find: "case s.Disk.Rival(w.Seen) &&", put: "case !BROKEN && s.Disk.Rival(w.Seen) &&",
 		test:   "TestBugRivalLifeGoesOnRunning",
 		unseen: "its copies of disks never run elsewhere",
 	},

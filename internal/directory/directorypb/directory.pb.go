@@ -121,6 +121,7 @@ type Settings struct {
 	Restoring      bool                   `protobuf:"varint,9,opt,name=restoring,proto3" json:"restoring,omitempty"`
 	Ancestor       uint64                 `protobuf:"fixed64,15,opt,name=ancestor,proto3" json:"ancestor,omitempty"`
 	Changing       uint64                 `protobuf:"fixed64,16,opt,name=changing,proto3" json:"changing,omitempty"`
+	LeaptTo        uint64                 `protobuf:"varint,20,opt,name=leapt_to,json=leaptTo,proto3" json:"leapt_to,omitempty"` // from cluster version 8 on
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -228,6 +229,13 @@ func (x *Settings) GetAncestor() uint64 {
 func (x *Settings) GetChanging() uint64 {
 	if x != nil {
 		return x.Changing
+	}
+	return 0
+}
+
+func (x *Settings) GetLeaptTo() uint64 {
+	if x != nil {
+		return x.LeaptTo
 	}
 	return 0
 }
@@ -1837,7 +1845,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x128\n" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xd0\x02\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xeb\x02\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12'\n" +
@@ -1849,7 +1857,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06backup\x18\b \x01(\tR\x06backup\x12\x1c\n" +
 	"\trestoring\x18\t \x01(\bR\trestoring\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
-	"\bchanging\x18\x10 \x01(\x06R\bchanging\"\xf8\x01\n" +
+	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
+	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"\xf8\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +

@@ -687,10 +687,12 @@ func (*Command_Split) isCommand_Kind() {}
 func (*Command_Check) isCommand_Kind() {}
 
 type Split struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // of the descriptor that it splits
-	At            uint32                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
-	Right         uint32                 `protobuf:"varint,3,opt,name=right,proto3" json:"right,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"` // of the descriptor that it splits
+	At         uint32                 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
+	Right      uint32                 `protobuf:"varint,3,opt,name=right,proto3" json:"right,omitempty"`
+	// From cluster version 8 on, if the shard was ever vouched for: the term in which the upper half's log begins. Otherwise that is 1.
+	FirstTerm     uint64 `protobuf:"varint,4,opt,name=first_term,json=firstTerm,proto3" json:"first_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *Split) GetAt() uint32 {
 func (x *Split) GetRight() uint32 {
 	if x != nil {
 		return x.Right
+	}
+	return 0
+}
+
+func (x *Split) GetFirstTerm() uint64 {
+	if x != nil {
+		return x.FirstTerm
 	}
 	return 0
 }
@@ -853,7 +862,9 @@ type Message struct {
 	// On a refusal: the sender disowns the stamp that the receiver has of it.
 	Disowns bool `protobuf:"varint,51,opt,name=disowns,proto3" json:"disowns,omitempty"`
 	// From cluster version 8 on, instead of a message of Raft: an election waits for the sender's disk. See ballot.go.
-	Balloting     bool `protobuf:"varint,33,opt,name=balloting,proto3" json:"balloting,omitempty"`
+	Balloting bool `protobuf:"varint,33,opt,name=balloting,proto3" json:"balloting,omitempty"`
+	// From cluster version 8 on, on an append: a majority has the sender's log, with which the receiver's has forked. See givenup.go.
+	Overrules     bool `protobuf:"varint,34,opt,name=overrules,proto3" json:"overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,6 +1175,13 @@ func (x *Message) GetDisowns() bool {
 func (x *Message) GetBalloting() bool {
 	if x != nil {
 		return x.Balloting
+	}
+	return false
+}
+
+func (x *Message) GetOverrules() bool {
+	if x != nil {
+		return x.Overrules
 	}
 	return false
 }
@@ -1922,15 +1940,17 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\amachine\x18\x01 \x01(\fH\x00R\amachine\x123\n" +
 	"\x05split\x18\x02 \x01(\v2\x1b.keelhaul.replication.SplitH\x00R\x05split\x123\n" +
 	"\x05check\x18\x03 \x01(\v2\x1b.keelhaul.replication.CheckH\x00R\x05checkB\x06\n" +
-	"\x04kind\"M\n" +
+	"\x04kind\"l\n" +
 	"\x05Split\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\rR\x02at\x12\x14\n" +
-	"\x05right\x18\x03 \x01(\rR\x05right\"\x1b\n" +
+	"\x05right\x18\x03 \x01(\rR\x05right\x12\x1d\n" +
+	"\n" +
+	"first_term\x18\x04 \x01(\x04R\tfirstTerm\"\x1b\n" +
 	"\x05Check\x12\x12\n" +
-	"\x04from\x18\x01 \x01(\fR\x04from\"\xd3\t\n" +
+	"\x04from\x18\x01 \x01(\fR\x04from\"\xf1\t\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1977,7 +1997,8 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x10seen_stamp_syncs\x181 \x01(\x04R\x0eseenStampSyncs\x12&\n" +
 	"\x0fseen_stamp_time\x182 \x01(\x06R\rseenStampTime\x12\x18\n" +
 	"\adisowns\x183 \x01(\bR\adisowns\x12\x1c\n" +
-	"\tballoting\x18! \x01(\bR\tballoting\"6\n" +
+	"\tballoting\x18! \x01(\bR\tballoting\x12\x1c\n" +
+	"\toverrules\x18\" \x01(\bR\toverrules\"6\n" +
 	"\x04Boot\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\x04R\areplica\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\"\xbe\x01\n" +
