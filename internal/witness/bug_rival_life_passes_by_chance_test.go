@@ -2,6 +2,7 @@ package witness
 
 import (
 	"testing"
+	"time"
 
 	"github.com/keelhaul/keelhaul/test/memmap"
 )
@@ -13,7 +14,7 @@ func TestBugRivalLifePassesItsPage(t *testing.T) {
 		stop(n)
 		snapshot, givenUp := n.files, n.files
 		n.memory = new(memmap.Machine)
-		for before := uint64(0); ; { // until the later of two lives has drawn the lower numbers
+		for before := uint64(0); ; { // until the later of two lives has the lower numbers
 			n.files = snapshot
 			n.files = n.copyDisk()
 			n.start()
@@ -24,6 +25,7 @@ func TestBugRivalLifePassesItsPage(t *testing.T) {
 			}
 			before, givenUp = n.disk.Syncs(), n.files
 			stop(n)
+			n.behind += time.Minute // a vouched life's numbers follow its clock
 		}
 		for range 10 {
 			n.write()

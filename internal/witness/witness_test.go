@@ -42,6 +42,7 @@ type node struct {
 	// memory has its page. Without one, every start is after a reboot.
 	memory *memmap.Machine
 	hook   errorfs.InjectorFunc // if set, runs before each operation on its files
+	behind time.Duration        // its clock, from its next start
 	// While it runs; guarded by world.mu.
 	disk    *disk.Disk
 	witness *Witness
@@ -104,6 +105,8 @@ func (n *node) start() {
 	w := n.world
 	e := env.System(slog.New(slog.DiscardHandler))
 	e.FS, e.Map = n.files, nil
+	behind := n.behind
+	e.Now = func() time.Time { return time.Now().Add(-behind) }
 	if n.hook != nil {
 		e.FS = errorfs.Wrap(n.files, n.hook)
 	}
