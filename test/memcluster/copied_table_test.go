@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
 	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
@@ -55,8 +56,15 @@ func bringBack(c *memcluster.Cluster, originals []vfs.FS, nodes int) {
 }
 
 // keepAhead has the copies' table stay the newest after [bringBack], whose vouches make the originals'
-// version leap once. The copy is vouched for twice, which its next start forgets.
+// version leap to the clock. The copy is vouched for twice, which its next start forgets, while the copies' clocks are two hours ahead.
 func keepAhead(c *memcluster.Cluster, copied *memcluster.Node) {
+	for _, n := range []*memcluster.Node{c.Nodes[1], copied} {
+		n.Tune = func(e *env.Env) { e.Now = func() time.Time { return time.Now().Add(2 * time.Hour) } }
+		defer func() { n.Tune = nil }()
+		n.Kill()
+		n.Start()
+		time.Sleep(10 * time.Second)
+	}
 	for range 2 {
 		c.Net.Cut([]string{copied.IP}, twinsIPs(c.Nodes[:2]))
 		copied.PowerOff()
