@@ -14,4 +14,4 @@
 
 **Cost.** Until gossip gives up on a dead host, a node that looks for it sends up to eight pings a second where it sent four. It has at most 16 under way beyond one for each such host.
 
-**What is left.** Without zones, a single go-between among hundreds of nodes can still take more than 15 s to find: `lone_go_between_is_found_late`.
+**What was left** has been fixed since: [a single go-between among hundreds](bug-lone-go-between-is-found-late.md) took more than 15 s to find.

@@ -15,5 +15,4 @@ A round that follows a failed one includes the last peer that passed, so a node 
 
 **Cost.** A node whose trials have all just failed, as in a short cut, gets its shards back some 10 s later than it did.
 
-**What is left.** The node cannot forward requests, and answers them with 503, though it says that it is ready: `node_that_cannot_call_out_forwards_nothing`. Clients try another.
-And nodes that can still call each other [keep their shards](bug-zone-that-cannot-call-out-keeps-its-mail.md).
+**What was left** has been fixed since: the node [could not forward requests](bug-node-that-cannot-call-out-forwards-nothing.md), and nodes that could call only each other [kept their mail](bug-zone-that-cannot-call-out-keeps-its-mail.md).

@@ -16,4 +16,4 @@ If no voter is left to try, as with one replica, the leader reports the newcomer
 
 **Cost.** Such a move takes 8 s longer, and changes the shard's host twice more. Requests to the directory have two new fields, from cluster version 7.
 
-**What is left.** A replica gets no entries while the other end of its cut link leads the shard, whether it was there before the cut or came by such a move. `doctor` does not name the link. That is `cut_link_starves_a_replica`.
+**What was left** has been fixed since: [a replica got no entries](bug-cut-link-starves-a-replica.md) while the other end of its cut link led the shard.

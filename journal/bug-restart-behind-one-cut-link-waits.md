@@ -15,4 +15,4 @@ We did not put a limit on the wait instead: the silent peer may be the only one 
 
 **Cost.** Three new fields in a gossip packet, from cluster version 7. Before the version has risen, the node waits as it did.
 
-**What is left.** A peer that no single third node joins to this one is still awaited: `restart_waits_for_a_distant_peer`. And after a reboot a replica must still [hear its peers directly](../internal/replication/recall.go) before it votes: `reboot_behind_a_cut_link_waits`.
+**What was left** has been fixed since: [a peer that is two nodes away](bug-restart-waits-for-a-distant-peer.md), and [a reboot](bug-reboot-behind-a-cut-link-waits.md).

@@ -1,6 +1,6 @@
 # Nodes that can call only each other keep their shards, and their mail
 
-`zone_that_cannot_call_out_keeps_its_mail`. It is open.
+`zone_that_cannot_call_out_keeps_its_mail`.
 
 **Who found it.** One of our testers, who attacked [the fix for one such node](bug-node-that-cannot-call-out-keeps-its-mail.md). The previous release has it too.
 
@@ -8,7 +8,8 @@
 
 **The cause.** A node takes itself for isolated only if all its trials fail, and these two pass each other's. They keep their quorums on connections that others have dialled. Their only go-between is each other.
 
-**Why it is open.** To count a node as isolated when it lacks most of its peers would also fit both sides of [a cut between two zones](bug-go-between-is-found-by-chance.md), whose mail gets round, and would move their shards to the third.
-A fix needs the fact itself: that the router has found no way at all to a living host. We have not tried that.
+**The fix.** The transport finds [a path round the link](bug-reboot-behind-a-cut-link-waits.md): the other zones are asked to do the dialling. So the mail leaves, and no shard has to move.
 
-**Test.** [A script](../test/bugs/real/zone_that_cannot_call_out_keeps_its_mail/run.py), which is expected to fail.
+**Test.** `TestBugZoneThatCannotCallOutKeepsItsMail`, and the tester's script on real processes.
+
+**Cost.** That of the paths.

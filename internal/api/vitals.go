@@ -32,6 +32,9 @@ type Report struct {
 	// Stalled lists the shards that have work on this node and commit nothing. 0 is the directory.
 	Stalled []ident.Shard `json:"stalled,omitempty"`
 
+	// Undialled lists the nodes that it cannot dial, and reaches by another path.
+	Undialled []string `json:"undialled,omitempty"`
+
 	Actors      int64 `json:"actors"` // in memory
 	Parked      int64 `json:"parked"`
 	StuckRoutes int64 `json:"stuck_routes"`

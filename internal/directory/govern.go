@@ -372,6 +372,10 @@ func (g *governor) callBack(ctx context.Context, m placement.Member) error {
 	if _, err := g.call(ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}}); err != nil {
 		return api.Errorf(api.CodeConflict, "%s cannot call %s back at %s: %s", g.Self.Name, m.Name, m.Addr, advice)
 	}
+	// An address that works from one other node alone is likelier wrong than behind a cut link. A new disk adds no seat.
+	if g.Table().Named(m.Name) == nil && g.Transport.ReliantFor(m.ID) {
+		return api.Errorf(api.CodeOverloaded, "only one node can call %s at %s so far; if this lasts, %s", m.Name, m.Addr, advice)
+	}
 	return nil
 }
 

@@ -42,6 +42,9 @@ func (d *Directory) Status() api.Cluster {
 	if status.ThinRoster = thinRoster(t, view); status.ThinRoster { // as for the directory's group
 		status.Shards.UnderReplicated = max(status.Shards.UnderReplicated, 1)
 	}
+	if slices.ContainsFunc(view.Members(), func(m membership.Member) bool { return m.Reliant }) { // its go-between must not be stopped
+		status.Shards.UnderReplicated = max(status.Shards.UnderReplicated, 1)
+	}
 	exposure := t.Exposure(view.Alive)
 	status.IndispensableMachine, status.IndispensableZone = exposure.Machine(), exposure.Zone()
 

@@ -73,6 +73,9 @@ const (
 	// from its shard's term, a majority overrules a log that has forked, and the table records its last leap.
 	HistoriesVersion = 8
 
+	// PathsVersion has nodes reach a peer that they cannot dial by a reversed connection or a tunnel, and forward notes.
+	PathsVersion = 8
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 8
 )

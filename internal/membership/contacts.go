@@ -42,6 +42,7 @@ type contacts struct {
 	seats   []Seat
 	last    []instant          // by seat
 	willing []bool             // by seat, as of that contact
+	sources []ident.Node       // by seat, the peer whose answer brought that contact
 	rows    []uint32           // a hash of the identities in each row of seats
 	index   map[ident.Node]int // the taken seats
 }
@@ -54,13 +55,14 @@ func (c *contacts) reseat(seats []Seat) {
 		seats:   slices.Clone(seats),
 		last:    make([]instant, len(seats)),
 		willing: make([]bool, len(seats)),
+		sources: make([]ident.Node, len(seats)),
 		index:   make(map[ident.Node]int, len(seats)),
 	}
 	for i, s := range seats {
 		if s.ID != 0 {
 			next.index[s.ID] = i
 			if was, ok := c.index[s.ID]; ok {
-				next.last[i], next.willing[i] = c.last[was], c.willing[was]
+				next.last[i], next.willing[i], next.sources[i] = c.last[was], c.willing[was], c.sources[was]
 			}
 		}
 	}
@@ -89,9 +91,17 @@ func (c *contacts) with(id ident.Node) instant {
 
 // touch records a direct contact.
 func (c *contacts) touch(id ident.Node, t instant) {
-	if i, ok := c.index[id]; ok {
-		c.last[i] = max(c.last[i], t)
+	if i, ok := c.index[id]; ok && t >= c.last[i] {
+		c.last[i], c.sources[i] = t, id
 	}
+}
+
+// towards returns the first node on the chain by which the last contact with a node came, or that node if there is none.
+func (c *contacts) towards(id ident.Node) ident.Node {
+	if i, ok := c.index[id]; ok && c.sources[i] != 0 {
+		return c.sources[i]
+	}
+	return id
 }
 
 // declare records whether this node is willing.
@@ -117,14 +127,14 @@ func (c *contacts) ages(now instant) []byte {
 // merge takes in the ages with which a peer answered the question that we sent
 // at the given time. While a new roster spreads, the peer may mean other nodes
 // by some seats. The rows that hold those are skipped, and the rest still count.
-func (c *contacts) merge(asked instant, ages []byte, rows []uint32) {
+func (c *contacts) merge(from ident.Node, asked instant, ages []byte, rows []uint32) {
 	for i, b := range ages[:min(len(ages), len(c.seats), len(rows)*rowSeats)] {
 		age, row, id := b&^willingBit, i/rowSeats, c.seats[i].ID
 		if age == tooOld || rows[row] != c.rows[row] || id == 0 {
 			continue
 		}
 		if t := asked.add(-time.Duration(age) * ageUnit); t >= c.last[i] {
-			c.last[i] = t
+			c.last[i], c.sources[i] = t, from
 			if id != c.self {
 				c.willing[i] = b&willingBit != 0
 			}

@@ -56,7 +56,7 @@ func TestContactsAreNeverTooFresh(t *testing.T) {
 				if len(answers) > 0 {
 					a := rapid.SampledFrom(answers).Draw(t, "answer")
 					nodes[a.to].touch(a.from, a.asked)
-					nodes[a.to].merge(a.asked, a.ages, a.rows)
+					nodes[a.to].merge(0, a.asked, a.ages, a.rows)
 				}
 			},
 			"reseat": func(t *rapid.T) {
@@ -82,7 +82,7 @@ func TestRowsThatAgreeStillCount(t *testing.T) {
 	seats[rowSeats].ID = 1000
 	theirs := contactsOf(2, append(seats, Seat{ID: 1001}))
 
-	ours.merge(someTime, make([]byte, len(theirs.seats)), theirs.rows)
+	ours.merge(0, someTime, make([]byte, len(theirs.seats)), theirs.rows)
 	for i, last := range ours.last {
 		if got, want := last == someTime, i/rowSeats != 1; got != want {
 			t.Errorf("contact with seat %d: %v, want %v", i, got, want)
@@ -109,7 +109,7 @@ func FuzzMerge(f *testing.F) {
 	f.Add(make([]byte, 100), uint8(2))
 	f.Fuzz(func(t *testing.T, ages []byte, rows uint8) {
 		c := contactsOf(1, append(seatsOf(40), Seat{}))
-		c.merge(someTime, ages, append(c.rows[:2:2], make([]uint32, 256)...)[:rows])
+		c.merge(0, someTime, ages, append(c.rows[:2:2], make([]uint32, 256)...)[:rows])
 		for i, last := range c.last {
 			if last > someTime || c.seats[i].ID == 0 && last != never {
 				t.Errorf("seat %d has a contact that cannot be", i)

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/hashicorp/memberlist"
-
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/membership/membershippb"
@@ -41,6 +39,17 @@ func (m *Membership) LeaseAge() time.Duration {
 // LeaseEnding reports whether the lease has less than a beat left. One that is never further
 // from its end than that does not last from one renewal to the next.
 func (m *Membership) LeaseEnding() bool { return m.LeaseAge() > leaseTerm-beatInterval }
+
+// HeardSince reports whether a node has answered a question since that time, ours or another's.
+// Of one without a seat only the view knows anything, and so it is taken at its word.
+func (m *Membership) HeardSince(id ident.Node, since time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if _, seated := m.contacts.index[id]; !seated || !m.contacts.seated() {
+		return m.View().Alive(id)
+	}
+	return m.clock.now().since(m.contacts.with(id)) < time.Since(since)
+}
 
 // SetRoster gives the admitted nodes, indexed by seat number. A lease gained
 // under the last roster runs its term, which leaves time to reach the new seats.
@@ -208,7 +217,7 @@ func (m *Membership) receive(packet []byte) {
 		m.contacts.touch(from, asked)
 		m.distances.note(from, asked, now)
 		m.noteWallClock(from, b.Wall, b.Median, asked, now)
-		m.contacts.merge(asked, b.Ages, b.Rows)
+		m.contacts.merge(from, asked, b.Ages, b.Rows)
 		m.renew(now)
 		m.compareLists(from, addr, b.Census, now)
 	}
@@ -230,6 +239,9 @@ func (m *Membership) receive(packet []byte) {
 	}
 	if len(b.Note) > 0 {
 		m.noted(&b, addr)
+	}
+	if len(b.Signal) > 0 && m.cfg.Signalled != nil {
+		m.cfg.Signalled(from, b.Signal)
 	}
 	if m.cfg.Heard != nil {
 		m.cfg.Heard(from, Stamp{Table: b.Table, Syncs: b.Syncs})
@@ -254,8 +266,7 @@ func (m *Membership) send(b *membershippb.Beat, to ...netip.AddrPort) {
 	m.stamp(b)
 	packet := codec.Encode(b)
 	for _, addr := range to {
-		// A failed send is one more lost packet.
-		_ = m.list.SendToAddress(memberlist.Address{Addr: addr.String()}, packet)
+		m.sendAsItIs(addr, packet)
 	}
 }
 

@@ -68,6 +68,9 @@ type Config struct {
 	// a note in reply. It must not block.
 	Noted func(from ident.Node, note []byte) (reply []byte)
 
+	// Signalled, if set, receives what peers send with [Membership.Signal]. It must not block.
+	Signalled func(from ident.Node, packet []byte)
+
 	// NoLease and Lie let a simulation show that safety rests on neither the
 	// lease nor the view. NoLease makes InMajority true for any node with a
 	// seat. Lie rewrites the list of members, several times a second.
@@ -242,6 +245,9 @@ func (m *Membership) SetBehind(behind bool) { m.edit(func(p *profile) { p.Behind
 // SetStalled tells every node how many shards are stalled on this one.
 func (m *Membership) SetStalled(shards int) { m.edit(func(p *profile) { p.Stalled = uint32(shards) }) }
 
+// SetReliant tells every node whether this one would lose a peer with a go-between.
+func (m *Membership) SetReliant(reliant bool) { m.edit(func(p *profile) { p.Reliant = reliant }) }
+
 // SetVoteless tells every node in which shards this one's replicas wait.
 func (m *Membership) SetVoteless(shards Shards) { m.edit(func(p *profile) { p.setVoteless(shards) }) }
 
@@ -254,6 +260,7 @@ func (m *Membership) edit(change func(*profile)) {
 	before := m.self
 	change(&m.self)
 	m.self.starting = m.self.starting && !m.self.Willing
+	m.self.Reliant = m.self.Reliant && m.self.Willing
 	m.contacts.declare(m.self.Willing)
 	edited := m.self != before
 	if edited {

@@ -59,7 +59,7 @@ func (c cluster) Ready() *api.Error {
 // CaughtUp stays nil once it has been, so that a lag under load takes no node from its load balancer.
 func (c cluster) CaughtUp() *api.Error {
 	if !c.life.whole.Load() {
-		return c.life.unavailable("it takes sends, but its replicas are still catching up or being rebuilt; stop no other node")
+		return c.life.unavailable("it takes sends, but its replicas are still catching up or being rebuilt, or it reaches a peer through one node alone; stop no other node")
 	}
 	return nil
 }

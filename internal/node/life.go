@@ -85,6 +85,7 @@ func begin(cfg Config) (*life, error) {
 		Dead:   func(id ident.Node) bool { return !l.members.View().Alive(id) },
 		Memory: admission.NewBudget(memory.share(answersShare)),
 
+		Gossip:    gossip{l},
 		RoundTrip: func() time.Duration { return l.members.RoundTrip() },
 	})
 	if err != nil {
@@ -105,7 +106,7 @@ func begin(cfg Config) (*life, error) {
 	d.StampIf(l.stamps)
 	l.members, err = membership.Start(membership.Config{
 		Env: peers, Self: l.self, Listen: cfg.Listen, Join: cfg.Join, Homes: d, Passed: d,
-		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, NoLease: cfg.NoLease, Lie: cfg.Lie,
+		Stamp: l.stamp, Heard: l.heard, Noted: l.noted, Signalled: l.signalled, NoLease: cfg.NoLease, Lie: cfg.Lie,
 	})
 	if err != nil {
 		l.directory.Close()
@@ -386,6 +387,9 @@ func (l *life) heard(from ident.Node, s membership.Stamp) {
 func (l *life) noteVia(via, to ident.Node, note []byte) {
 	if l.directory.Table().ClusterVersion >= journal.RelayVersion {
 		l.members.NoteVia(via, to, note)
+	}
+	if (gossip{l}).Indirect() { // for a peer that no single node joins to this one
+		l.members.NoteAlongContacts(to, note)
 	}
 }
 

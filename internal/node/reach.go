@@ -23,10 +23,12 @@ const (
 	addressEvery = 2 * time.Second
 )
 
-// watchReach keeps [condition.cutOff] until ctx ends. It calls nobody while one of the node's replicas has a leader.
+// watchReach keeps [condition.cutOff] and [membership.Member.Reliant] until ctx ends.
+// It calls nobody while one of the node's replicas has a leader.
 func (l *life) watchReach(ctx context.Context) {
 	next, failures := 0, 0
 	for wake.After(ctx, l.cfg.Env.Pulse.Until(reachEvery)) {
+		l.members.SetReliant(l.transport.Reliant())
 		peers := l.peersToTry()
 		if len(peers) == 0 || l.directory.Answers(ctx, peers[next%len(peers)]) {
 			failures = 0

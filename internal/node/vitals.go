@@ -38,7 +38,7 @@ func (l *life) newMonitor() *vitals.Monitor {
 		Status: view.Status, Table: l.directory.Table, Alive: l.alive,
 		Describe: func(r *api.Report) {
 			r.Version, r.Waiting, r.Stalled, r.Crashes = cfg.Version, "", l.stalls.list(), l.quarantine.Crashes()
-			r.Overload = l.queue.Overload()
+			r.Overload, r.Undialled = l.queue.Overload(), l.undialled()
 			if err := view.Ready(); err != nil {
 				r.Waiting = err.Detail
 			}

@@ -179,10 +179,11 @@ func (s *Store) willingPeers() []ident.Node {
 }
 
 // try uses a connection of its own, since a lost packet holds up all that follows it.
+// It is a direct one: other paths keep a shard going, but its host is better off without.
 func (s *Store) try(n ident.Node) (passed bool) {
 	ctx, cancel := context.WithTimeout(s.ctx, trialTimeout+3*s.Transport.Slack())
 	defer cancel()
-	conn, err := s.Transport.Stream(ctx, n, transport.KindEcho)
+	conn, err := s.Transport.DirectStream(ctx, n, transport.KindEcho)
 	if err != nil {
 		return false
 	}

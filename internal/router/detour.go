@@ -14,7 +14,8 @@ import (
 // Two nodes can both be in the majority, and both host shards, without reaching
 // each other. Gossip finds its way round such a cut, so it sees nothing wrong
 // and nothing moves. Requests must find their way round too, or mail between
-// the two would wait for the heal.
+// the two would wait for the heal. From cluster version 8 on the transport finds a path too. A
+// detour is there sooner, needs no connection of its own, and also avoids a link that is only slow.
 //
 // A detour is looked for (scout.go) only after the direct way has failed, whether by silence
 // or by a refusal, which may be a firewall's, or has proved slow. Once one is known, requests take it at

@@ -12,8 +12,6 @@ import (
 const admitTimeout = 5 * time.Second
 
 func (t *Transport) accept() {
-	files := t.cfg.Env.Files
-	slots := make(chan struct{}, files.Lobby()+files.Peers())
 	for {
 		raw, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -24,23 +22,31 @@ func (t *Transport) accept() {
 			time.Sleep(tick)
 			continue
 		}
-		c := t.adopt(raw)
-		select {
-		case slots <- struct{}{}:
-			t.spawn(func() {
-				t.serve(c)
-				<-slots
-			})
-		default:
-			t.reject(c, fmt.Errorf("%d connections are open already; if they are from nodes, raise the limit on open files", cap(slots)))
-			c.Close()
-		}
+		t.serveIfRoom(t.adopt(raw))
+	}
+}
+
+func (t *Transport) serveIfRoom(c *conn) {
+	select {
+	case t.slots <- struct{}{}:
+		t.spawn(func() {
+			t.serve(c)
+			<-t.slots
+		})
+	default:
+		t.reject(c, fmt.Errorf("%d connections are open already; if they are from nodes, raise the limit on open files", cap(t.slots)))
+		c.Close()
 	}
 }
 
 // serve is the whole life of a connection that a peer opened.
 func (t *Transport) serve(c *conn) {
-	defer c.Close()
+	passed := false
+	defer func() {
+		if !passed {
+			c.Close()
+		}
+	}()
 	t.lobby.Enter(c)
 	c.SetDeadline(time.Now().Add(admitTimeout + t.Slack()))
 	h, err := t.admit(c)
@@ -58,10 +64,19 @@ func (t *Transport) serve(c *conn) {
 	}
 	c.peer = h
 	t.greeted(h.from)
-	if h.purpose == forStream {
+	switch h.purpose {
+	case forStream:
 		t.onStream[h.kind](h.from, newStream(c))
-		return
+	case forReversal:
+		passed = t.passReversed(c)
+	case forTunnel:
+		t.serveTunnel(c)
+	case forPosts, forCalls:
+		t.serveLane(c, h)
 	}
+}
+
+func (t *Transport) serveLane(c *conn, h hello) {
 	in := newInbound(t, c, h.from)
 	if h.purpose == forPosts {
 		if t.onPoster != nil {

@@ -56,6 +56,10 @@ const (
 	forPosts purpose = iota + 1
 	forCalls
 	forStream
+	// From cluster version 8 on; see path.go.
+	forTrial
+	forReversal
+	forTunnel
 )
 
 // verdict is the answer to a hello. All but welcome are errors.
@@ -182,6 +186,8 @@ func (t *Transport) judge(h hello) verdict {
 	case t.misplaced(h):
 		return otherPlace
 	case h.purpose == forPosts, h.purpose == forCalls, h.purpose == forStream && t.onStream[h.kind] != nil:
+		return welcome
+	case h.purpose == forTrial, h.purpose == forReversal, h.purpose == forTunnel:
 		return welcome
 	}
 	return unhandled

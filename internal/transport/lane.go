@@ -27,6 +27,7 @@ var (
 	errQueueFull = notSent(ErrBusy)
 	errTooLarge  = notSent(fmt.Errorf("the payload is over the limit of %d bytes", MaxPayload))
 	errIdle      = errors.New("the connection was idle")
+	errMended    = errors.New("it was given up for a direct one")
 )
 
 // lane is the dialling end of the posts, or of the calls, to one peer: a queue,
@@ -51,7 +52,10 @@ type lane struct {
 	hangUp  context.CancelCauseFunc // ends the connection; nil without one
 	owed    bool                    // we have sent something since we last heard the peer
 	silence int                     // ticks for which we have waited to hear it
-	posting atomic.Bool             // the last that we heard was a post
+	// indirect is set if the connection is. directs is the peer's count from before it was made.
+	indirect bool
+	directs  uint64
+	posting  atomic.Bool // the last that we heard was a post
 }
 
 func newLane(t *Transport, p *peer, purpose purpose) *lane {
@@ -120,11 +124,12 @@ func (l *lane) run() {
 	ctx := l.t.ctx
 	var until time.Time // keep dialling, even with nothing queued
 	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
+		directs := l.peer.directs.Load()
 		c, err := l.t.connect(ctx, l.peer, l.purpose, 0)
 		down := err != nil
 		if !down {
 			began := time.Now()
-			err = l.use(c)
+			err = l.use(c, directs)
 			down, until = errors.Is(err, errSilent), time.Time{}
 			if down || l.purpose == forPosts && err != errIdle {
 				until = time.Now().Add(redialFor)
@@ -167,7 +172,7 @@ func (l *lane) rest(pause time.Duration, down bool) bool {
 	}
 }
 
-func (l *lane) mourned() bool { return l.t.cfg.Dead != nil && l.t.cfg.Dead(l.peer.id) }
+func (l *lane) mourned() bool { return l.t.dead(l.peer.id) }
 
 func (l *lane) unwant() {
 	l.mu.Lock()
@@ -213,11 +218,12 @@ func (l *lane) fail(cause error, down bool) {
 }
 
 // use serves the lane with one connection, and returns why that ended.
-func (l *lane) use(c *conn) error {
+func (l *lane) use(c *conn, directs uint64) error {
 	ctx, hangUp := context.WithCancelCause(l.t.ctx)
 	stop := context.AfterFunc(ctx, c.abort) // frees a write that is stuck
 	l.mu.Lock()
 	l.down, l.hangUp, l.silence = nil, hangUp, 0
+	l.indirect, l.directs = c.indirect, directs
 	l.posting.Store(false)
 	l.mu.Unlock()
 

@@ -25,12 +25,22 @@ type peer struct {
 	posts, calls *lane
 	refused      atomic.Bool
 	shared       atomic.Pointer[inbound] // see share.go
+
+	path       atomic.Pointer[path]
+	directs    atomic.Uint64 // counts the handshakes by the direct path
+	reversed   chan *conn    // see reverse.go
+	searching  atomic.Bool
+	volunteers chan ident.Node // see search.go
+
+	surveying chan struct{} // a lock, for the last survey's time and result
+	surveyed  time.Time
+	near      bool
 }
 
 func (t *Transport) peer(id ident.Node) *peer {
 	known, ok := t.peers.Load(id)
 	if !ok {
-		p := &peer{id: id}
+		p := &peer{id: id, reversed: make(chan *conn), volunteers: make(chan ident.Node, 2*triedAtOnce), surveying: make(chan struct{}, 1)}
 		p.posts, p.calls = newLane(t, p, forPosts), newLane(t, p, forCalls)
 		known, _ = t.peers.LoadOrStore(id, p)
 	}
@@ -48,11 +58,39 @@ func (t *Transport) greeted(id ident.Node) {
 	}
 }
 
-// connect dials a peer and shakes hands.
+func (t *Transport) dead(id ident.Node) bool { return t.cfg.Dead != nil && t.cfg.Dead(id) }
+
+// connect opens a connection by the peer's path, and looks for another path if that fails.
 func (t *Transport) connect(ctx context.Context, p *peer, purpose purpose, k Kind) (*conn, error) {
-	c, err := t.dial(ctx, p.id)
+	by := p.path.Load()
+	c, err := t.connectBy(ctx, p, by, purpose, k)
+	if ctx.Err() != nil || err != nil && p.path.Load() != by {
+		return c, err
+	}
+	p.noteRefusal(err)
+	// A verdict has come from the other end. And while all handshakes are slow, more of them would not help.
+	if _, judged := errors.AsType[verdict](err); err != nil && !judged {
+		p.path.CompareAndSwap(by, nil)
+		if !errors.Is(err, errNoGreeting) || t.greetings.patience() == greetTimeout {
+			t.searchFor(p)
+		}
+	}
+	return c, err
+}
+
+func (p *peer) noteRefusal(err error) {
+	p.refused.Store(errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, otherNode) || errors.Is(err, otherCluster))
+}
+
+// connectBy opens a connection by one path, and shakes hands.
+func (t *Transport) connectBy(ctx context.Context, p *peer, by *path, purpose purpose, k Kind) (*conn, error) {
+	slack := t.Slack()
+	if by.tunnels() { // the go-between has yet to dial
+		slack = 3*slack + dialTimeout
+	}
+	c, err := t.open(ctx, p, by)
 	if err == nil {
-		err = t.greetings.attend(ctx, c, t.Slack(), func() (err error) {
+		err = t.greetings.attend(ctx, c, slack, func() (err error) {
 			c.peer, err = t.greet(c, p.id, purpose, k)
 			return err
 		})
@@ -60,15 +98,15 @@ func (t *Transport) connect(ctx context.Context, p *peer, purpose purpose, k Kin
 			c.Close()
 		}
 	}
-	if ctx.Err() == nil {
-		p.refused.Store(errors.Is(err, syscall.ECONNREFUSED) || err == otherNode || err == otherCluster)
-	}
 	if err != nil {
 		t.metrics.failedDials.Inc()
 		if err == otherCluster || err == otherVersion || err == errNotKeelhaul {
 			t.warnings.warn("cannot talk to a node", "peer", p.id, "addr", c.RemoteAddr(), "err", err)
 		}
 		return nil, fmt.Errorf("connect to node %s: %w", p.id, err)
+	}
+	if c.indirect = by != nil; !c.indirect {
+		t.reachedDirectly(p)
 	}
 	return c, nil
 }
@@ -109,8 +147,9 @@ type conn struct {
 	metrics *metrics
 	disown  func() bool
 
-	peer    hello  // what the other end said of itself
-	checked uint64 // see [Transport.displaced]
+	peer     hello  // what the other end said of itself
+	checked  uint64 // see [Transport.displaced]
+	indirect bool   // see path.go
 }
 
 func (t *Transport) adopt(c net.Conn) *conn {

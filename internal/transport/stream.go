@@ -22,6 +22,19 @@ func (t *Transport) Stream(ctx context.Context, to ident.Node, k Kind) (net.Conn
 	return newStream(c), nil
 }
 
+// DirectStream is [Transport.Stream] by the direct path alone, for whoever wants to try that.
+func (t *Transport) DirectStream(ctx context.Context, to ident.Node, k Kind) (net.Conn, error) {
+	p := t.peer(to)
+	c, err := t.connectBy(ctx, p, nil, forStream, k)
+	if ctx.Err() == nil && p.path.Load() == nil {
+		p.noteRefusal(err)
+	}
+	if err != nil {
+		return nil, notSent(err)
+	}
+	return newStream(c), nil
+}
+
 // stream puts the bytes in frames for the sake of their checksum. TCP's own is
 // 16 bits, too few for gigabytes that will be written to a disk.
 type stream struct {

@@ -17,6 +17,8 @@
 // a peer that owes it a sign of life, drops the connection after 1.2 s of
 // silence (more on a slow network), and dials afresh. A connection on which nothing
 // is owed costs no timer ticks and a few kilobytes, and is closed after a while.
+//
+// A peer that is alive but cannot be dialled is reached by another path: see path.go.
 package transport
 
 import (
@@ -27,6 +29,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/env"
@@ -94,6 +98,8 @@ type Config struct {
 	Resolve func(ident.Node) (addr string, ok bool)
 	// Dead, unless nil, is gossip's word on a peer that has not answered its dials.
 	Dead func(ident.Node) bool
+	// Gossip, unless nil, helps to reach a peer that cannot be dialled. See path.go.
+	Gossip Gossip
 	// RoundTrip, unless nil, is how far away most nodes are. See [Transport.Slack].
 	RoundTrip func() time.Duration
 	// Memory is for actors' answers that wait to be written, and for their large calls and answers
@@ -114,6 +120,11 @@ type Transport struct {
 	greetings greetings
 	lobby     *sealed.Lobby // without grace: a hello takes no round trip, and with keys no stranger gets this far
 	peers     sync.Map      // ident.Node to *peer
+
+	// Each holds a token for every one under way: of the connections served, of the
+	// tunnels among them, and of the dials for others.
+	slots, tunnels, favours chan struct{}
+	questions               *rate.Limiter
 
 	// Written only before Start.
 	onPost     [256]func(ident.Node, []byte)
@@ -145,6 +156,11 @@ func New(cfg Config) (*Transport, error) {
 		watchdog: watchdog{wake: make(signal, 1), pulse: cfg.Env.Pulse},
 		started:  make(chan struct{}),
 		lobby:    sealed.NewLobby(cfg.Env.Files.Lobby(), 0),
+
+		slots:     make(chan struct{}, cfg.Env.Files.Lobby()+cfg.Env.Files.Peers()),
+		tunnels:   make(chan struct{}, min(cfg.Env.Files.Peers()/4, mostTunnels)),
+		favours:   make(chan struct{}, mostFavours),
+		questions: rate.NewLimiter(questionsPerSecond, questionsPerSecond),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	t.spawn(func() { t.watchdog.run(t.ctx) })

@@ -83,6 +83,9 @@ func (l *lane) check(now time.Time) bool {
 			l.hangUp(errSilent)
 		}
 	}
+	if l.hangUp != nil && l.indirect && l.peer.directs.Load() != l.directs {
+		l.hangUp(errMended)
+	}
 	l.watched = waiting
 	l.mu.Unlock()
 

@@ -33,6 +33,7 @@ func TestEachAilmentHasItsFindingAndNoOther(t *testing.T) {
 		},
 		"unavailable": func(v *api.Vitals, _ n3) { v.Cluster.Shards.Unavailable, v.Shards[0].Host = 1, "" },
 		"hostless":    func(v *api.Vitals, _ n3) { v.Shards[0].Host = "" },
+		"cut_link":    func(v *api.Vitals, _ n3) { v.Reports["n3"].Undialled = []string{"n1"} },
 		"silent":      func(v *api.Vitals, _ n3) { v.Shards[0].Host = ""; delete(v.Reports, "n3") },
 		"under_replicated dead": func(v *api.Vitals, _ n3) {
 			v.Cluster.Shards.UnderReplicated, v.Cluster.Nodes[0].State = 1, api.NodeDead

@@ -51,6 +51,8 @@ type Profile struct {
 	Room uint32 `protobuf:"varint,16,opt,name=room,proto3" json:"room,omitempty"`
 	// Which of the shards that share a bit of voteless are meant, if that fits: see membership.Shards. From cluster version 5 on.
 	VotelessExact []byte `protobuf:"bytes,17,opt,name=voteless_exact,json=votelessExact,proto3" json:"voteless_exact,omitempty"`
+	// The member reaches some peer through a go-between, and knows of no other. From cluster version 8 on.
+	Reliant       bool `protobuf:"varint,18,opt,name=reliant,proto3" json:"reliant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *Profile) GetVotelessExact() []byte {
 	return nil
 }
 
+func (x *Profile) GetReliant() bool {
+	if x != nil {
+		return x.Reliant
+	}
+	return false
+}
+
 // Move says that a disk had that sync number when it left that place.
 type Move struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -296,7 +305,14 @@ type Beat struct {
 	Relay   []byte `protobuf:"bytes,23,opt,name=relay,proto3" json:"relay,omitempty"`
 	RelayTo string `protobuf:"bytes,24,opt,name=relay_to,json=relayTo,proto3" json:"relay_to,omitempty"`
 	// With a note that was relayed: the address of the node that did so, by which the reply goes back.
-	Via           string `protobuf:"bytes,25,opt,name=via,proto3" json:"via,omitempty"`
+	Via string `protobuf:"bytes,25,opt,name=via,proto3" json:"via,omitempty"`
+	// From cluster version 8 on. A word from one transport to another, on a beat that asks for nothing.
+	Signal []byte `protobuf:"bytes,26,opt,name=signal,proto3" json:"signal,omitempty"`
+	// With relay, in place of relay_to: the node that it is for, and how many more may forward it.
+	ForwardTo uint64 `protobuf:"fixed64,27,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	Hops      uint32 `protobuf:"varint,28,opt,name=hops,proto3" json:"hops,omitempty"`
+	// With a note that was forwarded, as its reply must be.
+	Forwarded     bool `protobuf:"varint,29,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,11 +480,39 @@ func (x *Beat) GetVia() string {
 	return ""
 }
 
+func (x *Beat) GetSignal() []byte {
+	if x != nil {
+		return x.Signal
+	}
+	return nil
+}
+
+func (x *Beat) GetForwardTo() uint64 {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return 0
+}
+
+func (x *Beat) GetHops() uint32 {
+	if x != nil {
+		return x.Hops
+	}
+	return 0
+}
+
+func (x *Beat) GetForwarded() bool {
+	if x != nil {
+		return x.Forwarded
+	}
+	return false
+}
+
 var File_internal_membership_membershippb_membership_proto protoreflect.FileDescriptor
 
 const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\n" +
-	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xc6\x03\n" +
+	"1internal/membership/membershippb/membership.proto\x12\x13keelhaul.membership\"\xe0\x03\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x10\n" +
@@ -487,10 +531,11 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x05moves\x18\x0e \x03(\v2\x19.keelhaul.membership.MoveR\x05moves\x12\x1a\n" +
 	"\bvoteless\x18\x0f \x01(\x06R\bvoteless\x12\x12\n" +
 	"\x04room\x18\x10 \x01(\rR\x04room\x12%\n" +
-	"\x0evoteless_exact\x18\x11 \x01(\fR\rvotelessExact\"0\n" +
+	"\x0evoteless_exact\x18\x11 \x01(\fR\rvotelessExact\x12\x18\n" +
+	"\areliant\x18\x12 \x01(\bR\areliant\"0\n" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\aR\x04from\x12\x14\n" +
-	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xc5\x03\n" +
+	"\x05syncs\x18\x02 \x01(\x04R\x05syncs\"\xae\x04\n" +
 	"\x04Beat\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x12\n" +
@@ -511,7 +556,12 @@ const file_internal_membership_membershippb_membership_proto_rawDesc = "" +
 	"\x04left\x18\x16 \x01(\v2\x19.keelhaul.membership.MoveR\x04left\x12\x14\n" +
 	"\x05relay\x18\x17 \x01(\fR\x05relay\x12\x19\n" +
 	"\brelay_to\x18\x18 \x01(\tR\arelayTo\x12\x10\n" +
-	"\x03via\x18\x19 \x01(\tR\x03viaB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
+	"\x03via\x18\x19 \x01(\tR\x03via\x12\x16\n" +
+	"\x06signal\x18\x1a \x01(\fR\x06signal\x12\x1d\n" +
+	"\n" +
+	"forward_to\x18\x1b \x01(\x06R\tforwardTo\x12\x12\n" +
+	"\x04hops\x18\x1c \x01(\rR\x04hops\x12\x1c\n" +
+	"\tforwarded\x18\x1d \x01(\bR\tforwardedB?Z=github.com/keelhaul/keelhaul/internal/membership/membershippbb\x06proto3"
 
 var (
 	file_internal_membership_membershippb_membership_proto_rawDescOnce sync.Once

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// gossip is the life as a [transport.Gossip].
+type gossip struct{ l *life }
+
+// Indirect goes by the node's own version until it has a table. Older peers ignore what it then asks of them.
+func (g gossip) Indirect() bool {
+	if t := g.l.directory.Table(); t != nil {
+		return t.ClusterVersion >= journal.PathsVersion
+	}
+	return g.l.cfg.ClusterVersion >= journal.PathsVersion
+}
+
+func (g gossip) Alive() (nodes []ident.Node) {
+	for _, m := range g.l.members.View().Members() {
+		nodes = append(nodes, m.ID)
+	}
+	return nodes
+}
+
+func (g gossip) HeardSince(id ident.Node, t time.Time) bool { return g.l.members.HeardSince(id, t) }
+
+func (g gossip) Signal(to ident.Node, packet []byte) { g.l.members.Signal(to, packet) }
+
+func (g gossip) Admitted(id ident.Node) bool {
+	if t := g.l.directory.Table(); t != nil {
+		return t.Seated(id)
+	}
+	m, _ := g.l.members.View().Member(id)
+	return m.Enrolled()
+}
+
+// undialled names the peers that are reached by another path than the direct one.
+func (l *life) undialled() (names []string) {
+	for _, i := range l.transport.Indirect() {
+		if m, alive := l.members.View().Member(i.Peer); alive {
+			names = append(names, m.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (l *life) signalled(from ident.Node, packet []byte) {
+	if l.wired.Load() {
+		l.transport.Signalled(from, packet)
+	}
+}
