@@ -10,6 +10,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
@@ -21,7 +22,9 @@ func TestSearchesCostTheReplicasNextToNothingHoweverManyShardsHaveNoHost(t *test
 		var lying atomic.Bool
 		for range 5 {
 			var last []membership.Member
-			c.Add().Config.Lie = func(truth []membership.Member) []membership.Member {
+			n := c.Add()
+			n.Config.ClusterVersion = journal.PathsVersion - 1 // or the replicas would reach each other through the gateway
+			n.Config.Lie = func(truth []membership.Member) []membership.Member {
 				if !lying.Load() {
 					last = slices.Clone(truth)
 				}
