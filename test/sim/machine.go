@@ -42,6 +42,7 @@ type machine struct {
 	newer    atomic.Bool   // that runs the newer program
 	busy     chan struct{} // held by the fault that has its process and disk
 	trap     atomic.Pointer[trap]
+	walled   atomic.Bool // see [firewall]
 
 	// id is the identity that it was last seen under. A node gives that up
 	// only for a reason: it lost its disk, or was away for long.
@@ -93,7 +94,7 @@ func (m *machine) start() {
 		Env: env.Env{
 			Now:     func() time.Time { return time.Now().Add(time.Duration(m.offset.Load())) },
 			Rand:    env.Seeded(m.rand.Uint64(), 0),
-			Net:     s.net.Host(m.ip),
+			Net:     firewall{s.net.Host(m.ip), m},
 			FS:      m.disk.newMount(),
 			Map:     m.mapped.Process(),
 			Log:     slog.New(muteHandler{s.log.Handler(), &p.killed}).With("on", m.name),

@@ -80,7 +80,7 @@ func (s *simulation) wholeView(m *machine) (view api.Cluster, err error) {
 		return view, err
 	}
 	ailing := slices.ContainsFunc(view.Nodes, func(n api.Node) bool { return n.State != "alive" })
-	if ailing || len(view.Nodes) != s.Nodes || view.Shards.Unavailable+view.Shards.UnderReplicated > 0 {
+	if ailing || len(view.Nodes) != s.Nodes || view.Shards.Unavailable > 0 || view.Shards.UnderReplicated > 0 && !s.shortByLastingFault(view) {
 		return view, fmt.Errorf("%s sees %+v", m.name, view)
 	}
 	return view, nil

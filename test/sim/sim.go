@@ -81,6 +81,9 @@ func Run(t *testing.T, scenario Scenario, log io.Writer, report func(*testing.T,
 		s := newSimulation(scenario, log)
 		stopPayments := s.servePayments()
 		err := s.play()
+		if err == nil && s.Lasting != nil {
+			err = s.endLastingFault()
+		}
 		if err == nil && s.RareCallers {
 			err = s.playQuietRound()
 		}
