@@ -272,6 +272,10 @@ func (g *group) tickLeader(now tick) {
 	case g.replaying(now):
 		g.yieldToApplied(now)
 	case now%beat != 0:
+	case g.appliesLate(now):
+		if g.yieldToApplied(now); g.handingOver() {
+			g.gait.decline.renew(now)
+		}
 	case g.store.reach.isolated(now, g.store.slack()):
 		g.yieldToBetterLinked(now)
 	case len(g.unreachedLearners(now, learnerPatience)) > 0:

@@ -43,6 +43,9 @@ const (
 	// staleAfter is far above the two beats by which a quiet leader's news of a follower is old.
 	staleAfter = 2 * patience
 
+	// applyPatience is longer than a sync that is just short of a stall.
+	applyPatience tick = 30
+
 	// lostFetches in a row are blamed on the link.
 	lostFetches = 2
 	// Nothing shows that such a link is mended, short of leading over it. So the replica declines
@@ -130,10 +133,17 @@ type gait struct {
 	backUntil tick // until when it stands back
 	jammed    bool // commits are late, and wait for large appends
 	decline   decline
+
+	// The leader has had since applyFrom to apply its log up to applyGoal.
+	applyGoal uint64
+	applyFrom tick
 }
 
 // watchGait scores the quorum and each follower, at each tick of a leader.
 func (g *group) watchGait(now tick) {
+	if g.applied.Index >= g.gait.applyGoal {
+		g.gait.applyGoal, g.gait.applyFrom = g.hard.commit, now
+	}
 	slot := &g.gait.synced[now%lateAfter]
 	due := *slot
 	late := g.hard.commit < due && g.inTouch(g.desc, now) && !g.linksPrompt(now, false)
@@ -190,6 +200,12 @@ func (g *group) linksPrompt(now tick, excuse bool) bool {
 
 // limps reports whether commits have been late for long enough to hand over.
 func (g *group) limps(now tick) bool { return g.gait.commits >= limpAt && now >= g.gait.restUntil }
+
+// appliesLate reports whether this leader has long failed to apply what its followers have committed for it. Such is one
+// whose disk cannot keep up with the writes, though no single one stalls. Its commits are prompt, and yet nobody is answered.
+func (g *group) appliesLate(now tick) bool {
+	return now-g.gait.applyFrom > applyPatience && !g.store.starved.Load()
+}
 
 // resetGait runs at every change of leader.
 func (g *group) resetGait(now tick) {
