@@ -86,7 +86,7 @@ func (t *Transport) searchFor(p *peer) {
 	if t.cfg.Gossip == nil || !t.cfg.Gossip.Indirect() || t.dead(p.id) || p.searching.Swap(true) {
 		return
 	}
-	failed := time.Now()
+	failed, directs := time.Now(), p.directs.Load()
 	t.spawn(func() {
 		defer p.searching.Store(false)
 		for !t.cfg.Gossip.HeardSince(p.id, failed) {
@@ -94,7 +94,7 @@ func (t *Transport) searchFor(p *peer) {
 				return
 			}
 		}
-		if t.survey(p) {
+		if p.directs.Load() != directs || t.survey(p) {
 			return
 		}
 		if via := t.findGoBetween(p, nil); via != 0 {

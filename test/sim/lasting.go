@@ -46,8 +46,10 @@ func (s *Scenario) aimAtLastingFaults(r *rand.Rand) {
 		apart := s.soleGoBetween() && victim == order[2]
 		// A start takes dozens of syncs, which on the slowest disks is longer than a round may last.
 		tooSlow := kind == lastingLaggingDisk && victim == victims[0] && f.Kind != drain
+		// A shard that cannot do without such a disk serves less than the load, so its callers wait in a backlog.
+		backlog := kind == lastingLaggingDisk && f.Kind != drain
 		if !tooSlow && !(apart && f.Kind.losesDisk) {
-			s.Rounds = append(s.Rounds, Round{Storm: apart, Faults: []Fault{f}})
+			s.Rounds = append(s.Rounds, Round{Storm: apart || backlog, Faults: []Fault{f}})
 		}
 	}
 }
@@ -133,14 +135,14 @@ func slowDisk(least, most time.Duration) func(*strike) {
 	}
 }
 
-// firewall drops the connections that its machine opens to the transport of other nodes, while it is walled.
+// firewall drops the connections that its machine opens to other nodes, while it is walled.
 type firewall struct {
 	env.Network
 	m *machine
 }
 
 func (f firewall) Dial(ctx context.Context, addr string) (net.Conn, error) {
-	if _, port, _ := net.SplitHostPort(addr); f.m.walled.Load() && port == "7001" {
+	if _, port, _ := net.SplitHostPort(addr); f.m.walled.Load() && (port == "7000" || port == "7001") {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
