@@ -2,7 +2,7 @@
 
 `leader_that_cannot_apply_keeps_its_shard`.
 
-**Who found it.** The simulator's seeds with a lasting fault, such as 9,000,027. We have not shown it on real processes.
+**Who found it.** The simulator, in a run with a lasting slow disk and small segments of the write-ahead log. We have not shown it on real processes.
 
 **How it showed.** One disk of five took a second for each sync, and could not keep up with its writes. Shards that its node led, the directory among them, answered nobody for 30 s and more, though the other replicas were well.
 

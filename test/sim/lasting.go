@@ -30,26 +30,34 @@ func (s *Scenario) aimAtLastingFaults(r *rand.Rand) {
 	kind := pick(r, lastingCut, lastingCut, lastingOneWayCut, lastingFirewall, lastingSlowDisk, lastingLaggingDisk)
 	victims := order[:kind.victims(r, s.Nodes)]
 	s.Lasting = &Fault{Kind: kind, Victims: victims, At: time.Second, For: pick(r, time.Second, 17*time.Second), Seed: r.Uint64()}
-	if kind == lastingLaggingDisk {
-		s.LogBytes = 0 // with segments of a few KiB, and several syncs for each, it would fall behind without end
-	}
 	s.Rounds = []Round{{Faults: []Fault{*s.Lasting}}}
 
-	kinds := []*Kind{kindNamed("kill"), kindNamed("graceful stop"), kindNamed("power loss"), plannedReboot, kindNamed("empty disk")}
+	kinds := []*Kind{kindNamed("kill"), kindNamed("graceful stop"), kindNamed("power loss"), plannedReboot}
 	if s.Nodes > s.Replicas {
 		kinds = append(kinds, repair, repair, drain, drain)
+	}
+	lags := kind == lastingLaggingDisk
+	if lags || kind == lastingSlowDisk {
+		s.LogBytes = 0 // with segments of a few KiB, and several syncs for each, the disk would fall behind without end
+	} else {
+		kinds = append(kinds, kindNamed("empty disk")) // the checker's 15 s for that are a sound disk's
 	}
 	for len(s.Rounds) <= 4 {
 		victim := pick(r, pick(r, victims...), r.IntN(s.Nodes))
 		f := faultAt(r, pick(r, kinds...), time.Second, between(r, 0, pick(r, time.Second, 6*time.Second)), victim)
 		// Without the only go-between no two nodes are joined, and with its disk gone none can admit its next.
 		apart := s.soleGoBetween() && victim == order[2]
-		// A start takes dozens of syncs, which on the slowest disks is longer than a round may last.
-		tooSlow := kind == lastingLaggingDisk && victim == victims[0] && f.Kind != drain
-		// A shard that cannot do without such a disk serves less than the load, so its callers wait in a backlog.
-		backlog := kind == lastingLaggingDisk && f.Kind != drain
-		if !tooSlow && !(apart && f.Kind.losesDisk) {
-			s.Rounds = append(s.Rounds, Round{Storm: apart || backlog, Faults: []Fault{f}})
+		switch {
+		case apart && f.Kind.losesDisk:
+		case lags && victim == victims[0]:
+			// A start takes dozens of syncs, and so does a refill, which on this disk is longer than a round may last.
+			if f.Kind == drain && len(s.Rounds) == 4 {
+				f.Kind = drainAndMend
+				s.Rounds = append(s.Rounds, Round{Faults: []Fault{f}})
+			}
+		default:
+			// A shard that cannot do without a disk that lags serves less than the load, so its callers wait in a backlog.
+			s.Rounds = append(s.Rounds, Round{Storm: apart || lags && f.Kind != drain, Faults: []Fault{f}})
 		}
 	}
 }
@@ -123,6 +131,12 @@ var (
 	drain = &Kind{name: "drain", exclusive: true, do: func(k *strike) {
 		m := k.machines[0]
 		k.fail(cmp.Or(k.order(api.Drain, m), k.awaitEmpty(m, wholeWithin), k.order(api.Resume, m)))
+	}}
+	drainAndMend = &Kind{name: "drain, and mend the disk", exclusive: true, do: func(k *strike) {
+		m := k.machines[0]
+		k.fail(cmp.Or(k.order(api.Drain, m), k.awaitEmpty(m, wholeWithin)))
+		m.disk.slowDown(0)
+		k.fail(k.order(api.Resume, m))
 	}}
 )
 
