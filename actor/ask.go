@@ -60,7 +60,7 @@ func Ask[S, T, R any](t *Turn[S], to Key[T], q Question[T, R], timeout time.Dura
 
 // await has a sequel wait for the end of its exchange.
 func (e *effects) await(exchange string, due time.Time, call *app.Call, sequel any) {
-	if message, body, ok := e.encode(e.own, sequel); ok {
+	if message, body, ok := e.encode(e.own, sequel, true); ok {
 		e.timers = append(e.timers, app.Timer{Name: app.SequelTimer(exchange), Message: message, Body: body, Call: call}.At(due))
 	}
 }

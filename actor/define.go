@@ -24,6 +24,8 @@ type program struct {
 	// sent has the conversions that a message is read with, by the Go types of its receiver's state
 	// and of itself. Those of replies have no receiver, since the writer does not know the asker.
 	sent map[[2]reflect.Type]conversions
+	// sequels says, by the same two types, whether a message's turn runs its Resume.
+	sequels map[[2]reflect.Type]bool
 }
 
 // Part is one line of the definition of the actors whose state is S.
@@ -105,7 +107,8 @@ const (
 	ForgetID
 )
 
-// On registers the message M under a name.
+// On registers the message M under a name. A type that has several of Apply, Answer and Resume
+// is registered once for an actor, and that decides which of them runs.
 func On[M Message[S], S any](name string, options ...Option) Part[S] {
 	return handle(name, collect(options), signature{}, func(m M, t *Turn[S]) (any, error) { return nil, m.Apply(t) })
 }
@@ -146,6 +149,7 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 		}
 		k.handlers[name] = h
 		k.program.sent[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = o.conversions
+		k.program.sequels[[2]reflect.Type{reflect.TypeFor[S](), h.Message}] = sig.takes != nil
 		if reply := [2]reflect.Type{nil, sig.takes}; sig.takes != nil {
 			k.program.sent[reply] = append(k.program.sent[reply], o.conversions...)
 		}
@@ -196,7 +200,7 @@ func Registry(definitions ...Definition) (app.Registry, error) {
 	var (
 		registry = app.Registry{}
 		states   = map[reflect.Type]string{}
-		whole    = &program{sent: map[[2]reflect.Type]conversions{}}
+		whole    = &program{sent: map[[2]reflect.Type]conversions{}, sequels: map[[2]reflect.Type]bool{}}
 		errs     []error
 	)
 	for _, d := range definitions {

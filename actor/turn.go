@@ -76,7 +76,7 @@ func send[T any](e *effects, to Key[T], m any, exchange string) {
 		e.failure = err
 		return
 	}
-	if name, body, ok := e.encode(reflect.TypeFor[T](), m); ok {
+	if name, body, ok := e.encode(reflect.TypeFor[T](), m, false); ok {
 		e.sends = append(e.sends, app.Send{To: ident.Actor{Type: typ, Key: string(to)}, Message: name, Body: body, Exchange: exchange})
 	}
 }
@@ -112,7 +112,7 @@ func (t *Turn[S]) setTimer(name string, due time.Time, every time.Duration, m Me
 		t.refusal = fmt.Errorf("cannot set the timer %.40q: a name is 1 to %d bytes of UTF-8", name, ident.MaxKeyBytes)
 		return
 	}
-	if message, body, ok := t.encode(t.own, m); ok {
+	if message, body, ok := t.encode(t.own, m, false); ok {
 		t.putTimer(app.Timer{Name: name, Every: every, Message: message, Body: body}.At(due))
 	}
 }
@@ -137,8 +137,11 @@ func (e *effects) putTimer(timer app.Timer) {
 }
 
 // encode names and encodes a message for the actors whose state has the Go type to.
-func (e *effects) encode(to reflect.Type, m any) (name string, body []byte, ok bool) {
+func (e *effects) encode(to reflect.Type, m any, sequel bool) (name string, body []byte, ok bool) {
 	name, err := e.program.names.Message(to, m)
+	if err == nil && sequel != e.program.sequels[[2]reflect.Type{to, app.TypeOf(m)}] {
+		err = fmt.Errorf("%T serves as both a message and a sequel: give the sequel a type of its own, and register that with actor.OnAnswer", m)
+	}
 	if err != nil {
 		e.failure = err
 		return "", nil, false
