@@ -188,6 +188,12 @@ func (c *Cluster) learnRoutes(ctx context.Context) error {
 	return nil
 }
 
+// relearnRoutes asks the next node, since one that is cut off from its peers goes on giving its old routes.
+func (c *Cluster) relearnRoutes(ctx context.Context) error {
+	c.next.Add(1)
+	return c.learnRoutes(ctx)
+}
+
 // atHost repeats a request until the leader of a slice's shard has taken it.
 func (c *Cluster) atHost(ctx context.Context, slice ident.Slice, request func(url string, route api.Route) error) error {
 	return retry(ctx, func() (err error) {
@@ -202,7 +208,7 @@ func (c *Cluster) atHost(ctx context.Context, slice ident.Slice, request func(ur
 				return err
 			}
 		}
-		return errors.Join(fmt.Errorf("no host for shard %d: %w", route.Shard, err), c.learnRoutes(ctx))
+		return errors.Join(fmt.Errorf("no host for shard %d: %w", route.Shard, err), c.relearnRoutes(ctx))
 	})
 }
 

@@ -51,7 +51,7 @@ func Take(ctx context.Context, c *Cluster, store Store, o Options) (*Manifest, e
 	if err := retry(ctx, func() error {
 		h.poll(ctx, false)
 		if m.Shards, m.Origin = h.shards(); !covers(m.Shards) {
-			return errors.Join(errors.New("some shard's cut is on no node in reach, or the shard was recovered by force; take the backup again"), c.learnRoutes(ctx))
+			return errors.Join(errors.New("some shard's cut is on no node in reach, or the shard was recovered by force; take the backup again"), c.relearnRoutes(ctx))
 		}
 		return nil
 	}); err != nil {
