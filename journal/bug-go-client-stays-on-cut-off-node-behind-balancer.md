@@ -14,4 +14,4 @@
 
 **Cost.** Each attempt at a node in a minority costs a new connection, and with keys a handshake.
 
-**What is left.** A node that says only `unavailable` keeps its connections, since that may be about one shard.
+A node that is ready keeps its connections after `unavailable`, since that may be about one shard. [One that is not ready](bug-clients-stay-on-a-removed-node-behind-balancer.md) does not.

@@ -50,6 +50,8 @@ type exchange struct {
 	message    string      // likewise
 	collection string      // likewise
 
+	waiting *bool // see unready
+
 	unread    bool // some of the request's body is still to come
 	status    int  // of the response, once written
 	streaming bool // the response is a watcher's
@@ -293,9 +295,17 @@ var refusals = map[*api.Error][]byte{
 // sendElsewhere ends the connection with this answer, if an error says to ask another node. Behind a load
 // balancer only a new connection can lead to one, and a client would go on using this. The error may be nil.
 func (x *exchange) sendElsewhere(e *api.Error) {
-	if e != nil && (e.Code == api.CodeMinority || e.Code == api.CodeWrongCluster) {
+	if e != nil && (e.Code == api.CodeMinority || e.Code == api.CodeWrongCluster || e.Code == api.CodeUnavailable && x.unready()) {
 		x.w.Header().Set("Connection", "close")
 	}
+}
+
+// unready reports whether /readyz would fail. It asks once, since a batch may have hundreds of errors.
+func (x *exchange) unready() bool {
+	if x.waiting == nil {
+		x.waiting = new(x.gateway.Cluster == nil || x.gateway.Cluster.Standing().Waiting != "")
+	}
+	return *x.waiting
 }
 
 func (x *exchange) fail(err error) {
