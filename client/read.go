@@ -84,8 +84,13 @@ const maxLateReads = 32
 // attempt is one try at a read. It is late if the read has waited for a breaker.
 type attempt func(ctx context.Context, n *node, late bool) (retryAfter time.Duration, err error)
 
-// fetch makes attempts at getting a document.
+// maxExtraAttempts is how many times [Config.AttemptTimeout] a read may be given on top of the usual.
+const maxExtraAttempts = 4
+
+// fetch makes attempts at getting a document. Each begins the work anew, and a large state can take seconds to
+// show. So they get longer once two have used up their time at nodes that were there to say so.
 func (c *Client) fetch(path string, document any) attempt {
+	timedOut := 0
 	return func(ctx context.Context, n *node, late bool) (time.Duration, error) {
 		if late {
 			select {
@@ -95,7 +100,12 @@ func (c *Client) fetch(path string, document any) attempt {
 				return 0, ctx.Err()
 			}
 		}
-		return c.getJSON(ctx, n, path, document)
+		began := time.Now()
+		retryAfter, err := c.getJSON(ctx, n, path, document, time.Duration(min(max(timedOut-1, 0), maxExtraAttempts))*c.attemptTimeout)
+		if api.HasCode(err, api.CodeUnavailable) && time.Since(began) >= c.attemptTimeout/2 {
+			timedOut++
+		}
+		return retryAfter, err
 	}
 }
 

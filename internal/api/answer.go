@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -23,8 +24,15 @@ const HeaderEcho = "Keelhaul-Echo"
 // MaxEchoBytes is the longest that a node repeats.
 const MaxEchoBytes = 64
 
-// AskFresh gives a request an echo of its own, and asks caches to stay out of it.
+// HeaderPath repeats a path that has escapes, from "/v1/" on. A proxy that decodes and tidies paths would
+// otherwise lead a request about the key "eu/../box" to the actor "box".
+const HeaderPath = "Keelhaul-Path"
+
+// AskFresh gives a request an echo of its own, and asks proxies neither to cache nor to redirect it.
 func AskFresh(r *http.Request) {
+	if _, rest, _ := strings.Cut(r.URL.EscapedPath(), "/v1/actors/"); strings.Contains(rest, "%") {
+		r.Header.Set(HeaderPath, "/v1/actors/"+rest)
+	}
 	r.Header.Set(HeaderEcho, strconv.FormatUint(rand.Uint64(), 36))
 	if r.Method == http.MethodGet {
 		r.Header.Set("Cache-Control", "no-cache") // nodes of earlier releases do not say no-store

@@ -140,5 +140,8 @@ func (g *Gateway) receive(x *exchange) (*route, error) {
 	} else if x.grant != nil {
 		x.caller.Token = x.grant.Name
 	}
+	if err == nil {
+		err = checkPath(x.r)
+	}
 	return route, err
 }

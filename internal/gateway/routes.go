@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 
@@ -139,6 +140,21 @@ func (rs *routes) findActor(x *exchange, method string) *route {
 		return rs.views[x.message]
 	}
 	return rs.send
+}
+
+// checkPath turns away a request whose path has been changed on its way. Other escapes for the same segments will do.
+func checkPath(r *http.Request) error {
+	meant := r.Header.Get(api.HeaderPath)
+	if meant == "" || slices.EqualFunc(strings.Split(meant, "/"), strings.Split(r.URL.EscapedPath(), "/"), sameSegment) {
+		return nil
+	}
+	return invalid("the request was sent to %.300q, and has arrived at %.300q: have the proxy pass paths on as they are", meant, r.URL.EscapedPath())
+}
+
+func sameSegment(meant, arrived string) bool {
+	meant, err := url.PathUnescape(meant)
+	arrived, _ = url.PathUnescape(arrived)
+	return err == nil && meant == arrived
 }
 
 // Brief reports whether a request is a send, a batch of them or a read of an actor's state. Those

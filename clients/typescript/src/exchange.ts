@@ -136,6 +136,8 @@ export class Node {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
     const echo = (headers[echoHeader] = crypto.randomUUID());
+    const path = request.path.split("?")[0]!;
+    if (path.includes("%")) headers["Keelhaul-Path"] = path; // so that the node can tell if a proxy has changed it
     if (request.body === undefined) headers["Cache-Control"] = "no-cache"; // nodes of earlier releases do not say no-store
     if (request.number) headers["Keelhaul-Attempt"] = `${sender} ${request.number}${request.settle ? " settle" : ""}`;
     if (request.doubts?.some(Boolean)) headers["Keelhaul-Doubt-Seconds"] = request.doubts.join();

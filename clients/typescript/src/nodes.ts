@@ -18,6 +18,9 @@ const longUploadMs = 250; // from which on it goes alone
 // Silence cuts attempts off too, and they would grow until one outlasted it by minutes. So after silence, a node gets a
 // longer upload than this only if it answers a small request.
 const blindUploadMs = 5000;
+// Each attempt at a read begins the work anew, and a large state can take seconds to show. So once two have used up their
+// time at nodes that were there to say so, each gets one attempt's time more than the last, up to so many.
+const maxExtraAttempts = 4;
 const askedAtOnce = 5; // nodes, for where a watch starts
 const askAgainWithinMs = 250; // if they fail at once, as on a connection that was dead
 
@@ -51,6 +54,7 @@ export class Nodes {
     let cutOffs = 0;
     let silence = false;
     let attempts = 0;
+    let timedOut = 0;
     return this.#persist(request, { deadline, signal }, async (host, choose, retry) => {
       const underWay = await host.window.enter(deadline, attempts++, signal);
       if (underWay === undefined) {
@@ -59,7 +63,8 @@ export class Nodes {
       let waitedMs: number | undefined;
       const uploadMs = ((request.entry?.length ?? 0) * 2 ** Math.min(cutOffs, maxCutOffs)) / uploadSpeed;
       const [alone, began] = [request.settle || uploadMs >= longUploadMs, performance.now()];
-      const mostMs = this.attemptTimeoutMs + (alone ? uploadMs : 0);
+      const extraMs = Math.min(Math.max(timedOut - 1, 0), maxExtraAttempts) * this.attemptTimeoutMs;
+      const mostMs = this.attemptTimeoutMs + extraMs + (alone ? uploadMs : 0);
       const patience = { ms: Math.min(mostMs, deadline - began), deadline, signal };
       try {
         signal?.throwIfAborted();
@@ -84,6 +89,8 @@ export class Nodes {
         silence = !(error instanceof Rejected);
         // A refusal counts as the longest of waits. Other failures say nothing of the load.
         if (error instanceof Rejected && error.status === 429) waitedMs = Infinity;
+        const slow = performance.now() - began >= this.attemptTimeoutMs / 2;
+        if (!request.entry && slow && error instanceof Rejected && error.status === 503) timedOut++;
         throw error;
       } finally {
         const tookMs = performance.now() - began;

@@ -150,6 +150,8 @@ class Node:
         """Make one attempt, as far as the headers of a 200."""
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
         headers[ECHO] = (echo := os.urandom(8).hex()).encode()
+        if "%" in (path := request.path.partition("?")[0]):  # so that the node can tell if a proxy has changed it
+            headers["Keelhaul-Path"] = path.encode()
         if request.body is None:
             headers["Cache-Control"] = b"no-cache"  # nodes of earlier releases do not say no-store
         if request.id:

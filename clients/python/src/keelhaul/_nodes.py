@@ -25,6 +25,9 @@ LONG_UPLOAD = 0.25  # seconds, from which on it goes alone
 # Silence cuts attempts off too, and they would grow until one outlasted it by minutes. So after
 # silence, a node gets an upload of more than so many seconds only if it answers a small request.
 BLIND_UPLOAD = 5.0
+# Each attempt at a read begins the work anew, and a large state can take seconds to show. So once two have used up their
+# time at nodes that were there to say so, each gets one attempt's time more than the last, up to so many.
+MAX_EXTRA_ATTEMPTS = 4
 ASKED_AT_ONCE = 5  # nodes, for where a watch starts
 ASK_AGAIN_WITHIN = 0.25  # seconds, if they fail at once, as on a connection that was dead
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
@@ -38,7 +41,7 @@ class _Call:
     def __init__(self, routes: Routes, request: Request) -> None:
         self._routes, self._slice = routes, request.slice
         self.tried: set[Node] = set()
-        self.failures, self.cut_offs = 0, 0
+        self.failures, self.cut_offs, self.timed_out = 0, 0, 0
         self.silence = False  # is all that the last attempt got
         self.retry = request.uncertain  # an earlier call may have left it in doubt
 
@@ -73,7 +76,8 @@ class Nodes:
                 raise Unavailable("the time ran out behind other requests, as the cluster is busy")
             upload = (len(request.entry) << min(call.cut_offs, MAX_CUT_OFFS)) / UPLOAD_SPEED
             alone, began = not request.entry or request.settle or upload >= LONG_UPLOAD, time.monotonic()
-            patience = min(self._attempt_timeout + (upload if alone else 0), max(deadline - began, 0.001))
+            extra = min(max(call.timed_out - 1, 0), MAX_EXTRA_ATTEMPTS) * self._attempt_timeout
+            patience = min(self._attempt_timeout + extra + (upload if alone else 0), max(deadline - began, 0.001))
             try:
                 node = call.choose(host)  # only now, as it may have been lost during that wait
                 if call.silence and upload > BLIND_UPLOAD:
@@ -91,6 +95,8 @@ class Nodes:
             except Rejected as rejected:
                 # A refusal counts as the longest of waits. Other failures say nothing of the load.
                 waited = math.inf if rejected.status == 429 else None
+                if not request.entry and rejected.status == 503:
+                    call.timed_out += time.monotonic() - began >= self._attempt_timeout / 2
                 raise
             except BROKEN:
                 silence = True

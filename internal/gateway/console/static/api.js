@@ -16,7 +16,11 @@ export async function call(path, body) {
     const response = await fetch(path, {
       method: body ? 'POST' : 'GET',
       body: body && JSON.stringify(body),
-      headers: {...token && {Authorization: `Bearer ${token}`}, ...body && {'Content-Type': 'application/json'}},
+      headers: {
+        ...token && {Authorization: `Bearer ${token}`},
+        ...body && {'Content-Type': 'application/json'},
+        ...path.startsWith('/v1/actors/') && {'Keelhaul-Path': path.split('?')[0]},
+      },
       cache: 'no-store',
       signal: AbortSignal.timeout(patienceMs),
     });
