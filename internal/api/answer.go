@@ -95,6 +95,8 @@ func requiredMembers(document any) []string {
 		return []string{"actor", "message"}
 	case *Recovery:
 		return []string{"done", "directory"}
+	case *Marked, *Loaded:
+		return []string{"end"}
 	case *Keys:
 		return []string{"fingerprint"}
 	}

@@ -31,6 +31,8 @@ const (
 	patience = time.Minute
 	// fanOut is how many small requests are made at once.
 	fanOut = 64
+
+	typeRows = "application/octet-stream"
 )
 
 // Cluster is the way to a cluster. Every node's own URL must be in reach too,
@@ -44,7 +46,8 @@ type Cluster struct {
 	id     atomic.Pointer[string]
 	routes atomic.Pointer[api.Routes]
 	next   atomic.Int64 // which of the URLs anyNode asks; each failure moves it on
-	// heeding has the addresses whose nodes name the cluster, and so turn away what is meant for another.
+	// heeding has the addresses whose nodes have ever named the cluster, and so turn away what is meant for another.
+	// The value says whether the latest answer did.
 	heeding sync.Map
 }
 
@@ -58,10 +61,11 @@ func (c *Cluster) post(ctx context.Context, url string, in, out any) error {
 func (c *Cluster) request(ctx context.Context, method, url string, in, out any) error {
 	base, _, _ := strings.Cut(url, "/v1/")
 	id := c.id.Load()
-	_, heeded := c.heeding.Load(base)
-	if id != nil && !heeded {
+	lately, heeded := c.heeding.Load(base)
+	if id != nil && lately != true {
 		var standing api.Standing
-		if _, err := c.exchange(ctx, http.MethodGet, base+"/v1/cluster?brief=true", nil, &standing); err != nil {
+		named, err := c.exchange(ctx, http.MethodGet, base+"/v1/cluster?brief=true", nil, &standing)
+		if heeded = heeded || named; err != nil {
 			return err
 		}
 		if standing.ID != *id {
@@ -72,7 +76,7 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 	if named {
 		c.heeding.Store(base, true)
 	} else if heeded {
-		c.heeding.Delete(base) // it may be gone, and its address may pass to another
+		c.heeding.Store(base, false) // it may be gone, and its address may pass to another
 		if err == nil {
 			return fmt.Errorf("%s no longer says which cluster it is in", base)
 		}
@@ -85,7 +89,7 @@ func (c *Cluster) exchange(ctx context.Context, method, url string, in, out any)
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	body, isRows := in.(api.Rows)
-	contentType := "application/octet-stream"
+	contentType := typeRows
 	if !isRows && in != nil {
 		body, _ = json.Marshal(in) // plain structs
 		contentType = "application/json"
@@ -99,6 +103,7 @@ func (c *Cluster) exchange(ctx context.Context, method, url string, in, out any)
 	if id := c.id.Load(); id != nil {
 		request.Header.Set(api.HeaderCluster, *id)
 	}
+	api.AskFresh(request)
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return false, err
@@ -107,6 +112,8 @@ func (c *Cluster) exchange(ctx context.Context, method, url string, in, out any)
 	answer, err := io.ReadAll(io.LimitReader(response.Body, limits.Response))
 	if err != nil {
 		return false, err
+	} else if api.Crossed(request, response) {
+		return false, fmt.Errorf("%s gave the answer to another request", url)
 	}
 	id := response.Header.Get(api.HeaderCluster)
 	if id != "" && response.StatusCode == http.StatusOK {
@@ -122,11 +129,16 @@ func (c *Cluster) exchange(ctx context.Context, method, url string, in, out any)
 		}
 		return named, fmt.Errorf("%s answered %q", url, response.Status)
 	}
-	if rows, ok := out.(*api.Rows); ok {
-		*rows = answer
-		return named, nil
+	// No rows means the end of a shard, so that must surely be a node's answer, and not a proxy's.
+	if rows, ok := out.(*api.Rows); !ok {
+		err = api.DecodeAnswer(answer, out)
+	} else if *rows = answer; response.Header.Get("Content-Type") != typeRows {
+		err = errors.New("it has no rows")
 	}
-	return named, json.Unmarshal(answer, out)
+	if err != nil {
+		return named, fmt.Errorf("%s answered 200, and not as a Keelhaul node would: %w", url, err)
+	}
+	return named, nil
 }
 
 // final reports whether another try would fail too.
