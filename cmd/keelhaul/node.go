@@ -42,14 +42,14 @@ func (c *cli) nodeAction(action api.NodeAction, short, done string, remaining pr
 		Short: short,
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			name := args[0]
+			change := api.NodeChange{Name: args[0], Action: action}
 			var cluster api.Cluster
-			err := c.call(cmd.Context(), http.MethodPost, "/v1/cluster/nodes", api.NodeChange{Name: name, Action: action}, &cluster)
-			message := fmt.Sprintf(done, name)
+			err := c.call(cmd.Context(), http.MethodPost, "/v1/cluster/nodes", change, &cluster)
+			message := fmt.Sprintf(done, change.Name)
 			if detach {
 				message = "Begun. `keelhaul status` shows the progress."
 			} else if err == nil && remaining != nil {
-				cluster, err = c.follow(cmd.Context(), cluster, name, remaining)
+				cluster, err = c.follow(cmd.Context(), cluster, change, remaining)
 			}
 			if err != nil {
 				return err
@@ -64,9 +64,9 @@ func (c *cli) nodeAction(action api.NodeAction, short, done string, remaining pr
 }
 
 // follow polls until nothing remains, and says what does whenever that changes.
-func (c *cli) follow(ctx context.Context, cluster api.Cluster, name string, remaining progress) (api.Cluster, error) {
+func (c *cli) follow(ctx context.Context, cluster api.Cluster, change api.NodeChange, remaining progress) (api.Cluster, error) {
 	for said := ""; ; {
-		left, err := remaining(cluster, name)
+		left, err := remaining(cluster, change.Name)
 		if left == "" || err != nil {
 			return cluster, err
 		}
@@ -77,10 +77,14 @@ func (c *cli) follow(ctx context.Context, cluster api.Cluster, name string, rema
 		if !wake.After(ctx, drainPoll) {
 			return cluster, fmt.Errorf("stopped watching (%w); the cluster carries on by itself", ctx.Err())
 		}
-		if latest, err := c.view(ctx); err == nil {
-			cluster = latest
-		} else if !transient(err) {
+		switch latest, err := c.view(ctx); {
+		case err != nil && !transient(err):
 			return cluster, err
+		case err != nil:
+		case latest.ID == cluster.ID && latest.InMajority, change.Action == api.Remove && latest.Node == change.Name:
+			cluster = latest
+		default: // a node with an empty disk counts no replicas, and one that is cut off sees no progress
+			c.urls = slices.Concat(c.urls[1:], c.urls[:1])
 		}
 	}
 }
