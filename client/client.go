@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -156,14 +155,11 @@ func New(config Config) (*Client, error) {
 }
 
 // Trusting returns TLS settings that trust the authorities in a cluster's ca.crt, and no others.
+// A Client reads the file again for each connection, so that the keys can be rotated. A [Config.Transport] does not.
 func Trusting(caFile string) (*tls.Config, error) {
-	authorities, err := os.ReadFile(caFile)
+	config, err := api.Trusting(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("client: %w", err)
-	}
-	config, err := api.Trusting(authorities)
-	if err != nil {
-		return nil, fmt.Errorf("client: %s: %w", caFile, err)
 	}
 	return config, nil
 }

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/api"
 )
 
 // rememberedSessions is for how many nodes a handshake can skip the certificate.
@@ -173,6 +175,7 @@ func (d *dialer) secure(address string, to *node) (net.Conn, error) {
 		return nil, err
 	}
 	config := d.tls.Clone()
+	config.RootCAs = api.CurrentAuthorities(config.RootCAs)
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address) // net/http has joined them
 	}

@@ -33,12 +33,9 @@ func (c *cli) connect() (err error) {
 		}
 	}
 	if c.caFile != "" {
-		authorities, err := os.ReadFile(c.caFile)
-		if err == nil {
-			c.credentials.TLS, err = api.Trusting(authorities)
-		}
-		if err != nil {
-			return fmt.Errorf("--ca %s: %w", c.caFile, err)
+		var err error
+		if c.credentials.TLS, err = api.Trusting(c.caFile); err != nil {
+			return fmt.Errorf("--ca: %w", err)
 		}
 	}
 	if len(c.urls) == 0 {

@@ -2,8 +2,6 @@ package api
 
 import (
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -52,15 +50,6 @@ type Keys struct {
 type Credentials struct {
 	TLS   *tls.Config // nil trusts the system's authorities
 	Token string
-}
-
-// Trusting returns a client's TLS settings that trust only these PEM certificates.
-func Trusting(authorities []byte) (*tls.Config, error) {
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(authorities) {
-		return nil, errors.New("it holds no PEM certificate; use the ca.crt that 'keelhaul keys new' wrote")
-	}
-	return &tls.Config{RootCAs: pool}, nil
 }
 
 // BaseURL is like the function [BaseURL], but with credentials a bare host:port

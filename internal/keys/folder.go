@@ -72,12 +72,8 @@ func (f Folder) Create() error {
 
 // Admin returns the credentials that [Folder.Create] left for the operator.
 func (f Folder) Admin() (c api.Credentials, err error) {
-	authorities, err := os.ReadFile(f.Path(CAFile))
-	if err != nil {
+	if c.TLS, err = api.Trusting(f.Path(CAFile)); err != nil {
 		return c, err
-	}
-	if c.TLS, err = api.Trusting(authorities); err != nil {
-		return c, fmt.Errorf("%s: %w", f.Path(CAFile), err)
 	}
 	c.Token, err = ReadToken(f.Path(AdminTokenFile))
 	return c, err

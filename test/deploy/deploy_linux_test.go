@@ -146,8 +146,7 @@ func TestCommandLines(t *testing.T) {
 			operate("init --nodes 3 --wait 90s" + admin)
 			operate(`send shipment/box payment {"cents":1} --timeout 90s` + admin)
 
-			authorities, _ := os.ReadFile(m.keys + "/ca.crt")
-			trust, err := api.Trusting(authorities)
+			trust, err := api.Trusting(m.keys + "/ca.crt")
 			m.must(err)
 			for _, url := range first.probes {
 				response, err := api.Credentials{TLS: trust}.Client(&http.Transport{}).Get(url)

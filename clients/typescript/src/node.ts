@@ -8,15 +8,16 @@ const maxHandshakes = 8;
 const handshakeMs = 200; // after which one no longer counts: its node is far, or paused
 
 /**
- * Returns a `fetch` that trusts a cluster's ca.crt, given as text, and no other authority.
+ * Returns a `fetch` that trusts a cluster's ca.crt, given as text, and no other authority. To follow a rotation of the
+ * keys, give a function that reads the file. It is called for each new connection.
  *
  * The built-in one can take an authority only for the whole process, which would let any node vouch for any site.
  */
-export function trusting(ca: string): Fetch {
+export function trusting(ca: string | (() => string)): Fetch {
   const pools = new Map<string, Pool>();
   return async (url, { body, redirect: _neverFollowed, heard = () => {}, ...init }) => {
     const { origin } = new URL(url);
-    const pool = pools.get(origin) ?? new Pool(ca);
+    const pool = pools.get(origin) ?? new Pool(typeof ca === "string" ? () => ca : ca);
     pools.set(origin, pool);
     const answer = await new Promise<IncomingMessage>((resolve, reject) => {
       pool.request(url, init, reject, (sent) => {
@@ -43,8 +44,16 @@ class Pool {
   readonly #waiting = new Set<() => void>();
   #handshakes = 0;
 
-  constructor(ca: string) {
-    this.#agent = new Agent({ ca, keepAlive: true }).on("free", () => this.#admit());
+  constructor(ca: () => string) {
+    const agent = (this.#agent = new Agent({ keepAlive: true }).on("free", () => this.#admit()));
+    const connect = agent.createConnection.bind(agent);
+    let latest = ca();
+    agent.createConnection = (options, ...rest) => {
+      try {
+        latest = ca() || latest; // with no text, Node would trust the system's authorities
+      } catch {} // the file may be missing for a moment
+      return connect({ ...options, ca: latest } as RequestOptions, ...rest);
+    };
   }
 
   request(

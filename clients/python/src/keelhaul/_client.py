@@ -1,5 +1,4 @@
 import os
-import ssl
 from collections.abc import Callable, Sequence
 
 from ._actor import Actor
@@ -8,6 +7,7 @@ from ._identity import Identity
 from ._nodes import Nodes
 from ._process import PerProcess
 from ._routes import Routes
+from ._trust import Trust
 
 
 class Client:
@@ -15,7 +15,7 @@ class Client:
 
     urls: some of the nodes, or a load balancer before them. It finds the others, and uses those it can reach.
     token: from `keelhaul token add`, or a function that gives the current one. It goes only over HTTPS.
-    ca: the path of the cluster's ca.crt, to trust in place of the system's authorities.
+    ca: the path of the cluster's ca.crt, to trust in place of the system's authorities. It may be replaced at any time.
     timeout: the seconds for which a call keeps trying, unless it says otherwise. It may be `math.inf`.
     attempt_timeout: the seconds for which a node may stay silent before another is tried.
     """
@@ -34,7 +34,7 @@ class Client:
             raise ValueError("urls is empty; give the address of at least one node")
         if token and not all(url.startswith("https://") for url in urls):
             raise ValueError("a token is never sent in the clear; use https:// addresses")
-        tls = ssl.create_default_context(cafile=ca)
+        tls = Trust(ca)
         current_token = token if callable(token) else lambda: token
         identity = Identity(urls)
 

@@ -119,7 +119,11 @@ class Node:
     """One address, and the connections to it that are kept for the next request."""
 
     def __init__(
-        self, url: str, tls: ssl.SSLContext, token: Callable[[], str | None], identity: Identity | None = None
+        self,
+        url: str,
+        tls: Callable[[], ssl.SSLContext],
+        token: Callable[[], str | None],
+        identity: Identity | None = None,
     ) -> None:
         self._address, self.identity = url, identity or Identity([url])
         self.url = urlsplit(url)
@@ -214,7 +218,7 @@ class Node:
             connection.sock.settimeout(patience)
             return connection
         if self.url.scheme == "https":
-            connection = HTTPSConnection(self.url.netloc, timeout=patience, context=self._tls)
+            connection = HTTPSConnection(self.url.netloc, timeout=patience, context=self._tls())
         else:
             connection = HTTPConnection(self.url.netloc, timeout=patience)
         connection.response_class = _FinalResponse

@@ -1,0 +1,53 @@
+package api
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"weak"
+)
+
+// trustedFiles has the path that each pool of [Trusting] was read from. A [tls.Config] has no room for it, and
+// to verify by a function instead would lose the check of a host that is known only by its IP address.
+var trustedFiles sync.Map // weak.Pointer[x509.CertPool] to string
+
+// Trusting returns a client's TLS settings that trust only the PEM certificates in a file.
+func Trusting(caFile string) (*tls.Config, error) {
+	pool, err := readAuthorities(caFile)
+	if err != nil {
+		return nil, err
+	}
+	key := weak.Make(pool)
+	trustedFiles.Store(key, caFile)
+	runtime.AddCleanup(pool, trustedFiles.Delete, any(key))
+	return &tls.Config{RootCAs: pool}, nil
+}
+
+// CurrentAuthorities returns what a pool's file holds now, since a rotation of the keys replaces that.
+// It returns the pool itself if that is not from [Trusting], or if the file cannot be read.
+func CurrentAuthorities(pool *x509.CertPool) *x509.CertPool {
+	if path, ok := trustedFiles.Load(weak.Make(pool)); ok {
+		if current, err := readAuthorities(path.(string)); err == nil {
+			return current
+		}
+	}
+	return pool
+}
+
+func readAuthorities(caFile string) (*x509.CertPool, error) {
+	authorities, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(authorities) {
+		return nil, fmt.Errorf("%s: %w", caFile, errNoCertificate)
+	}
+	return pool, nil
+}
+
+var errNoCertificate = errors.New("it holds no PEM certificate; use the ca.crt that 'keelhaul keys new' wrote")
