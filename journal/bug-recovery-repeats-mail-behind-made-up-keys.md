@@ -19,12 +19,23 @@ It is not dropped, since the second actor may have been chosen for other work. N
 **Cost.** Cluster version 7. Mail and timers take 11 to 19 bytes for each hop. A piece takes a look-up at its receiver for each hop but the last, and may leave a row for each, for the actor's life. Mail straight from a client's turn, as Parcelwise's fees are, takes none.
 A scope that goes on keeps one more row for each kind of mail that it sends. The time is not measured. After a recovery, a sound first piece is parked if it comes of a turn that was taken again, and another actor's mail came of the lost one.
 
+## Another kind of mail
+
+The turn that was taken again could mail another type of actor, or a message of another name. Its hop then had another id, and the repeat was applied.
+From cluster version 8 a hop has a second id and number, which count all of its scope's turns that send mail. The first stays, for the turns that version 7 took, and since either number can shift while the other does not.
+`TestBugRecoveryRepeatsMailOffItsTrailByAnotherKindOfMail` and `TestLaterTurnWithAnotherKindOfMailIsNews` show it.
+
+It costs 9 to 14 bytes for each hop, a second look-up and row for each at the receiver, and a row for each scope that goes on and sends mail. A turn leaves 128 bytes more room for each message and timer, if it has no more than 4,096. The time is not measured.
+
 ## What is left
 
-The receiver sees nothing amiss in three cases, which are open as `recovery_repeats_mail_off_its_trail`:
+The receiver sees nothing amiss in two cases, which are open as `recovery_repeats_mail_off_its_trail`.
 
-- The lost turn is no longer on the trail. That keeps the first hop and the last three, or only the first and the last in a turn with over 16,384 messages and timers. `TestBugRecoveryRepeatsMailOffItsTrail` shows it.
-- The recovered actor now takes more turns with such mail before this one, so that its number is new. That looks just like new work.
-- The turn now mails another type of actor, or a message of another name. Its hop then has another id, as it has if a turn sends both. `TestBugRecoveryRepeatsMailOffItsTrailByAnotherKindOfMail` shows it.
+**The lost turn is no longer on the trail.** That keeps the first hop and the last three. A turn with over 4,096 messages and timers drops the second ids, and one with over 16,384 keeps only the first hop and the last. `TestBugRecoveryRepeatsMailOffItsTrail` shows it.
+The first play's mail must name the lost turn before anybody knows which that will be, so it must name them all, and mail can go to and fro for ever. A longer trail only moves the limit, at two look-ups a hop for every piece.
+To doubt all mail that has dropped a hop of a recovered shard would park sound mail for good, in workflows that begin long after the recovery.
+
+**The recovered actor takes more turns with mail before this one,** so that both its numbers are new. A hop could say at which number its epoch began, and the receiver would then know that it has had a lost turn's mail.
+But it would not know which later piece is the repeat, or whether one comes. It would have to park all that the scope ever leads to again, such as every beat of a timer. Neither was built.
 
 The calls of an actor with a made-up key still [get new keys](bug-generated-key-pays-twice.md).

@@ -66,8 +66,8 @@ func (d *Draft) leaveStubs(p Piece) ([]byte, error) {
 	put := func(name string, r *pb.Receipt) {
 		d.show(d.write(kindReceipt, nil, []byte(name), codec.Encode(r), false))
 	}
-	number, version := p.origin().stub(), d.actor.s.ClusterVersion
-	number.NoAnswer = p.Result == nil && (version == nil || version() >= answersVersion)
+	number := p.origin().stub()
+	number.NoAnswer = p.Result == nil && d.actor.s.speaks(answersVersion)
 	put(p.numberStub(), number)
 	if len(p.Cause) == 0 {
 		return nil, nil

@@ -33,12 +33,20 @@ type outgoing struct {
 	opens bool
 	// trails are those of the turn's mail so far.
 	trails map[string][]*pb.Hop
+	// wide says that the turn's hops get an AnyId. anyKind has that once the turn is counted.
+	wide    bool
+	anyKind *pb.Hop
 }
 
 func (d *Draft) outgoingOf(t *Turn) *outgoing {
 	o := &outgoing{d: d, scope: t.Scope, sends: t.Output.Sends, opens: t.Record.Id != "" && !t.Cause.Random()}
 	if trail := t.Scope.GetTrail(); len(trail) > 1 && !t.Output.HasRoomForTrails() {
 		o.scope = &pb.Scope{Id: t.Scope.Id, Trail: trail[:1]}
+	}
+	if t.Output.HasRoomForWideTrails() {
+		o.wide = d.actor.s.speaks(anyKindVersion)
+	} else if o.scope != nil {
+		o.scope = &pb.Scope{Id: o.scope.Id, Trail: narrowed(o.scope.Trail)}
 	}
 	for _, timer := range t.Output.Timers {
 		if timer.Message != "" {

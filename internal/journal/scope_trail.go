@@ -14,6 +14,7 @@ import (
 // A scope numbers its turns that send mail of one name to actors of one type, whatever their keys. Such a turn is a
 // hop, and a scope carries the trail of hops that led to it. A receiver remembers, for each earlier scope on
 // a trail, which numbers it has seen in which epoch of that scope's shard.
+// The turn may now choose another type or name, so a hop has a second id and number, which count all such turns of its scope.
 //
 // Unless turns are lost, a later epoch has only higher numbers. That holds through a restore too, since a backup has no mail
 // without the turn that sent it. So only the work of a turn that was lost and that of a turn in its place can overlap.
@@ -30,12 +31,44 @@ func (o *outgoing) trailFor(ts *tallies, keyless app.Cause) []*pb.Hop {
 	turns := ts.change(name)
 	hop := &pb.Hop{Id: digest(nil, keyless)[0], Epoch: o.d.actor.s.desc.Epoch, Turn: turns.Pieces}
 	turns.Pieces++
+	if o.wide {
+		hop.AnyId, hop.AnyTurn = o.countAnyKind(ts)
+	}
 	trail := slices.Concat(o.scope.Trail, []*pb.Hop{hop})
 	if len(trail) > maxHops {
 		trail = slices.Delete(trail, 1, 2)
 	}
 	o.trails[name] = trail
 	return trail
+}
+
+// countAnyKind numbers the turn among all of its scope's that send mail, once however many kinds it sends.
+func (o *outgoing) countAnyKind(ts *tallies) (id, turn uint64) {
+	if o.anyKind == nil {
+		all := app.Cause(o.scope.Id).Then(0, "any kind")
+		turns := ts.change(tallyName(sentMark, all, nil))
+		o.anyKind = &pb.Hop{Id: digest(nil, all)[0], Turn: turns.Pieces}
+		turns.Pieces++
+	}
+	return o.anyKind.Id, o.anyKind.Turn
+}
+
+// narrowed is a trail without its second ids.
+func narrowed(trail []*pb.Hop) (narrow []*pb.Hop) {
+	for _, hop := range trail {
+		narrow = append(narrow, &pb.Hop{Id: hop.Id, Epoch: hop.Epoch, Turn: hop.Turn})
+	}
+	return narrow
+}
+
+// numberings has each of the earlier hops once for each of its ids.
+func (p Piece) numberings() (hops []*pb.Hop) {
+	for _, hop := range p.earlierHops() {
+		if hops = append(hops, hop); hop.AnyId != 0 {
+			hops = append(hops, &pb.Hop{Id: hop.AnyId, Epoch: hop.Epoch, Turn: hop.AnyTurn})
+		}
+	}
+	return hops
 }
 
 // earlierHops leaves out the sender's own, whose mail is known by its scope.
@@ -75,7 +108,7 @@ func (ts *tallies) noteStandIn(p Piece, all *pb.Tally) {
 
 // overlaps reports whether a hop of the piece's trail has a number that another epoch has used.
 func (ts *tallies) overlaps(p Piece) bool {
-	for _, hop := range p.earlierHops() {
+	for _, hop := range p.numberings() {
 		for _, seen := range ts.get(p.hopName(hop)).Seen {
 			if seen.Epoch < hop.Epoch && seen.Last >= hop.Turn || seen.Epoch > hop.Epoch && seen.First <= hop.Turn {
 				return true
@@ -87,7 +120,7 @@ func (ts *tallies) overlaps(p Piece) bool {
 
 // noteHops remembers the trail of a piece that is consumed or parked.
 func (ts *tallies) noteHops(p Piece) {
-	for _, hop := range p.earlierHops() {
+	for _, hop := range p.numberings() {
 		name := p.hopName(hop)
 		row := ts.get(name)
 		i := slices.IndexFunc(row.Seen, func(seen *pb.HopsSeen) bool { return seen.Epoch == hop.Epoch })

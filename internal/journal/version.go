@@ -76,9 +76,17 @@ const (
 	// PathsVersion has nodes reach a peer that they cannot dial by a reversed connection or a tunnel, and forward notes.
 	PathsVersion = 8
 
+	// anyKindVersion has a hop also number its turn among all of its scope's that send mail.
+	anyKindVersion = 8
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 8
 )
+
+// speaks reports whether the cluster has reached a version.
+func (s *Session) speaks(version uint32) bool {
+	return s.ClusterVersion == nil || s.ClusterVersion() >= version
+}
 
 // VersionFor is the cluster version that a turn's entry needs.
 func VersionFor(out *app.Output) uint32 {

@@ -1647,10 +1647,13 @@ func (x *Scope) GetTrail() []*Hop {
 
 // Hop is a turn whose mail led to a scope.
 type Hop struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`      // a digest of that turn's scope, the mail's name, and its receiver's type
-	Epoch         uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of that turn's shard
-	Turn          uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`   // how many hops had that id before
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`      // a digest of that turn's scope, the mail's name, and its receiver's type
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of that turn's shard
+	Turn  uint64                 `protobuf:"varint,3,opt,name=turn,proto3" json:"turn,omitempty"`   // how many hops had that id before
+	// The same for all of the scope's mail, whatever its kind. They are 0 before cluster version 8.
+	AnyId         uint64 `protobuf:"fixed64,4,opt,name=any_id,json=anyId,proto3" json:"any_id,omitempty"`
+	AnyTurn       uint64 `protobuf:"varint,5,opt,name=any_turn,json=anyTurn,proto3" json:"any_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1702,6 +1705,20 @@ func (x *Hop) GetEpoch() uint32 {
 func (x *Hop) GetTurn() uint64 {
 	if x != nil {
 		return x.Turn
+	}
+	return 0
+}
+
+func (x *Hop) GetAnyId() uint64 {
+	if x != nil {
+		return x.AnyId
+	}
+	return 0
+}
+
+func (x *Hop) GetAnyTurn() uint64 {
+	if x != nil {
+		return x.AnyTurn
 	}
 	return 0
 }
@@ -2271,11 +2288,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12#\n" +
 	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
-	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\"?\n" +
+	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\"q\n" +
 	"\x03Hop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
-	"\x04turn\x18\x03 \x01(\x04R\x04turn\"J\n" +
+	"\x04turn\x18\x03 \x01(\x04R\x04turn\x12\x15\n" +
+	"\x06any_id\x18\x04 \x01(\x06R\x05anyId\x12\x19\n" +
+	"\bany_turn\x18\x05 \x01(\x04R\aanyTurn\"J\n" +
 	"\bHopsSeen\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +

@@ -1397,6 +1397,17 @@ func (m *Hop) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AnyTurn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AnyTurn))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AnyId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AnyId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Turn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
 		i--
@@ -2370,6 +2381,12 @@ func (m *Hop) SizeVT() (n int) {
 	}
 	if m.Turn != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Turn))
+	}
+	if m.AnyId != 0 {
+		n += 9
+	}
+	if m.AnyTurn != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AnyTurn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6195,6 +6212,35 @@ func (m *Hop) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Turn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyId", wireType)
+			}
+			m.AnyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AnyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyTurn", wireType)
+			}
+			m.AnyTurn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnyTurn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10972,6 +11018,35 @@ func (m *Hop) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Turn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyId", wireType)
+			}
+			m.AnyId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AnyId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AnyTurn", wireType)
+			}
+			m.AnyTurn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AnyTurn |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
