@@ -1,6 +1,11 @@
 package journal
 
-import pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+import (
+	"bytes"
+	"slices"
+
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+)
 
 // Aside is a change to an actor's rows that is no turn. It takes no position and
 // leaves no history, because no handler has run: a message is parked, say, or a
@@ -16,7 +21,18 @@ func (a *Actor) PrepareAside(change Aside) (*Draft, error) {
 		Actor: a.address, Position: uint64(a.position), Activation: a.s.activations.Add(1), Follows: a.follows,
 		Aside: true, KeepsState: true,
 	}}
-	return d.finish(change(d))
+	err := change(d)
+	// That number is in the head, with the state, which an aside that comes again and again would write each time.
+	// So with a large state the shard counts the entry instead, and rejects all later ones if it is lost.
+	if d.turn.KeepsState && len(a.state.Data) >= minDeltaState && bytes.Equal(a.names.hashes, a.namesInHead) && a.s.speaks(headlessVersion) {
+		d.turn.Headless, d.turn.Activation = true, a.follows
+	}
+	return d.finish(err)
+}
+
+// hasHeadless reports whether an entry counts towards Meta.Headless.
+func hasHeadless(e *pb.Entry) bool {
+	return slices.ContainsFunc(e.Turns, func(t *pb.Turn) bool { return t.Headless })
 }
 
 // Drop consumes mail without a turn. It is for an answer that came too late, and for mail that is the [Same] again.

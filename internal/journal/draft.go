@@ -89,6 +89,9 @@ func (d *Draft) Size() int { return d.size }
 
 // Weight is what the draft adds to its shard's backlog. Replicas read and write even a state that it keeps.
 func (d *Draft) Weight() int {
+	if d.turn.Headless {
+		return d.size
+	}
 	if d.turn.KeepsState {
 		return d.size + len(d.state.Data)
 	}
@@ -100,7 +103,9 @@ func (d *Draft) Weight() int {
 func (d *Draft) Append(done func(error)) {
 	a, s := d.actor, d.actor.s
 	a.position, a.state = ident.Position(d.turn.Position), d.state
-	a.activation, a.follows = d.turn.Activation, d.turn.Activation
+	if !d.turn.Headless {
+		a.activation, a.follows, a.namesInHead = d.turn.Activation, d.turn.Activation, d.turn.Names
+	}
 	done = a.unsavedItems.remember(d.items, d.turn.DropsItems, done)
 	s.enqueue(func(b *batch) (size int) {
 		for _, r := range d.rows {

@@ -59,11 +59,15 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 			v.Meta.Padding = pb.Padding_NO_ID_PADDED
 		}
 		v.Meta.Token = max(v.Meta.Token+1, e.Fence.AtLeast)
+		v.Meta.Headless = 0
 		v.Meta.KeepsIds = v.Meta.KeepsIds || e.Fence.KeepsIds
 	case e.Load != nil:
 		v.Rejected = load(tx, v.Meta, e.Load)
 	case e.Token != v.Meta.Token:
 		v.Rejected = ErrFenced
+		return v, nil
+	case e.Headless != v.Meta.Headless: // an aside is lost, which its actor's head cannot show
+		v.Rejected = ErrPosition
 		return v, nil
 	default:
 		if e.BackupEpoch > v.Meta.BackupEpoch && m.Cuts != nil {
@@ -115,6 +119,9 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	v.Meta.AgeMs = max(v.Meta.AgeMs, e.AgeMs)
 	v.Meta.BackupEpoch = max(v.Meta.BackupEpoch, e.BackupEpoch)
 	v.Meta.Padding = max(v.Meta.Padding, e.Padding)
+	if hasHeadless(e) {
+		v.Meta.Headless++
+	}
 	// These two read what was there before the entry, so they must write first. And a
 	// redaction must come before the expiry, or it could bring an expired row back.
 	if e.Redaction != nil {
@@ -174,7 +181,7 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	last, known := a.tips.get(key)
 	at, changed := a.headAt[key]
 	var stored *pb.Head
-	if !changed && (!known || needsOldState(t)) {
+	if !changed && (!known || needsOldState(t) && !t.Headless) {
 		if stored, err = a.readHead(o); err != nil {
 			return nil, err
 		}
@@ -188,6 +195,9 @@ func (a *appender) turn(t *pb.Turn) (rejection, err error) {
 	}
 
 	a.tips.put(key, tip{t.Position, t.Activation})
+	if t.Headless {
+		return nil, a.rows(o, t)
+	}
 	if !changed {
 		at, a.headAt[key] = len(a.heads), len(a.heads)
 		a.heads = append(a.heads, &changedHead{owner: o})

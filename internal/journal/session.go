@@ -78,6 +78,7 @@ type Session struct {
 	waiting     []*batch    // not yet proposed
 	opened      []time.Time // when each batch that is not settled was begun
 	inFlight    int
+	headless    uint64 // that of Meta, after the entries proposed
 	tempo       tempo
 	unsaved     map[string]*pb.Write // rows that appended turns will write, by key
 }
@@ -254,6 +255,9 @@ func (s *Session) propose() {
 		s.eras = s.eras.advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
 		e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
 		e.OldestEra, e.Era = s.eras.oldest, s.eras.current
+		if e.Headless = s.headless; hasHeadless(e) {
+			s.headless++
+		}
 		s.Log.Propose(codec.Encode(e), func(result any, err error) { s.settle(b, result, err) })
 	}
 }

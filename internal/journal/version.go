@@ -79,6 +79,9 @@ const (
 	// anyKindVersion has a hop also number its turn among all of its scope's that send mail.
 	anyKindVersion = 8
 
+	// headlessVersion lets an aside leave its actor's head, and so a large state, unwritten.
+	headlessVersion = 8
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 8
 )

@@ -134,6 +134,7 @@ type Entry struct {
 	OldestEra     uint32     `protobuf:"varint,8,opt,name=oldest_era,json=oldestEra,proto3" json:"oldest_era,omitempty"` // those before it expire
 	Redaction     *Redaction `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
 	Padding       Padding    `protobuf:"varint,10,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"` // sets that of Meta
+	Headless      uint64     `protobuf:"varint,11,opt,name=headless,proto3" json:"headless,omitempty"`                             // what that of Meta must be before this entry
 	Load          *Load      `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -237,6 +238,13 @@ func (x *Entry) GetPadding() Padding {
 		return x.Padding
 	}
 	return Padding_PADDING_UNKNOWN
+}
+
+func (x *Entry) GetHeadless() uint64 {
+	if x != nil {
+		return x.Headless
+	}
+	return 0
 }
 
 func (x *Entry) GetLoad() *Load {
@@ -436,6 +444,7 @@ type Turn struct {
 	Aside         bool                   `protobuf:"varint,12,opt,name=aside,proto3" json:"aside,omitempty"`                             // only writes: position is that of the last turn
 	DropsItems    bool                   `protobuf:"varint,13,opt,name=drops_items,json=dropsItems,proto3" json:"drops_items,omitempty"` // deletes all rows of the actor's collections
 	Feed          bool                   `protobuf:"varint,14,opt,name=feed,proto3" json:"feed,omitempty"`                               // it takes a number in the shard's feed
+	Headless      bool                   `protobuf:"varint,15,opt,name=headless,proto3" json:"headless,omitempty"`                       // an aside that leaves the actor's head as it is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +573,13 @@ func (x *Turn) GetDropsItems() bool {
 func (x *Turn) GetFeed() bool {
 	if x != nil {
 		return x.Feed
+	}
+	return false
+}
+
+func (x *Turn) GetHeadless() bool {
+	if x != nil {
+		return x.Headless
 	}
 	return false
 }
@@ -744,6 +760,7 @@ type Meta struct {
 	// those that do expire have partitions of their own.
 	KeepsIds      bool      `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
 	Padding       Padding   `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
+	Headless      uint64    `protobuf:"varint,10,opt,name=headless,proto3" json:"headless,omitempty"` // how many entries since the fence have had a headless aside
 	Restored      *Restored `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -840,6 +857,13 @@ func (x *Meta) GetPadding() Padding {
 		return x.Padding
 	}
 	return Padding_PADDING_UNKNOWN
+}
+
+func (x *Meta) GetHeadless() uint64 {
+	if x != nil {
+		return x.Headless
+	}
+	return 0
 }
 
 func (x *Meta) GetRestored() *Restored {
@@ -2151,7 +2175,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xaf\x03\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xcb\x03\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
@@ -2164,7 +2188,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"oldest_era\x18\b \x01(\rR\toldestEra\x129\n" +
 	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x123\n" +
 	"\apadding\x18\n" +
-	" \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12*\n" +
+	" \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1a\n" +
+	"\bheadless\x18\v \x01(\x04R\bheadless\x12*\n" +
 	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"1\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x15\n" +
@@ -2176,7 +2201,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x04last\x18\x04 \x01(\bR\x04last\"?\n" +
 	"\x05Fence\x12\x19\n" +
 	"\bat_least\x18\x01 \x01(\x04R\aatLeast\x12\x1b\n" +
-	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\"\x99\x03\n" +
+	"\tkeeps_ids\x18\x02 \x01(\bR\bkeepsIds\"\xb5\x03\n" +
 	"\x04Turn\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1e\n" +
@@ -2197,7 +2222,8 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05aside\x18\f \x01(\bR\x05aside\x12\x1f\n" +
 	"\vdrops_items\x18\r \x01(\bR\n" +
 	"dropsItems\x12\x12\n" +
-	"\x04feed\x18\x0e \x01(\bR\x04feed\"\x8d\x01\n" +
+	"\x04feed\x18\x0e \x01(\bR\x04feed\x12\x1a\n" +
+	"\bheadless\x18\x0f \x01(\bR\bheadless\"\x8d\x01\n" +
 	"\x05Write\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\fR\x05order\x12\x12\n" +
@@ -2210,7 +2236,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xdb\x02\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xf7\x02\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -2221,7 +2247,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x03fed\x18\x06 \x01(\x04R\x03fed\x126\n" +
 	"\tfeed_eras\x18\a \x03(\v2\x19.keelhaul.journal.FeedEraR\bfeedEras\x12\x1b\n" +
 	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x123\n" +
-	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x126\n" +
+	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1a\n" +
+	"\bheadless\x18\n" +
+	" \x01(\x04R\bheadless\x126\n" +
 	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"1\n" +
 	"\aFeedEra\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x14\n" +

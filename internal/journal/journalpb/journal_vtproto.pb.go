@@ -62,6 +62,11 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.Headless != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Headless))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Padding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Padding))
 		i--
@@ -334,6 +339,16 @@ func (m *Turn) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.Headless {
+		i--
+		if m.Headless {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.Feed {
 		i--
@@ -621,6 +636,11 @@ func (m *Meta) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Headless != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Headless))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Padding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Padding))
@@ -1852,6 +1872,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Padding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Padding))
 	}
+	if m.Headless != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Headless))
+	}
 	if m.Load != nil {
 		l = m.Load.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1971,6 +1994,9 @@ func (m *Turn) SizeVT() (n int) {
 	if m.Feed {
 		n += 2
 	}
+	if m.Headless {
+		n += 2
+	}
 	l = len(m.StateDelta)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2072,6 +2098,9 @@ func (m *Meta) SizeVT() (n int) {
 	}
 	if m.Padding != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Padding))
+	}
+	if m.Headless != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Headless))
 	}
 	if m.Restored != nil {
 		l = m.Restored.SizeVT()
@@ -2830,6 +2859,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Padding |= Padding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headless", wireType)
+			}
+			m.Headless = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Headless |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3593,6 +3641,26 @@ func (m *Turn) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Feed = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Headless = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateDelta", wireType)
@@ -4236,6 +4304,25 @@ func (m *Meta) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Padding |= Padding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headless", wireType)
+			}
+			m.Headless = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Headless |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7631,6 +7718,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headless", wireType)
+			}
+			m.Headless = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Headless |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Load", wireType)
@@ -8385,6 +8491,26 @@ func (m *Turn) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Feed = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headless", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Headless = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StateDelta", wireType)
@@ -9024,6 +9150,25 @@ func (m *Meta) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Padding |= Padding(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Headless", wireType)
+			}
+			m.Headless = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Headless |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
