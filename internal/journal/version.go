@@ -82,6 +82,9 @@ const (
 	// headlessVersion lets an aside leave its actor's head, and so a large state, unwritten.
 	headlessVersion = 8
 
+	// handOverVersion lets the mail from one actor to another change its topic while some of it is undelivered.
+	handOverVersion = 8
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 8
 )
