@@ -59,6 +59,7 @@
 // A message with ForgetID is given up once it has been in doubt for the cluster's retention, since
 // to send it again could then apply it twice. A caller who still waits gets [CodeExpired] and [ErrUnknown].
 // That doubt cannot be settled, so stop repeating the id: this Client gives the same answer again, and another might apply it twice.
+// To use the id for a new message, call [Client.Forget] first.
 //
 // # How it works
 //

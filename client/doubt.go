@@ -31,6 +31,9 @@ func (c *Client) reject(k *call, rejection *api.Error, out *results) {
 	l.caution.noteRejection()
 	if rejection.Code == api.CodeExpired {
 		k.forgotten, k.repeat = true, true // it may be applied, even if not by this call
+		if k.doubted != nil && k.done != nil {
+			k.doubted.starts.note(k.messageID(), k.doubtSince, true)
+		}
 	}
 	k.answer(Ack{}, k.failure(rejection), out)
 	switch {
@@ -57,14 +60,14 @@ func (c *Client) wantsSettled(k *call) bool {
 // beginDoubt notes that the latest attempt may be applied.
 func (k *call) beginDoubt() {
 	if k.doubtSince = earlier(k.doubtSince, k.left); k.doubted != nil {
-		k.doubted.starts.note(k.messageID(), k.doubtSince)
+		k.doubted.starts.note(k.messageID(), k.doubtSince, false)
 	}
 }
 
 // shareDoubt gives a call the age of any other's doubt about its id.
 func (k *call) shareDoubt() {
 	if k.doubted != nil {
-		k.doubtSince = earlier(k.doubtSince, k.doubted.starts.of(k.messageID()))
+		k.doubtSince = earlier(k.doubtSince, k.doubted.starts.of(k.messageID()).since)
 	}
 }
 
@@ -127,10 +130,15 @@ func (c *Client) setBlocked(l *line, blocked bool) {
 // but if a delayed copy is applied after all, that may be after them.
 //
 // It is the way past a [BlockedError] whose cause cannot be mended, such as a
-// message that the program no longer has. For any other id it does nothing.
+// message that the program no longer has.
+//
+// It also frees an id that has got [CodeExpired], whose next use is then a new message. For any other id it does nothing.
 func (c *Client) Forget(actorType, key, id string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if message := (messageID{actorType, key, id}); c.doubted.starts.of(message).expired {
+		c.doubted.starts.end(message)
+	}
 	l := c.ordered[ident.Actor{Type: actorType, Key: key}]
 	if l == nil {
 		return

@@ -11,31 +11,40 @@ import (
 // Callers need not repeat, so it keeps only the latest doubts. Each [ErrUnknown] for an id makes that the latest again.
 type doubtStarts struct {
 	seed         maphash.Seed
-	newer, older map[uint64]time.Time // by the hash of a messageID; nil until the first doubt
+	newer, older map[uint64]doubtStart // by the hash of a messageID; nil until the first doubt
+}
+
+type doubtStart struct {
+	since   time.Time
+	expired bool // a caller has been told that the doubt cannot be settled
 }
 
 // maxDoubtStarts is the size of each generation.
 const maxDoubtStarts = 1 << 16
 
 // note keeps the earlier of since and what is known.
-func (d *doubtStarts) note(id messageID, since time.Time) {
+func (d *doubtStarts) note(id messageID, since time.Time, expired bool) {
 	if d.newer == nil {
-		d.seed, d.newer = maphash.MakeSeed(), map[uint64]time.Time{}
+		d.seed, d.newer = maphash.MakeSeed(), map[uint64]doubtStart{}
 	}
-	since = earlier(since, d.of(id))
+	start := d.of(id)
+	start.since, start.expired = earlier(since, start.since), start.expired || expired
 	if len(d.newer) >= maxDoubtStarts {
-		d.newer, d.older = map[uint64]time.Time{}, d.newer
+		d.newer, d.older = map[uint64]doubtStart{}, d.newer
 	}
-	d.newer[maphash.Comparable(d.seed, id)] = since
+	d.newer[maphash.Comparable(d.seed, id)] = start
 }
 
 // of returns zero for a message that is not known to be in doubt.
-func (d *doubtStarts) of(id messageID) time.Time {
+func (d *doubtStarts) of(id messageID) doubtStart {
 	if d.newer == nil {
-		return time.Time{}
+		return doubtStart{}
 	}
 	hash := maphash.Comparable(d.seed, id)
-	return earlier(d.newer[hash], d.older[hash])
+	if start, ok := d.newer[hash]; ok { // which has taken in the older
+		return start
+	}
+	return d.older[hash]
 }
 
 func (d *doubtStarts) end(id messageID) {

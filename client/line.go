@@ -58,7 +58,7 @@ func (k *call) failure(cause error) error {
 	if k.inDoubt() || k.repeat {
 		if k.doubted != nil {
 			k.doubted.add(k.messageID())
-			k.doubted.starts.note(k.messageID(), earlier(k.doubtSince, k.left))
+			k.doubted.starts.note(k.messageID(), earlier(k.doubtSince, k.left), false)
 		}
 		return fmt.Errorf("%w: %w", ErrUnknown, cause)
 	}

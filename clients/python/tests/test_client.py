@@ -130,6 +130,20 @@ class ClientTest(unittest.TestCase):
                     actor.send("m", id="a")
             actor.send("m", id="b")
 
+    def test_an_id_is_freed_only_once_it_has_expired(self) -> None:
+        def by_age(h: BaseHTTPRequestHandler) -> None:
+            (problem(410, "expired") if int(h.headers["Keelhaul-Doubt-Seconds"] or 0) > 600_000 else OK)(h)
+
+        actor = self.serve(problem(503, "unavailable"), problem(429, "overloaded", "60"), by_age, by_age)
+        with self.assertRaises(keelhaul.Unknown):
+            actor.send("m", id="a")
+        actor.forget("a")
+        with mock.patch("time.time", return_value=time.time() + 604_800):
+            with self.assertRaisesRegex(keelhaul.Unknown, "do not send it again"):
+                actor.send("m", id="a")
+            actor.forget("a")
+            actor.send("m", id="a")
+
     def test_a_doubt_that_has_outlived_its_id_is_given_up(self) -> None:
         ages = list[str | None]()
 

@@ -72,7 +72,9 @@ export class Actor<T extends ActorType = ActorType> {
    * Gives up a message whose send ended in {@link Unknown}, and lets the actor's later messages go. It is still applied
    * at most once, but if a delayed copy is applied after all, that may be after them.
    *
-   * This is the way past `Blocked` when the cause cannot be mended. For any other id it does nothing.
+   * This is the way past `Blocked` when the cause cannot be mended.
+   *
+   * It also frees an id that has got "expired", whose next use is then a new message. For any other it does nothing.
    */
   forget(id: string, options: CallOptions = {}): Promise<void> {
     return this.lines.forget(this.#path, id, this.#limit(options));

@@ -34,21 +34,29 @@ interface Line {
 /** Since when each message is in doubt, until a caller is told how it ended. Only the latest doubts are kept. */
 class DoubtStarts {
   readonly #starts = new Map<string, Moment>();
+  readonly #expired = new Set<string>(); // those of them that can never be settled
 
   share(message: string, request: Send): void {
     const start = this.#starts.get(message);
     if (start && start.monotonicMs < (request.repeats?.monotonicMs ?? Infinity)) request.repeats = start;
   }
 
-  note(message: string, request: Send): void {
+  note(message: string, request: Send, expired: boolean): void {
     const start = this.#starts.get(message) ?? request.repeats ?? request.began;
     this.#starts.delete(message); // so that it becomes the latest
     if (start) this.#starts.set(message, start);
-    if (this.#starts.size > maxDoubtStarts) this.#starts.delete(this.#starts.keys().next().value!);
+    if (start && expired) this.#expired.add(message);
+    if (this.#starts.size > maxDoubtStarts) this.end(this.#starts.keys().next().value!);
   }
 
   end(message: string): void {
     this.#starts.delete(message);
+    this.#expired.delete(message);
+  }
+
+  /** Lets an id that has got "expired" be used for a new message. */
+  free(message: string): void {
+    if (this.#expired.has(message)) this.end(message);
   }
 }
 
@@ -99,8 +107,9 @@ export class Lines {
         this.#starts.end(message);
         return ack;
       } catch (error) {
+        const expired = error instanceof Problem && error.code === "expired";
         if (error instanceof Problem && (final.includes(error.code) || error.settled)) this.#starts.end(message);
-        else if (request.uncertain || request.repeat) this.#starts.note(message, request);
+        else if (request.uncertain || request.repeat) this.#starts.note(message, request, expired);
         throw error;
       }
     });
@@ -110,6 +119,7 @@ export class Lines {
   forget(actor: string, id: string, limit: Limit): Promise<void> {
     return this.#inTurn(actor, limit, async (line) => {
       if (line.doubt?.id === id) line.doubt = undefined;
+      this.#starts.free(`${actor} ${id}`);
     });
   }
 

@@ -89,6 +89,19 @@ test("a repeat has the age of its id", async (t) => {
   await actor.send("m", {}, { id: "b" });
 });
 
+test("an id is freed only once it has expired", async (t) => {
+  const byAge = (response: ServerResponse) =>
+    (Number(response.req.headers["keelhaul-doubt-seconds"]) > 600_000 ? problem(410, "expired") : ok)(response);
+  const { actor } = await serve(t, [lost, busy, byAge, byAge]);
+  await assert.rejects(actor.send("m", {}, { id: "a" }), Unknown);
+  await actor.forget("a");
+  const later = Date.now() + 604_800_000;
+  t.mock.method(Date, "now", () => later);
+  await assert.rejects(actor.send("m", {}, { id: "a" }), /do not send it again/);
+  await actor.forget("a");
+  await actor.send("m", {}, { id: "a" });
+});
+
 test("a doubt that has outlived its id is given up", async (t) => {
   const ages: unknown[] = [];
   const noted = (step: Step) => (response: ServerResponse) => {

@@ -74,7 +74,10 @@ class Actor:
         """Give up a message whose send raised Unknown, and let the actor's later messages go.
 
         It is still applied at most once, but if a delayed copy is applied after all, that may be after them.
-        This is the way past Blocked when the cause cannot be mended. For any other id it does nothing.
+        This is the way past Blocked when the cause cannot be mended.
+
+        It also frees an id that has got "expired", whose next use is then a new message.
+        For any other id it does nothing.
         """
         self._process.get().lines.forget(self._path, id, self._deadline(timeout))
 

@@ -33,23 +33,34 @@ class _DoubtStarts:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._starts: OrderedDict[tuple[str, str], Moment] = OrderedDict()
+        self._expired = set[tuple[str, str]]()  # those of them that can never be settled
 
     def share(self, actor: str, request: Request) -> None:
         if start := self._starts.get((actor, request.id)):
             request.repeats = min(start, request.repeats or start)
 
-    def note(self, actor: str, request: Request) -> None:
+    def note(self, actor: str, request: Request, expired: bool) -> None:
         if start := request.repeats or request.began:
             with self._lock:
                 self._starts.setdefault((actor, request.id), start)
                 self._starts.move_to_end((actor, request.id))
+                if expired:
+                    self._expired.add((actor, request.id))
                 if len(self._starts) > MAX_DOUBT_STARTS:
-                    self._starts.popitem(last=False)
+                    self._expired.discard(self._starts.popitem(last=False)[0])
 
     def end(self, actor: str, request: Request) -> None:
         if (actor, request.id) in self._starts:
             with self._lock:
                 self._starts.pop((actor, request.id), None)
+                self._expired.discard((actor, request.id))
+
+    def free(self, actor: str, id: str) -> None:
+        """Let an id that has got "expired" be used for a new message."""
+        with self._lock:
+            if (actor, id) in self._expired:
+                self._expired.remove((actor, id))
+                del self._starts[actor, id]
 
 
 @dataclass
@@ -92,7 +103,7 @@ class Lines:
                 if isinstance(error, Problem) and (error.code in FINAL or error.settled):
                     self._starts.end(actor, request)
                 elif request.uncertain or request.undeniable:
-                    self._starts.note(actor, request)
+                    self._starts.note(actor, request, isinstance(error, Problem) and error.code == "expired")
                 raise
             self._starts.end(actor, request)
             return ack
@@ -102,6 +113,7 @@ class Lines:
         with self._line(actor, deadline) as line:
             if line.doubt and line.doubt.id == id:
                 line.doubt = None
+            self._starts.free(actor, id)
 
     def _settle(self, line: _Line, request: Request, deadline: float) -> Any:
         expired = False
