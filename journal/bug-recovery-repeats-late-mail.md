@@ -58,7 +58,7 @@ A turn that an earlier release took, and that a recovery loses, before the upgra
 
 No later program can trace that mail. Take two histories, in which the lost turn was for the id X, or for Y with an equal body. Nothing but the lost disks knew which, since the mail's cause is random or forgotten. So every disk that is left holds the same in both.
 Now X is sent. In the first its mail must be dropped, and in the second applied. The only safe course would be to park all mail of every recovered sender, for ever, since X may come at any time.
-`TestBugRecoveryRepeatsUntracedMail` shows it. The stubs of version 3 that are still on the disk at the upgrade are not moved, and expire as they would have.
+A recovery loses only turns that its survivor lacks, so none is of this sort once every replica has caught up under version 5 or later. `TestBugRecoveryRepeatsUntracedMail` shows it. The stubs of version 3 that are still on the disk at the upgrade are not moved, and expire as they would have.
 Those of version 4 lack one thing: they do not show [a late answer that a cut-off host has kept](bug-recovery-mistakes-kept-mail.md).
 
 **Tests.** `TestBugRecoveryRepeatsLateMail` in `internal/host` and in `test/memcluster`, `TestBugLateRecoveryLosesKeptMail`, `TestBugRecoveryRepeatsMailOfAWaivedID`, `TestBugRestoreRepeatsCallOfAWaivedID`,

@@ -26,3 +26,6 @@ Clusters that were founded before version 7 are not affected.
 
 The mail behind a gap has its keys from the new scope. If a backup from before the recovery is restored afterwards, there is no gap, and those calls get other keys. A tester saw that for 615 of the 1,000 wages. Take a backup after a recovery.
 That is open as `restore_undoes_a_gap`, which `TestBugRestoreUndoesAGap` shows. It has the cause above: those keys had to differ from the ones that they have without a gap.
+
+No key avoids it. Take two histories, in which the piece that the recovery lost made the same call as the next piece makes, or made none. Without a gap, as after the restore, that next call has the scope's second key in one and its first in the other.
+Behind the gap the receiver has the same bytes in both. The first key is shared with another call in one history, and the second is not the restored key in the other. Only a key made from the piece's rank would do, and that pays twice after a plain restore if the order differs.

@@ -24,3 +24,7 @@ a plain `Keelhaul-After`. The network may hold the other sender's Z and second A
 
 **Attacked again: why not refuse, or wait?** The host would have to refuse every B that names one id which has had its turn, and that is the ordinary use of the header. If it refuses only the first try, both senders retry, and it knows no more than before.
 If it waits for some seconds, the first row of the test passes, and a Z that is a little later is overtaken as before. The argument stands.
+
+**Could the missing fact be recorded?** It is that B's sender has a second A under way, and until that arrives only the sender has it. We looked at what a receipt could hold instead.
+The client's name from `Keelhaul-Attempt` is optional, and the same client may repeat an id. A mark that A's answer was sent is there for the sound sender too, and to refuse on it would refuse every B that is a little slower than A's commit.
+An age beyond which a predecessor is doubted misses a prompt redelivery, and stops a sound sender that was slow. Once refused, either sender could only wait for A's 200 and retry, and a repeat gets its 200 whether Z has come or not.

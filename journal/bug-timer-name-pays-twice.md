@@ -30,6 +30,10 @@ So whenever the keys changed, a message from just before would pay twice, even o
 The choice is therefore made when a cluster is founded, and is written in its lineage's lowest bit, which the commands of earlier releases carry too. A call that a client's message makes in its own turn has the same key either way, and Parcelwise makes no others.
 `TestBugOldLineageKeysFollowThePath` shows it.
 
+A recorded moment of change does not help, wherever it is put. A backup or a replica from after it is safe, since all that it can lose had the new keys. But take one from before it, and a message that the cluster took
+either just before the moment or just after. The restored cluster has the same bytes in both cases, and the service has the old key in one and the new in the other. So one of them pays twice, with fixed names too.
+Nor can the two keys be made equal for fixed names, since the old has the names in it and the new must not. That would spare programs that make names up at the cost of all that call from a timer or from mail.
+
 **A call that a recovery has lost counts as its scope's next equal call,** whichever turn makes that. It is the same message and the same request, and the actor's books then agree with the service's, as for [beats](bug-restore-repeats-beats.md).
 But if the first is not made again, the program may have meant two calls, and they have one key. A restore does the same.
 It is open as `lost_call_passes_its_key_on`, which `TestBugLostCallPassesItsKeyOn` shows: a timer `deposit` asks for 10 cents, its turn is lost, and in the second play only a timer `rent` asks for 10 cents.
@@ -46,3 +50,7 @@ has one key under [the old keys](bug-restore-pays-twice.md) too. Only a random k
 
 So the runtime has to say what one call is. It is the nth equal request that one actor makes for one client's message. Two calls that the cluster's history has side by side never have one key, and
 [where that is at stake it comes first](bug-generated-key-pays-twice.md). Here the history has one call, the service has carried out one, and the requests are equal to the byte. A request that says what it is for is safe.
+
+**What a shared key can cost here.** Say that the lost play made m equal calls in a scope, and the second makes n. They have the first m and the first n keys of one series, so the service has carried out the larger of m and n.
+That is never fewer than the actor has booked, which is the harm that distinct keys are there to prevent. In the test the actor books 10 cents and the bank has taken 10. With the timer's name in the key the bank would have taken 20, of which no actor knows 10.
+What remains is that the second call gets the first one's answer. And names can no longer be put back for a cluster that exists: that is a change of keys, and pays twice as above.
