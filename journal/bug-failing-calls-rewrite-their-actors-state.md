@@ -15,4 +15,4 @@ The shard counts the entries that have such a *headless* aside, each entry says 
 
 **Tests.** `TestBugFailingCallsRewriteTheirActorsState`, `TestLostHeadlessAsideStopsWhatFollows`.
 
-**Cost.** Cluster version 8, and a few bytes in each entry of a session that has had such an aside. A host still reads the state for an attempt, if it has dropped the actor from memory.
+**Cost.** Cluster version 8, and a few bytes in each entry of a session that has had such an aside. A host still reads the state for an attempt, if it has dropped the actor from memory, and so may a replica. So the state still counts towards the backlog until the aside is saved.

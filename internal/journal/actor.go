@@ -17,14 +17,13 @@ import (
 type Actor struct {
 	s *Session
 	owner
-	activation  uint64
-	follows     uint64
-	position    ident.Position
-	state       app.State
-	names       names
-	namesInHead []byte      // as the last append has left them
-	erased      *pb.Erasure // nil until it is needed
-	misses      int         // new ids that the session's filter did not cover, since it last learned from this actor
+	activation uint64
+	follows    uint64
+	position   ident.Position
+	state      app.State
+	names      names
+	erased     *pb.Erasure // nil until it is needed
+	misses     int         // new ids that the session's filter did not cover, since it last learned from this actor
 
 	unsavedItems unsavedItems
 }
@@ -36,7 +35,7 @@ func (s *Session) Activate(a ident.Actor) (*Actor, error) {
 	return &Actor{
 		s: s, owner: o, activation: s.activations.Add(1), follows: head.Activation,
 		position: ident.Position(head.Position), state: app.State{Version: head.StateVersion, Data: head.State},
-		names: namesOf(head), namesInHead: head.Names,
+		names: namesOf(head),
 	}, s.checked(err)
 }
 

@@ -89,9 +89,6 @@ func (d *Draft) Size() int { return d.size }
 
 // Weight is what the draft adds to its shard's backlog. Replicas read and write even a state that it keeps.
 func (d *Draft) Weight() int {
-	if d.turn.Headless {
-		return d.size
-	}
 	if d.turn.KeepsState {
 		return d.size + len(d.state.Data)
 	}
@@ -104,7 +101,7 @@ func (d *Draft) Append(done func(error)) {
 	a, s := d.actor, d.actor.s
 	a.position, a.state = ident.Position(d.turn.Position), d.state
 	if !d.turn.Headless {
-		a.activation, a.follows, a.namesInHead = d.turn.Activation, d.turn.Activation, d.turn.Names
+		a.activation, a.follows, a.names.grown = d.turn.Activation, d.turn.Activation, false
 	}
 	done = a.unsavedItems.remember(d.items, d.turn.DropsItems, done)
 	s.enqueue(func(b *batch) (size int) {

@@ -22,10 +22,11 @@ const maxNames = 128
 type names struct {
 	hashes []byte // never changed in place: a turn in flight may hold them
 	all    bool   // every row is in hashes
+	grown  bool   // since an append last put them in the head
 }
 
 func namesOf(head *pb.Head) names {
-	return names{head.Names, head.Activation == 0 || len(head.Names) > 0}
+	return names{hashes: head.Names, all: head.Activation == 0 || len(head.Names) > 0}
 }
 
 // nameHash is part of the disk format.
@@ -45,8 +46,8 @@ func (n *names) add(k kind, name string) {
 	switch {
 	case n.mayHave(k, name):
 	case len(n.hashes) >= 2*maxNames:
-		*n = names{}
+		*n = names{grown: true}
 	default:
-		n.hashes = binary.LittleEndian.AppendUint16(n.hashes, nameHash(k, name))
+		n.hashes, n.grown = binary.LittleEndian.AppendUint16(n.hashes, nameHash(k, name)), true
 	}
 }
