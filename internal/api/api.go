@@ -106,6 +106,8 @@ type Send struct {
 	AfterRefusal bool `json:"-"`
 	// Rejection is too. If set, this release takes no such message, and it is the answer unless the id has had its turn.
 	Rejection *Error `json:"-"`
+	// OldDoubt is too. Unless zero, an earlier copy may have been applied so long ago, which is before the retention.
+	OldDoubt time.Duration `json:"-"`
 	// Attempt is too.
 	Attempt Attempt `json:"-"`
 	// MoreAfter has the ids beyond the first, if the send comes after several.

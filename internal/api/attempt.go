@@ -48,3 +48,7 @@ func ParseAttempt(text string) (a Attempt, _ *Error) {
 	}
 	return a, nil
 }
+
+// ErrOutlivedID answers a repeat that its actor might take for a new message.
+var ErrOutlivedID = Errorf(CodeExpired, "this message has been in doubt for about as long as the cluster remembers its id, "+
+	"so it is not tried again: it may have been applied, and to send it anew could apply it twice")

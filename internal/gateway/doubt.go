@@ -11,9 +11,6 @@ import (
 // A client library repeats a message in doubt by itself, however long that takes. It knows neither the retention nor
 // which messages have ForgetID, so it says how old each doubt is, and a repeat that could outlast its id is stopped here.
 
-var errOutlivedID = api.Errorf(api.CodeExpired, "this message has been in doubt for about as long as the cluster remembers its id, "+
-	"so it is not tried again: it may have been applied, and to send it anew could apply it twice")
-
 // rejectOutlived gives a result to each send that its actor might take for a new one, and makes it nil.
 func (g *Gateway) rejectOutlived(x *exchange, sends []*api.Send, results []api.Result) {
 	header, bad := optionalHeader(x.r.Header, api.HeaderDoubt)
@@ -33,15 +30,18 @@ func (g *Gateway) rejectOutlived(x *exchange, sends []*api.Send, results []api.R
 }
 
 // checkAge fails if the id of a send may be gone so long after its turn. A send that this release rejects is only looked up.
+// One whose id this release keeps may have been applied by another, so its host must judge it.
 func (g *Gateway) checkAge(s *api.Send, age time.Duration) *api.Error {
-	if s.Rejection != nil || !g.Types[s.Type].Handlers[s.Message].ForgetID {
+	if s.Rejection != nil || g.Retention == nil {
 		return nil
 	}
 	switch retention := g.Retention(); {
 	case retention == 0:
 		return api.Errorf(api.CodeUnavailable, "this node has not yet heard of its cluster; retry with the same id")
+	case age > retention && g.Types[s.Type].Handlers[s.Message].ForgetID:
+		return api.ErrOutlivedID
 	case age > retention:
-		return errOutlivedID
+		s.OldDoubt = age
 	}
 	return nil
 }

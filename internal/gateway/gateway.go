@@ -64,7 +64,7 @@ type Config struct {
 	Browser    Browser
 	Monitor    Monitor
 	Backups    Backups
-	// Retention is the cluster's, or zero until the node knows it. It is asked only about messages that have ForgetID.
+	// Retention is the cluster's, or zero until the node knows it. If nil, no id expires.
 	Retention func() time.Duration
 	// Keys is nil if the node is insecure, and then anyone may do anything.
 	Keys Keys

@@ -32,6 +32,7 @@ type job struct {
 	after        []api.Predecessor // that are not yet known to have had their turns
 	linked       []string          // what it must wait for besides; see [link]
 	afterRefusal bool              // see [api.Send]
+	oldDoubt     time.Duration     // likewise
 	request      uint64
 	sentIn       api.Attempt
 	deadline     time.Time

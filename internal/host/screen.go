@@ -75,6 +75,10 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		return false, nil
 	}
 
+	if j.oldDoubt > 0 && a.shard.session.MayHaveForgotten(a.actor.Type, j.message, j.oldDoubt) {
+		a.answerWhenConfirmed(j, api.ErrOutlivedID)
+		return false, nil
+	}
 	if barred, err := a.journal.Barred(j.id, j.sentIn); barred || err != nil {
 		return false, cmp.Or(err, errBarred)
 	}

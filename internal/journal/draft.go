@@ -3,6 +3,7 @@ package journal
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -24,9 +25,10 @@ var ErrTooLarge = errors.New("it is too large to save")
 // filters, and a name too many in those costs only a read. But it must be appended,
 // if at all, before the actor's next is prepared.
 type Draft struct {
-	actor *Actor
-	turn  *pb.Turn
-	size  int
+	actor  *Actor
+	turn   *pb.Turn
+	size   int
+	waiver uint64 // for its entry, or 0
 
 	// What later turns must see, before this one is saved.
 	state app.State
@@ -109,6 +111,9 @@ func (d *Draft) Append(done func(error)) {
 			s.unsaved[r.key] = r.write
 		}
 		b.entry.Turns = append(b.entry.Turns, d.turn)
+		if d.waiver != 0 && !slices.Contains(b.entry.Waivers, d.waiver) {
+			b.entry.Waivers = append(b.entry.Waivers, d.waiver)
+		}
 		b.appends = append(b.appends, appended{d.rows, done})
 		return d.Weight()
 	})

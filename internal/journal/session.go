@@ -255,6 +255,7 @@ func (s *Session) propose() {
 		s.eras = s.eras.advance(s.eraAt(age-s.Retention-s.slack()), s.eraAt(age))
 		e.Token, e.AgeMs, e.BackupEpoch = uint64(s.token), uint64(age.Milliseconds()), s.backupEpoch
 		e.OldestEra, e.Era = s.eras.oldest, s.eras.current
+		s.stampWaivers(e)
 		if e.Headless = s.headless; hasHeadless(e) {
 			s.headless++
 		}

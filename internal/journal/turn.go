@@ -72,6 +72,9 @@ func (d *Draft) consume(t *Turn) error {
 		}
 		t.Receipt = receipt
 		d.put(kindReceipt, r.Id, receipt).Expires = !t.KeepID
+		if !t.KeepID {
+			d.waive(r.Message)
+		}
 		d.actor.s.ids.add(d.actor.address, r.Id)
 		return nil
 	case r.From != "":

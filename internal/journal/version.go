@@ -85,6 +85,9 @@ const (
 	// handOverVersion lets the mail from one actor to another change its topic while some of it is undelivered.
 	handOverVersion = 8
 
+	// waiversVersion has a shard note which kinds of message have had ForgetID.
+	waiversVersion = 8
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 8
 )

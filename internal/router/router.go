@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"math"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -96,7 +97,7 @@ func (r *Router) spawn(f func()) bool {
 // Send applies a client's message. It never blocks, and calls done once.
 func (r *Router) Send(s *api.Send, deadline time.Time, done func(api.Result)) {
 	send := &pb.Send{
-		Message: s.Message, Id: s.ID, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace,
+		Message: s.Message, Id: s.ID, After: s.After, AfterRefusal: s.AfterRefusal, OldDoubtSeconds: uint32(min(math.Ceil(s.OldDoubt.Seconds()), math.MaxUint32)), Body: s.Body, Trace: s.Trace,
 		MoreAfter: s.MoreAfter, AfterRequests: s.AfterRequests, Request: cmp.Or(s.Request, r.Env.Rand.Uint64()),
 		Sender: s.Attempt.Sender, Attempt: s.Attempt.Number, Settle: s.Attempt.Settle,
 	}

@@ -110,6 +110,7 @@ func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.An
 	case *pb.Request_Send:
 		s := work.Send
 		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace, Caller: callerOf(request)}
+		send.OldDoubt = time.Duration(s.OldDoubtSeconds) * time.Second
 		send.MoreAfter, send.AfterRequests = s.MoreAfter, s.AfterRequests
 		send.Attempt = api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle}
 		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {

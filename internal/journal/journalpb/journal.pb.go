@@ -135,6 +135,8 @@ type Entry struct {
 	Redaction     *Redaction `protobuf:"bytes,9,opt,name=redaction,proto3" json:"redaction,omitempty"`
 	Padding       Padding    `protobuf:"varint,10,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"` // sets that of Meta
 	Headless      uint64     `protobuf:"varint,11,opt,name=headless,proto3" json:"headless,omitempty"`                             // what that of Meta must be before this entry
+	Waivers       []uint64   `protobuf:"fixed64,12,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`                       // join those of Meta
+	NotesWaivers  bool       `protobuf:"varint,13,opt,name=notes_waivers,json=notesWaivers,proto3" json:"notes_waivers,omitempty"` // this and all later entries have theirs
 	Load          *Load      `protobuf:"bytes,20,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -245,6 +247,20 @@ func (x *Entry) GetHeadless() uint64 {
 		return x.Headless
 	}
 	return 0
+}
+
+func (x *Entry) GetWaivers() []uint64 {
+	if x != nil {
+		return x.Waivers
+	}
+	return nil
+}
+
+func (x *Entry) GetNotesWaivers() bool {
+	if x != nil {
+		return x.NotesWaivers
+	}
+	return false
 }
 
 func (x *Entry) GetLoad() *Load {
@@ -758,9 +774,13 @@ type Meta struct {
 	FeedEras    []*FeedEra             `protobuf:"bytes,7,rep,name=feed_eras,json=feedEras,proto3" json:"feed_eras,omitempty"` // oldest first
 	// The ids that a host of cluster version 2 or less meant to expire are kept for good, and
 	// those that do expire have partitions of their own.
-	KeepsIds      bool      `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
-	Padding       Padding   `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
-	Headless      uint64    `protobuf:"varint,10,opt,name=headless,proto3" json:"headless,omitempty"` // how many entries since the fence have had a headless aside
+	KeepsIds bool    `protobuf:"varint,8,opt,name=keeps_ids,json=keepsIds,proto3" json:"keeps_ids,omitempty"`
+	Padding  Padding `protobuf:"varint,9,opt,name=padding,proto3,enum=keelhaul.journal.Padding" json:"padding,omitempty"`
+	Headless uint64  `protobuf:"varint,10,opt,name=headless,proto3" json:"headless,omitempty"` // how many entries since the fence have had a headless aside
+	// Digests of the kinds of message that have left an id that expires, and one more than
+	// the age of the last entry that did not note those, or 0 if none has yet. See waivers.go.
+	Waivers       []uint64  `protobuf:"fixed64,11,rep,packed,name=waivers,proto3" json:"waivers,omitempty"`
+	WaiversFromMs uint64    `protobuf:"varint,12,opt,name=waivers_from_ms,json=waiversFromMs,proto3" json:"waivers_from_ms,omitempty"`
 	Restored      *Restored `protobuf:"bytes,20,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -862,6 +882,20 @@ func (x *Meta) GetPadding() Padding {
 func (x *Meta) GetHeadless() uint64 {
 	if x != nil {
 		return x.Headless
+	}
+	return 0
+}
+
+func (x *Meta) GetWaivers() []uint64 {
+	if x != nil {
+		return x.Waivers
+	}
+	return nil
+}
+
+func (x *Meta) GetWaiversFromMs() uint64 {
+	if x != nil {
+		return x.WaiversFromMs
 	}
 	return 0
 }
@@ -2200,7 +2234,7 @@ var File_internal_journal_journalpb_journal_proto protoreflect.FileDescriptor
 
 const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\n" +
-	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\xcb\x03\n" +
+	"(internal/journal/journalpb/journal.proto\x12\x10keelhaul.journal\"\x8a\x04\n" +
 	"\x05Entry\x12-\n" +
 	"\x05fence\x18\x01 \x01(\v2\x17.keelhaul.journal.FenceR\x05fence\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x04R\x05token\x12\x15\n" +
@@ -2214,7 +2248,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\tredaction\x18\t \x01(\v2\x1b.keelhaul.journal.RedactionR\tredaction\x123\n" +
 	"\apadding\x18\n" +
 	" \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1a\n" +
-	"\bheadless\x18\v \x01(\x04R\bheadless\x12*\n" +
+	"\bheadless\x18\v \x01(\x04R\bheadless\x12\x18\n" +
+	"\awaivers\x18\f \x03(\x06R\awaivers\x12#\n" +
+	"\rnotes_waivers\x18\r \x01(\bR\fnotesWaivers\x12*\n" +
 	"\x04load\x18\x14 \x01(\v2\x16.keelhaul.journal.LoadR\x04load\"1\n" +
 	"\x04Load\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12\x15\n" +
@@ -2261,7 +2297,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
 	"\x05first\x18\x03 \x01(\x04R\x05first\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12\x14\n" +
-	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xf7\x02\n" +
+	"\x05topic\x18\x05 \x01(\aR\x05topic\"\xb9\x03\n" +
 	"\x04Meta\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\x04R\x05token\x12\x15\n" +
 	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\x12!\n" +
@@ -2274,7 +2310,9 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\tkeeps_ids\x18\b \x01(\bR\bkeepsIds\x123\n" +
 	"\apadding\x18\t \x01(\x0e2\x19.keelhaul.journal.PaddingR\apadding\x12\x1a\n" +
 	"\bheadless\x18\n" +
-	" \x01(\x04R\bheadless\x126\n" +
+	" \x01(\x04R\bheadless\x12\x18\n" +
+	"\awaivers\x18\v \x03(\x06R\awaivers\x12&\n" +
+	"\x0fwaivers_from_ms\x18\f \x01(\x04R\rwaiversFromMs\x126\n" +
 	"\brestored\x18\x14 \x01(\v2\x1a.keelhaul.journal.RestoredR\brestored\"1\n" +
 	"\aFeedEra\x12\x10\n" +
 	"\x03era\x18\x01 \x01(\rR\x03era\x12\x14\n" +

@@ -427,11 +427,12 @@ type Send struct {
 	MoreAfter     []string               `protobuf:"bytes,8,rep,name=more_after,json=moreAfter,proto3" json:"more_after,omitempty"`
 	AfterRequests []uint64               `protobuf:"fixed64,9,rep,packed,name=after_requests,json=afterRequests,proto3" json:"after_requests,omitempty"`
 	// An api.Attempt.
-	Sender        string `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
-	Attempt       uint64 `protobuf:"varint,11,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Settle        bool   `protobuf:"varint,12,opt,name=settle,proto3" json:"settle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sender          string `protobuf:"bytes,10,opt,name=sender,proto3" json:"sender,omitempty"`
+	Attempt         uint64 `protobuf:"varint,11,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Settle          bool   `protobuf:"varint,12,opt,name=settle,proto3" json:"settle,omitempty"`
+	OldDoubtSeconds uint32 `protobuf:"varint,13,opt,name=old_doubt_seconds,json=oldDoubtSeconds,proto3" json:"old_doubt_seconds,omitempty"` // api.Send.OldDoubt, which an earlier release passes over
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Send) Reset() {
@@ -546,6 +547,13 @@ func (x *Send) GetSettle() bool {
 		return x.Settle
 	}
 	return false
+}
+
+func (x *Send) GetOldDoubtSeconds() uint32 {
+	if x != nil {
+		return x.OldDoubtSeconds
+	}
+	return 0
 }
 
 type Delivery struct {
@@ -1412,7 +1420,7 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x05batch\x18\n" +
 	" \x01(\bR\x05batchB\x06\n" +
 	"\x04workB\b\n" +
-	"\x06_slice\"\xbf\x02\n" +
+	"\x06_slice\"\xeb\x02\n" +
 	"\x04Send\x12\x18\n" +
 	"\amessage\x18\x01 \x01(\tR\amessage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x14\n" +
@@ -1427,7 +1435,8 @@ const file_internal_router_routerpb_router_proto_rawDesc = "" +
 	"\x06sender\x18\n" +
 	" \x01(\tR\x06sender\x12\x18\n" +
 	"\aattempt\x18\v \x01(\x04R\aattempt\x12\x16\n" +
-	"\x06settle\x18\f \x01(\bR\x06settle\"\xa1\x01\n" +
+	"\x06settle\x18\f \x01(\bR\x06settle\x12*\n" +
+	"\x11old_doubt_seconds\x18\r \x01(\rR\x0foldDoubtSeconds\"\xa1\x01\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12*\n" +
 	"\x04mail\x18\x02 \x03(\v2\x16.keelhaul.journal.MailR\x04mail\x12!\n" +

@@ -379,6 +379,11 @@ func (m *Send) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OldDoubtSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldDoubtSeconds))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.Settle {
 		i--
 		if m.Settle {
@@ -1465,6 +1470,9 @@ func (m *Send) SizeVT() (n int) {
 	}
 	if m.Settle {
 		n += 2
+	}
+	if m.OldDoubtSeconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldDoubtSeconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2834,6 +2842,25 @@ func (m *Send) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Settle = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldDoubtSeconds", wireType)
+			}
+			m.OldDoubtSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldDoubtSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5710,6 +5737,25 @@ func (m *Send) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Settle = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldDoubtSeconds", wireType)
+			}
+			m.OldDoubtSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldDoubtSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
