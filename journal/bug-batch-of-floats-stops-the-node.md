@@ -8,7 +8,7 @@
 
 **The cause.** strconv reads a subnormal number, or one just out of range, by its slow way, in about 20 µs. That time counted as the handler's.
 
-**The fix.** JSON with more than 1,000 such numbers is decoded with `parseFloat`, in `internal/schema/floats.go`, which divides big integers and takes about 1.5 µs. That is only for [types that both versions of `encoding/json` read alike](bug-tiny-floats-switch-to-a-decoder-that-differs.md). For any other, a body with that many gets 400.
+**The fix.** JSON with more than 1,000 such numbers is decoded with `parseFloat`, in `internal/schema/body_floats.go`, which divides big integers and takes about 1.5 µs. That is only for [types that both versions of `encoding/json` read alike](bug-tiny-floats-switch-to-a-decoder-that-differs.md). For any other, a body with that many gets 400.
 
 **What is left.** Decoding still counts as the handler's time. On two processors four of those sixteen bodies overran and got 500, and the node went on.
 

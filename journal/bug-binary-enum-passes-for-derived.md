@@ -12,7 +12,7 @@ A release swaps the two. It reads a stored card as cash, without an error.
 **Cost.** None for a save, and no bytes. A read makes four more decodes and four more encodes for each derived integer that has changed. Not measured.
 
 **Second fix.** The stored digest says which number the writer had. The reader goes through the numbers from -65,536 to 65,536 for one with that digest, calling none of the program's code,
-and tries that one too (`stepTo` in `internal/schema/digest.go`). If this release writes it differently, the field is stored and has been misread. That works for states that are stored already.
+and tries that one too (`stepTo` in `internal/schema/binary_digest.go`). If this release writes it differently, the field is stored and has been misread. That works for states that are stored already.
 `TestNoSparseEnumInABinaryFormPassesForDerived` fails without it. In a list the search ends sooner: at 2,097 for 1,000 elements.
 
 **Its cost.** None for a save, or for a read in which nothing differs. A derived integer that has changed, and is too large to be found, makes a read take 0.6 ms against 0.02, and 10 ms against 4 if it is the same in 1,000 elements.

@@ -8,7 +8,7 @@
 
 **The cause.** A client's body is compared with what the message writes again. Only a member that was not written at all was asked about. One that was written with another value, here 0, passed for normalised.
 
-**The fix.** `changedFields`, in `internal/schema/ignored.go`, asks about those too, if the struct has a field of that name. Unless the unmarshaler notices when the member is changed or taken away, the body gets 400. A struct with a promoted unmarshaler is not refused at start-up, since reflection cannot tell that method from one of its own.
+**The fix.** `changedFields`, in `internal/schema/body_ignored.go`, asks about those too, if the struct has a field of that name. Unless the unmarshaler notices when the member is changed or taken away, the body gets 400. A struct with a promoted unmarshaler is not refused at start-up, since reflection cannot tell that method from one of its own.
 
 **What is left.** A member for which the struct has no field of that name still counts as derived, as the documents allow.
 

@@ -7,7 +7,7 @@ So too for an `any`, for a list, a map or a pointer that takes an interface and 
 
 **Cause.** A field is excused if the form is the same when it is changed. The reader has no value to put in a nil interface.
 
-**Fix.** The writer has one. It sets the field to nil, and if the form is the same, says so in one more entry among the digests (`vacancyKey` in `internal/schema/digest.go`).
+**Fix.** The writer has one. It sets the field to nil, and if the form is the same, says so in one more entry among the digests (`vacancyKey` in `internal/schema/binary_digest.go`).
 A reader then accepts nil there, provided that it writes the stored form again. The digest stays, so any other value is checked as before. Earlier builds take the entry for an empty field. It belongs to cluster version 4, and is left out until the cluster has reached that (`TestVersion3GetsNoVacanciesAndNoMarksOfMembers`).
 
 **Tests.** `TestBugDerivedInterfaceStopsActor` fails without it. `TestNoStoredInterfacePassesForDerived`, `TestAKindThatIsWrittenAsNilIsNotTakenForDerived`.

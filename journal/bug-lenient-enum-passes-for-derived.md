@@ -6,7 +6,7 @@
 shows that only when it is given a name that it knows. Its marshaler writes those names, but only for the right numbers. If none of the numbers that are tried is right, an old host
 reads a later release's name as the default, and saves that. A type that derives the member, and one that is the same but for one number and one name, answer every other probe alike.
 
-**Fix.** The writer has the value, and marks the members that hold it (`internal/schema/evidence.go`): a tab between the name and the colon. A reader never takes a marked member for derived.
+**Fix.** The writer has the value, and marks the members that hold it (`internal/schema/probe_evidence.go`): a tab between the name and the colon. A reader never takes a marked member for derived.
 A member is marked if the Go value has a field or a key of its name, if the value is read differently without it, or if it is read differently with what the zero value writes there.
 The last finds a default that has changed. Members of one name are tried in all the elements of a list at once, and each is judged by what is then written for it.
 A member that is in doubt gets no mark, and the reader probes it as before. So a want of evidence stops no actor.

@@ -6,7 +6,7 @@
 that had been 64 others was taken for an id. So a zero that one more kind did not read was put down to `omitempty`. The same guess dropped a zero in a list of two, if the kind lay in
 a nested object. And in a client's body it dropped a fee that was not zero.
 
-**Fix.** No element stands for another. All the empty members of one name are given a value at once, and the type reads and writes the whole (`internal/schema/echo.go`). Each that comes back
+**Fix.** No element stands for another. All the empty members of one name are given a value at once, and the type reads and writes the whole (`internal/schema/probe_echo.go`). Each that comes back
 in its own element is proved to be read, for one decode in all. The rest are probed one by one. If the probes run out, the value is refused, with an error that says so, and stays as it is stored.
 
 **Tests.** `TestBugManyKindsHideAField` and `TestNoElementVouchesForAnother`. `TestLargeValuesAreNotTooManyToProbe` is unchanged.

@@ -4,7 +4,7 @@
 
 **Cause.** There was one digest for each of the state's own fields. If one of those held both stored and derived parts, a change to a derived part looked like a change to the form.
 
-**Fix.** Each field has a digest of its own, at any depth (`internal/schema/digest.go`). One digest covers that field in all the elements of a list or a map, and in all the nodes of a tree,
+**Fix.** Each field has a digest of its own, at any depth (`internal/schema/binary_digest.go`). One digest covers that field in all the elements of a list or a map, and in all the nodes of a tree,
 so their number depends on the type and not on the size of the value. A field that reads differently is excused only if changing it, in every element, leaves the form as it was stored.
 The fields beside it are still checked. Nothing global is changed to find that out.
 

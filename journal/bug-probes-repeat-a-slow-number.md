@@ -10,7 +10,7 @@
 The probes are bounded in bytes, and this number has eight.
 
 **The fix.** No check falls back on the original. It is read once, for the handler. If the message refuses the copy, it is given a second in which long texts keep their length,
-as bytes in hexadecimal or base64 need. If it refuses that too, the body gets 400, and no `Convert` may take it instead. See `internal/schema/exponents.go`.
+as bytes in hexadecimal or base64 need. If it refuses that too, the body gets 400, and no `Convert` may take it instead. See `internal/schema/body_exponents.go`.
 
 **Tests.** `TestBugProbesRepeatASlowNumber` and `TestBodyThatCannotBeCheckedIsNotTakenForAnOldForm`.
 

@@ -11,7 +11,7 @@ Of 192 reads, 20 were wrong for a reversed list, 30 for a rotated one, up to 15 
 - One got no mark if the same text was then written in its place. In a sorted list that may have come from its neighbour.
 - None got a mark if the unmarshaler objected to any of them.
 
-**Fix.** The place is only a guess (`internal/schema/namesakes.go`). Members that seem to follow another go unmarked only if the value is read as it is with just those changed.
+**Fix.** The place is only a guess (`internal/schema/probe_namesakes.go`). Members that seem to follow another go unmarked only if the value is read as it is with just those changed.
 The same is asked of those that seemed not to matter. If the value then differs, or the unmarshaler has objected to a group of names, they are tried one at a time. No format has changed.
 
 **Test.** `TestBugReorderedListLosesMarks` fails without it.

@@ -13,7 +13,7 @@ A save takes the member away to see whether it matters, the interval is zero, an
 That left an interval that is a name, such as `"week"`, with an unmarshaler that takes an unknown name for zero. It also left one that steps by the difference of two numbers,
 which the changed digits made zero or less for 3 of 30 pairs of consecutive days.
 
-**Second fix.** Most unmarshalers need not be given another value at all (`internal/schema/declared.go`). The member is first given three times: `"every":"week","every":true,"every":"week"`.
+**Second fix.** Most unmarshalers need not be given another value at all (`internal/schema/probe_declared.go`). The member is first given three times: `"every":"week","every":true,"every":"week"`.
 `encoding/json` objects to the second if it decodes the member into a Go string or number, and still ends with the true value. Such a member is marked as kept, and no other try is made.
 A reader with that unmarshaler never took it for derived, so the mark stops no actor of that release. `TestSaveGivesNoOtherValueToAnUnmarshalerThatChecksKinds`
 

@@ -14,7 +14,7 @@ And a sound body with the reference `12e45678` got 400, if its unmarshaler verif
 
 **The fix.**
 
-1. The checks look at the value that was read (`internal/schema/digits.go`). Each read is charged the digits of its `math/big` numbers, and of any decimal, which is known by holding an exponent that the body gave.
+1. The checks look at the value that was read (`internal/schema/body_digits.go`). Each read is charged the digits of its `math/big` numbers, and of any decimal, which is known by holding an exponent that the body gave.
    Past the body's budget nothing more is read or written, and the client gets 400. So a type that refuses the copy with small numbers is now checked on the original, and the special case for short codes is gone.
 2. Only half of a node's processors read clients' bodies for types with unmarshalers (`internal/quarantine/bodies.go`). A read that hangs keeps its place. A body that gets none within a second
    is first read in the sandbox, without its handler, where it can be killed. So is one with many vast exponents for a type with a `big.Int` in it, since one such read could fill the node's memory.

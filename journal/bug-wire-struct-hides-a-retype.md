@@ -9,8 +9,8 @@
 **The fix.** The rules are held against the two releases' Go fields and the value that was read, which need no member's name.
 
 - A field that has gone is paired with each that has come (`successors`). If it was nil, and one of those cannot be, the reader waits. A cache that is tagged `json:"-"` is left out of this, and the shape now says which those are.
-- A field that is retyped between text, bytes and raw JSON fails if it holds just what `encoding/json` would make of a stored string (`retyped.go`).
-- For each string that looks quoted twice, the stamp says whether the value held it with its quotes or without (`quotes.go`).
+- A field that is retyped between text, bytes and raw JSON fails if it holds just what `encoding/json` would make of a stored string (`stamp_retyped.go`).
+- For each string that looks quoted twice, the stamp says whether the value held it with its quotes or without (`stamp_quotes.go`).
 
 **Test.** `TestBugWireStructHidesARetype` in `test/pairs`, and the three in the file of that name in `internal/schema`.
 

@@ -8,12 +8,12 @@ cuts the stamp off, so no key, id or trace does either. It has up to six parts.
 
 | Part | Holds | Code in `internal/schema` |
 | --- | --- | --- |
-| shape | Each field's JSON name and kind, and whether it is a pointer or omitted. No name of a type or a package. | `shape.go`; the six rules are in `rules.go`, and the choice among a `Convert`'s forms in `writers.go` |
-| originals | What it takes to get back a `json.RawMessage` that JSON has altered. | `originals.go` |
-| occupied | For a binary state: which fields without a digest are not empty, and which pointers are nil. | `occupied.go` |
-| unset | Which pointers are nil, where a marshaler or an embedding may hide that. | `unset.go`, `wirestructs.go` |
-| former zeros | Which omitted nils only stand for an earlier release's omitted zero. | `formerzeros.go` |
-| quotes | Whether a string that is quoted twice was held with its quotes, where a marshaler may hide the option `,string`. | `quotes.go` |
+| shape | Each field's JSON name and kind, and whether it is a pointer or omitted. No name of a type or a package. | `stamp_shape.go`; the six rules are in `stamp_rules.go`, and the choice among a `Convert`'s forms in `stamp_writers.go` |
+| originals | What it takes to get back a `json.RawMessage` that JSON has altered. | `stamp_originals.go` |
+| occupied | For a binary state: which fields without a digest are not empty, and which pointers are nil. | `binary_occupied.go` |
+| unset | Which pointers are nil, where a marshaler or an embedding may hide that. | `stamp_unset.go`, `stamp_wirestructs.go` |
+| former zeros | Which omitted nils only stand for an earlier release's omitted zero. | `stamp_formerzeros.go` |
+| quotes | Whether a string that is quoted twice was held with its quotes, where a marshaler may hide the option `,string`. | `stamp_quotes.go` |
 
 A collection's length has a stamp too: how many of its items have each shape, for `End`.
 

@@ -246,3 +246,32 @@ func pointee(t reflect.Type) reflect.Type {
 	}
 	return t
 }
+
+// anyStructIn is [anyTypeIn] for structs.
+func anyStructIn(t reflect.Type, is func(reflect.Type) bool) bool {
+	return anyTypeIn(t, map[reflect.Type]bool{}, func(t reflect.Type) bool { return t.Kind() == reflect.Struct && is(t) })
+}
+
+// anyTypeIn reports whether something is true of a type, or of one within it.
+func anyTypeIn(t reflect.Type, seen map[reflect.Type]bool, is func(reflect.Type) bool) bool {
+	if seen[t] {
+		return false
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		return is(t) || anyTypeIn(t.Elem(), seen, is)
+	case reflect.Struct:
+		for f := range t.Fields() {
+			if mayHoldData(f) && anyTypeIn(f.Type, seen, is) {
+				return true
+			}
+		}
+	}
+	return is(t)
+}
+
+// mayHoldData rules out the insides of locks and times, which other goroutines may use, and which must never be changed.
+func mayHoldData(f reflect.StructField) bool {
+	return f.Name != "_" && f.PkgPath != "sync" && f.PkgPath != "sync/atomic" && f.PkgPath != "time"
+}

@@ -4,14 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"encoding"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
@@ -117,21 +115,6 @@ func checkForm(form, digests []byte, state Binary) error {
 		return err
 	}
 	return checkDigests(state, form, digests)
-}
-
-// AsOfVersion3 returns what [EncodeState] has written, without what cluster version 4 added to that.
-func AsOfVersion3(data []byte) []byte {
-	form, digests := cutDigests(data)
-	if len(form) == len(data) {
-		return app.WithoutMemberMarks(data)
-	}
-	data = bytes.Clone(form)
-	for entry := range slices.Chunk(digests, digestEntry) {
-		if !bytes.Equal(entry[1:], vacancyEntry(0)[1:]) {
-			data = append(data, entry...)
-		}
-	}
-	return append(binary.BigEndian.AppendUint16(data, uint16((len(data)-len(form))/digestEntry)), digestMagic...)
 }
 
 func decodeForm(data []byte, b Binary) error {

@@ -316,28 +316,10 @@ func (f *fitting) object(n *node) error {
 			}
 		}
 	}
-	if err == nil && unknown != nil && required < n.required && f.from != request && !f.writerWasPlainStruct() {
-		// A release that had only added fields would still write all of ours.
+	if err == nil && unknown != nil && f.from != request && f.looksRenamed(n, required) {
 		return fmt.Errorf("%v has no field for the stored %.64q, and has one that is not stored, as if it were renamed", n.typ, *unknown)
 	}
 	return err
-}
-
-// writerHere returns the writer's shape of the part that has just been read, or nil if the value has no stamp.
-func (f *fitting) writerHere() *shape {
-	s := f.writer
-	if s != nil {
-		for name := range f.dec.StackPointer().Tokens() {
-			s, _ = s.step(name)
-		}
-	}
-	return s
-}
-
-// writerWasPlainStruct reports whether [rules] has told a rename from an addition in the object that has just been read.
-func (f *fitting) writerWasPlainStruct() bool {
-	s := f.writerHere()
-	return s != nil && s.pointee().kind == kindStruct && !s.pointee().code
 }
 
 // folded finds a field as encoding/json does when no name matches exactly.

@@ -1,13 +1,10 @@
 package schema
 
 import (
-	"cmp"
 	"encoding/json"
 	"reflect"
 	"slices"
-	"strconv"
 	"strings"
-	"sync"
 )
 
 // probe finds out whether a type that decodes itself reads a member of some JSON. It takes
@@ -21,11 +18,8 @@ type probe struct {
 	size   int  // of its text
 	stored bool // it is not a client's
 	evidence
-	writer   *shape // of this JSON, if it was stored with a stamp
-	reshaped bool   // and the stamp is not the reader's
+	stamp    *witness // nil for a client's body
 	verdicts *verdicts
-	placed   map[string]*slot // see [probe.place]
-	placing  int              // the bytes that it has had read
 
 	baseline  any             // what the type makes of it unchanged
 	blind     bool            // it makes something else each time, so only its errors tell
@@ -126,7 +120,7 @@ func (p *probe) withoutDerived(lost divergences) divergences {
 			}
 			deeper = true
 			member := d.at[:depth]
-			if _, named := member[depth-1].(string); named && !keys[member.key()] && member.in(p.typ) == nil && !p.kept[member.spot()] && !p.writerKept(member) {
+			if _, named := member[depth-1].(string); named && !keys[member.key()] && member.in(p.typ) == nil && !p.kept[member.spot()] && !p.stamp.writerKept(member) {
 				members, keys[member.key()] = append(members, member), true
 			}
 		}
@@ -182,99 +176,3 @@ func (p *probe) try() (value any, ok bool) {
 func identical(a, b any) bool {
 	return (&comparison{binary: true}).compare(reflect.ValueOf(a).Elem(), reflect.ValueOf(b).Elem()) == nil
 }
-
-// path leads into JSON, by the names of members and the indexes of elements.
-type path []any
-
-// name is that of the member at which the path ends.
-func (p path) name() string { return p[len(p)-1].(string) }
-
-func (p path) key() string {
-	key := make([]byte, 0, 64)
-	for _, step := range p {
-		switch step := step.(type) {
-		case string:
-			key = append(append(strconv.AppendInt(key, int64(len(step)), 10), ':'), step...)
-		case int:
-			key = strconv.AppendInt(key, int64(step), 10)
-		}
-		key = append(key, '/')
-	}
-	return string(key)
-}
-
-func isIndex(step any) bool { _, index := step.(int); return index }
-
-// under reports whether the path leads to, or through, one whose key is given.
-func (p path) under(keys map[string]bool) bool {
-	for i := range len(p) + 1 {
-		if keys[p[:i].key()] {
-			return true
-		}
-	}
-	return false
-}
-
-// of follows the path in a tree that has it.
-func (p path) of(value any) any {
-	for _, step := range p {
-		if index, ok := step.(int); ok {
-			value = value.([]any)[index]
-		} else {
-			value = value.(map[string]any)[step.(string)]
-		}
-	}
-	return value
-}
-
-// in follows the path through a Go type as if that had no marshalers, which is a good
-// guess at what most of them do. It returns nil if the path leads to no part of it.
-func (p path) in(t reflect.Type) reflect.Type {
-	t, _ = p.follow(t)
-	return t
-}
-
-// follow is [path.in], and also returns the options in the tag of the field at which the path ends.
-func (p path) follow(t reflect.Type) (_ reflect.Type, options string) {
-	for _, step := range p {
-		name, named := step.(string)
-		options = ""
-		switch t = pointee(t); {
-		case t == droppedType:
-		case t.Kind() == reflect.Struct && named:
-			fields := visibleFields(t)
-			i := slices.IndexFunc(fields, func(f reflect.StructField) bool { return jsonName(f) == name })
-			if i < 0 {
-				i = slices.IndexFunc(fields, func(f reflect.StructField) bool { return strings.EqualFold(jsonName(f), name) })
-			}
-			if i < 0 {
-				return nil, ""
-			}
-			t = fields[i].Type
-			_, options, _ = strings.Cut(fields[i].Tag.Get("json"), ",")
-		case t.Kind() == reflect.Map && named, (t.Kind() == reflect.Slice || t.Kind() == reflect.Array) && !named:
-			t = t.Elem()
-		default:
-			return nil, ""
-		}
-	}
-	return t, options
-}
-
-var visible sync.Map // of []reflect.StructField, by reflect.Type
-
-func visibleFields(t reflect.Type) []reflect.StructField {
-	fields, known := visible.Load(t)
-	if !known {
-		fields, _ = visible.LoadOrStore(t, reflect.VisibleFields(t))
-	}
-	return fields.([]reflect.StructField)
-}
-
-func jsonName(f reflect.StructField) string {
-	tag, _, _ := strings.Cut(f.Tag.Get("json"), ",")
-	return cmp.Or(tag, f.Name)
-}
-
-// dropped reports whether the path leads to a field of t that is [Dropped].
-func (p path) dropped(t reflect.Type) bool { return p.in(t) == droppedType }

@@ -15,16 +15,21 @@
 // and a comparison, but most types cannot fail in a way that needs one. So each
 // type is analysed once, and its values get only the checks that it calls for.
 //
-// A stored value has a [stamp], which gives its writer's [shape]. Begin with [rules], which
-// says what a reader of another shape may do with it. A stamped value of a type without methods needs little more.
-// The rest of the package is for what a shape cannot say:
+// A stored value has a [stamp], which gives its writer's [shape]. Begin with [rules], which says what a reader of
+// another shape may do with it, and then [schema.decodeStored]. A type without JSON methods needs little more.
 //
-//   - JSON methods hide the names of members: wirestructs.go, unset.go, retyped.go and quotes.go hold the rules against Go fields.
-//   - They may also lose a member, or make one up: opaque.go and losses.go compare what is written again with what was read.
-//     To tell stored members from derived ones, a writer (evidence.go) and a reader (probe.go, derived.go) try the methods on
-//     changed JSON. Stamped values need those probes too, since two types may differ in nothing but their methods.
-//   - A binary form has no shape: digest.go and occupied.go.
-//   - A value without a stamp has only its JSON (decode.go), and the marks in that (marks.go).
+// The names of the files give the parts:
+//
+//	encode, decode   what the JSON shows by itself, for every value
+//	stamp_*          what the writer has recorded, and the rules. Only for stamped values.
+//	unstamped        the guess that takes their place for the others
+//	marks*           white space in the JSON that tells text from bytes
+//	probe_*          calls of a type's own methods on changed JSON, to tell a stored member from a derived one
+//	body_*           a client's body
+//	binary_*         a state in a form of its own, which has digests and no shape
+//
+// Only types with JSON methods are probed. Their stamped values are too, since two releases may differ in nothing but
+// those methods. But no probe looks at a shape: it asks a [witness], and a test holds the two apart.
 //
 // Errors name types and fields, and never quote values.
 package schema
@@ -102,12 +107,6 @@ type field struct {
 	omits    bool // its own tag says so, and not only a pointer that it is embedded through
 	quoted   bool // it has the option "string"
 }
-
-// Dropped is the type of a field whose stored values are to be discarded.
-type Dropped struct{}
-
-// UnmarshalJSON accepts anything.
-func (*Dropped) UnmarshalJSON([]byte) error { return nil }
 
 var schemas sync.Map // of *schema, by reflect.Type
 

@@ -13,12 +13,12 @@ import (
 // stamp is what a stored value says of its writer. These are its parts, in the order of the disk format.
 // A value that was saved before cluster version 7 has none, and is judged by its JSON alone.
 type stamp struct {
-	shape       []byte // of the type, unless the form is binary: see rules.go
-	originals   []byte // see originals.go
-	occupied    []byte // only if the form is binary: see occupied.go
-	unset       []byte // see unset.go
-	formerZeros []byte // see formerzeros.go
-	quotes      []byte // see quotes.go
+	shape       []byte // of the type, unless the form is binary: see stamp_rules.go
+	originals   []byte // see stamp_originals.go
+	occupied    []byte // only if the form is binary: see binary_occupied.go
+	unset       []byte // see stamp_unset.go
+	formerZeros []byte // see stamp_formerzeros.go
+	quotes      []byte // see stamp_quotes.go
 }
 
 func (s stamp) on(value []byte) []byte {

@@ -95,7 +95,7 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "schema: renamed field in a response",
-		file: "internal/schema/decode.go",
+		file: "internal/schema/unstamped.go",
 		find: "required < n.required &&", put: "!BROKEN && required < n.required &&",
 		pkg: "test/roundtrip", test: "TestClientShowsNoZeroForARenamedField",
 		unseen: soundValues,
@@ -137,7 +137,7 @@ var safeguards = []safeguard{
 	},
 	{
 		name: "schema: unknown zero inside a marshaler",
-		file: "internal/schema/losses.go",
+		file: "internal/schema/probe_losses.go",
 		find: "known := p.knows(d.at)", put: "known := BROKEN || p.knows(d.at)",
 		test:   "TestBugMarshalerDropsZero",
 		unseen: soundValues,

@@ -121,9 +121,6 @@ func becameTwo(likes map[string]bool, depth int, before, after any) bool {
 	})
 }
 
-// like is [path.key] without the indexes.
-func (p path) like() string { return slices.DeleteFunc(slices.Clone(p), isIndex).key() }
-
 // nudging changes the numbers, flags and texts of a value, one at a time.
 type nudging struct {
 	left     int  // how many more parts it may visit
@@ -247,9 +244,4 @@ func (n *nudging) elements(all []twins, try trial) bool {
 		return n.each(all, try)
 	}
 	return slices.ContainsFunc(all, func(one twins) bool { return n.each([]twins{one}, try) })
-}
-
-// mayHoldData rules out the insides of locks and times, which other goroutines may use, and which must never be changed.
-func mayHoldData(f reflect.StructField) bool {
-	return f.Name != "_" && f.PkgPath != "sync" && f.PkgPath != "sync/atomic" && f.PkgPath != "time"
 }

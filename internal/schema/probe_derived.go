@@ -1,10 +1,8 @@
 package schema
 
 import (
-	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 )
 
 // areDerived reports whether some members that a type has no field for, and has written differently, hold nothing of its value.
@@ -13,25 +11,10 @@ func (p *probe) areDerived(members []path) bool {
 		return true
 	}
 	before := p.bytes
-	surplus := p.areSurplus(members)
+	surplus := p.stamp.areSurplus(members)
 	derived := (surplus || p.size > largeValue) && p.ignoresSamples(members, surplus) || !p.notices(members) && !p.blind && !p.carries(members)
 	p.verdicts.note(p.typ, members, derived, p.bytes-before)
 	return derived
-}
-
-// areSurplus reports whether each field that the writer had beside some members has a member of its own. No field is then left that they could hold.
-func (p *probe) areSurplus(members []path) bool {
-	return p.writer != nil && !slices.ContainsFunc(members, func(m path) bool {
-		owner, _ := p.writer.follow(m.parent())
-		object := m.parent().of(p.given).(map[string]any)
-		return owner.bare().kind != kindStruct || slices.ContainsFunc(owner.bare().fields, func(f *slot) bool {
-			_, shown := object[f.name]
-			if !shown && !f.omits {
-				_, shown = folded(object, f.name)
-			}
-			return !shown && !f.omits || strings.EqualFold(f.name, m.name())
-		})
-	})
 }
 
 // largeValue is a size at which to probe all of a value at once, many times over, might outlast a turn.
@@ -44,8 +27,7 @@ func (p *probe) ignoresSamples(members []path, surplus bool) bool {
 	return !slices.ContainsFunc(members, func(m path) bool {
 		class := patternOf(p.given, m)
 		if surplus { // the keys of a small map are known for what they are
-			owner, _ := p.writer.follow(m.parent())
-			class = fmt.Sprintf("%p %s", owner, m.name())
+			class = p.stamp.classOf(m)
 		}
 		if tried[class] {
 			return false
@@ -54,17 +36,6 @@ func (p *probe) ignoresSamples(members []path, surplus bool) bool {
 		small, at := p.narrowed(m)
 		return len(tried) > fewMembers || !small.reads() || small.notices([]path{at}) || small.blind || !surplus && small.heedsItsOwn([]path{at}, false)
 	})
-}
-
-// writerKept reports whether the writer's shape shows that a member holds a part of the value.
-func (p *probe) writerKept(member path) bool {
-	if p.writer == nil {
-		return false
-	}
-	s, field := p.writer.follow(member)
-	own, _ := shapeOf(p.typ).follow(member)
-	owner, _ := p.writer.follow(member.parent())
-	return s != unknownShape && own == unknownShape && (!owner.pointee().code || field != nil && !field.hidden)
 }
 
 // verdicts are those of [probe.areDerived] in one stored value. The elements of a list may be of different kinds, so each is probed

@@ -10,7 +10,7 @@ import (
 
 // A pointer reads an omitted zero as nil, as a program that turns an int into a *int expects. Were that saved as a nil like any other, then by
 // rule 3 of the [rules] the release that wrote the zero could never read it again. So the stamp lists the fields in which each
-// omitted nil has only taken the place of an omitted zero. The list has the form of that in unset.go.
+// omitted nil has only taken the place of an omitted zero. The list has the form of that in stamp_unset.go.
 
 // Replacing returns a value of some type, fresh from its encoding, with what its stamp inherits from the stored value that it replaces.
 func Replacing(old, data []byte, t reflect.Type) []byte {

@@ -9,21 +9,7 @@ import (
 // A number of any size, such as a big.Float, reads 1e600000000 at once, and takes hours and gigabytes to write it out.
 // A big.Rat is slow to read it too. A handler can refuse such a number, so the checks of a client's body must never see it.
 // They leave out a part that was given only a text or a number, and give any other part a copy with small exponents.
-// But the type may refuse that copy, or find a number inside a longer text. So all that they read is also held to a budget: see digits.go.
-
-// rewriteBody is [fitting.rewrite] for a part of a client's body.
-func (f *fitting) rewriteBody(data []byte, c coding) error {
-	c = f.digits.meter(c, data)
-	small, ok := c.tamed(data)
-	if !ok && !f.digits.affordsMessage() { // to read the original again may be slow already
-		return ErrVastNumber
-	}
-	err := f.rewrite(small, nil, c)
-	if f.digits.exhausted() { // the probes have taken that error for the type's own
-		return ErrVastNumber
-	}
-	return err
-}
+// But the type may refuse that copy, or find a number inside a longer text. So all that they read is also held to a budget: see body_digits.go.
 
 // tamed returns a copy with small numbers. If the type refuses that, it returns the original, and false.
 func (c coding) tamed(data []byte) (_ []byte, ok bool) {

@@ -124,19 +124,3 @@ func sample(value any, depth int, name string) any {
 	}
 	return nil
 }
-
-// find is [path.of] for a tree that may not have the path. It then returns nil.
-func (p path) find(value any) any {
-	for _, step := range p {
-		list, _ := value.([]any)
-		object, _ := value.(map[string]any)
-		if index, ok := step.(int); !ok {
-			value = object[step.(string)]
-		} else if index < len(list) {
-			value = list[index]
-		} else {
-			return nil
-		}
-	}
-	return value
-}

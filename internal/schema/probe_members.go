@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"hash/maphash"
 	"reflect"
 	"slices"
 	"strconv"
@@ -101,37 +100,6 @@ func (l *listing) object(h holder, at, like spot) {
 			l.members[i].surplus = true
 		}
 	}
-}
-
-// spot is a hash of a path. The path itself would repeat a long key for each member within it.
-type spot uint64
-
-var spotSeed = maphash.MakeSeed()
-
-func (s spot) member(name string) spot { return spot(mix(uint64(s), maphash.String(spotSeed, name))) }
-func (s spot) element(i int) spot      { return spot(mix(uint64(s), uint64(i))) }
-
-// pattern is the spot of a path and of its likes in the other elements of each list.
-func (p path) pattern() (like spot) {
-	for _, step := range p {
-		if name, ok := step.(string); ok {
-			like = like.member(name)
-		} else {
-			like = like.element(0)
-		}
-	}
-	return like
-}
-
-func (p path) spot() (at spot) {
-	for _, step := range p {
-		if index, ok := step.(int); ok {
-			at = at.element(index)
-		} else {
-			at = at.member(step.(string))
-		}
-	}
-	return at
 }
 
 // holder is the part of a Go value that some JSON seems to be written from. It is only read.

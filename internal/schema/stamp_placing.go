@@ -34,16 +34,16 @@ func (s *shape) pointsWith(name string, pointer *slot) (does bool) {
 }
 
 // place returns the two releases' shapes for a member that one of them has no name for, or [unknownShape].
-func (p *probe) place(member path, writer, reader *shape) (_, _ *shape) {
+func (w *witness) place(member path, writer, reader *shape) (_, _ *shape) {
 	name := member.name()
 	_, is := reader.step(name)
 	if is == nil {
 		key := member.key() // the elements of a list may be of different kinds, so none stands for another
-		if _, asked := p.placed[key]; !asked && p.placing < probeBytes/4+4*p.size {
-			object, _ := json.Marshal(member.parent().find(p.given)) // it came from JSON
-			p.placed[key], p.placing = reader.pointee().fieldThatWrites(name, object), p.placing+len(object)
+		if _, asked := w.placed[key]; !asked && w.placing < probeBytes/4+4*w.probe.size {
+			object, _ := json.Marshal(member.parent().find(w.probe.given)) // it came from JSON
+			w.placed[key], w.placing = reader.pointee().fieldThatWrites(name, object), w.placing+len(object)
 		}
-		is = p.placed[key]
+		is = w.placed[key]
 	}
 	if is == nil {
 		return unknownShape, unknownShape

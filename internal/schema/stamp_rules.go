@@ -24,6 +24,13 @@ import (
 //
 // To wait is to return an [*UnknownField], since the writer may be a later release. A field that is [Dropped], on
 // either side, breaks no rule. What the JSON shows by itself, such as an unknown member with a value, is left to [fitting].
+//
+// This type follows the names of members. JSON methods may choose other names, so beneath those each rule is also held
+// against the Go fields, or against what the reader writes again:
+//
+//	1  [checkUnset], [witness.mayHideField]    4  [witness.mayEraseZero]
+//	2  [witness.nullMayCount]                  5  [witness.fillsIn]
+//	3  [checkUnset]                            6  [described.checkRetypedStrings], [described.checkQuotes]
 type rules struct {
 	root        reflect.Type
 	formerZeros map[*slot]bool // the writer's fields to which rule 3 does not apply
@@ -132,7 +139,7 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 			inWriter = w.shape
 		}
 		switch null := dec.PeekKind() == 'n'; {
-		case own == nil && null && !reader.code && !w.isPlainNil(): // rule 2; see also [probe.nullMayCount]
+		case own == nil && null && !reader.code && !w.isPlainNil(): // rule 2; see also [witness.nullMayCount]
 			r.wait(name, "has no field for the stored %.64q")
 		case w == nil || own == nil || own.kind == kindDropped:
 		case null && (w.kind == kindPointer || w.kind == kindAny): // rule 3

@@ -66,14 +66,6 @@ func respells(d divergence) bool {
 	return text && (given == "" || strings.EqualFold(strings.TrimSpace(given), written)) || !empty(d.written) && reflect.TypeOf(d.value) != reflect.TypeOf(d.written)
 }
 
-// member is the path as far as its last name.
-func (p path) member() path {
-	for len(p) > 0 && isIndex(p[len(p)-1]) {
-		p = p[:len(p)-1]
-	}
-	return p
-}
-
 // misfit judges a part of a client's JSON that was not written again, by the Go type that is in its place.
 // It leaves the members of objects, which become divergences of their own.
 func (p *probe) misfit(given any, at path) error {

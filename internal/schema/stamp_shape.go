@@ -64,7 +64,7 @@ type slot struct {
 	tag        reflect.StructTag
 	index      []int
 	embedded   bool // through a pointer
-	optional   bool // see optional.go
+	optional   bool // see stamp_optional.go
 	zeroIsNull bool // likewise
 }
 

@@ -12,11 +12,11 @@ import (
 //
 // A field may also be worked out from the clock, by the very program that saved it. That takes methods on the writer's side,
 // and such a field does not become zero for being given one.
-func (p *probe) isNewDefault(d divergence, was, is *slot) bool {
+func (w *witness) isNewDefault(d divergence, was, is *slot) bool {
 	if was.cache || was.kind == kindDropped || !was.omits && !was.hidden || !is.holdsMoreThan(was, d.written) {
 		return false
 	}
-	return !was.code || p.heedsZero(d.at, is) || !was.hidden && p.hasGainedMethods(d.at.parent())
+	return !was.code || w.heedsZero(d.at, is) || !was.hidden && w.hasGainedMethods(d.at.parent())
 }
 
 // holdsMoreThan reports whether a field that is written so holds something else than what another has omitted.
@@ -32,18 +32,18 @@ func (f *slot) holdsMoreThan(omitted *slot, written any) bool {
 	return !empty(written) && json.Unmarshal(data, value) == nil && !isAsZero(value)
 }
 
-func (p *probe) hasGainedMethods(object path) bool {
-	writer, reader := p.shapesAround(object)
+func (w *witness) hasGainedMethods(object path) bool {
+	writer, reader := w.shapesAround(object)
 	return reader.pointee().own && !writer.pointee().own || reader.bare().own && !writer.bare().own
 }
 
 // heedsZero reports whether an absent member is read otherwise than its field's zero would be.
-func (p *probe) heedsZero(member path, f *slot) (heeds bool) {
-	if p.spent() {
+func (w *witness) heedsZero(member path, f *slot) (heeds bool) {
+	if w.probe.spent() {
 		return false
 	}
-	small, at := p.narrowed(member)
-	defer func() { _, p.bytes = recover(), p.bytes+small.bytes }() // a marshaler need not expect a zero
+	small, at := w.probe.narrowed(member)
+	defer func() { _, w.probe.bytes = recover(), w.probe.bytes+small.bytes }() // a marshaler need not expect a zero
 	object := at.parent().of(small.given).(map[string]any)
 	delete(object, at.name())
 	absent, _ := small.try()
