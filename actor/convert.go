@@ -56,7 +56,7 @@ func (cs conversions) check(read ...reflect.Type) error {
 			return err
 		}
 		for _, before := range slices.Concat(conversions{{from: c.to, to: c.to}}, cs[:i]) {
-			if before.to == c.to && !schema.Distinct(c.from, before.from) && !(before.from == c.to && c.isForerunnerOf(cs[i+1:])) {
+			if before.to == c.to && !schema.Distinct(c.from, before.from) && !cs.settlesATie(c, before) {
 				return fmt.Errorf("a stored %v would be read as a %v, and not converted: give the field that has changed a new name in JSON, and list the earliest type first", c.from, before.from)
 			}
 		}
@@ -64,10 +64,11 @@ func (cs conversions) check(read ...reflect.Type) error {
 	return nil
 }
 
-// isForerunnerOf reports whether one of some conversions is from what this one's type became by gaining fields. Its values
-// fit both that and the present type, and without a stamp only a conversion of their own can say which they mean.
-func (c Conversion) isForerunnerOf(later conversions) bool {
-	return slices.ContainsFunc(later, func(l Conversion) bool { return l.to == c.to && !schema.Distinct(c.from, l.from) })
+// settlesATie reports whether a conversion's type has only some of the fields of another, and of both the present type and an
+// earlier one. It may have come before both, or between them, and only a conversion of its own can say what its values mean.
+func (cs conversions) settlesATie(c, other Conversion) bool {
+	within := func(t reflect.Type) bool { return !schema.Distinct(c.from, t) && schema.Distinct(t, c.from) }
+	return within(other.from) && within(c.to) && slices.ContainsFunc(cs, func(earlier Conversion) bool { return earlier.to == c.to && within(earlier.from) })
 }
 
 // decode reads a stored value. For errors, what names it and where names the function that takes its conversions.
@@ -118,7 +119,10 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 
 	readings, err := cs.readings(data, t, fromClient)
 	var first reading
-	for _, r := range likeliest(readings, data) {
+	for _, r := range readings {
+		if slices.ContainsFunc(readings, func(other reading) bool { return other.gaps.Fewer(r.gaps) }) {
+			continue
+		}
 		value, err := r.value, error(nil)
 		if r.conversion != nil {
 			value = reflect.New(t).Interface()
@@ -138,19 +142,6 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 		return false, err
 	}
 	return true, nil
-}
-
-// likeliest returns the readings that have the fewest gaps. If the value is older than all of those, it has come to the earliest
-// by gaining fields, and is read as that release would have read it.
-func likeliest(readings []reading, data []byte) []reading {
-	tied := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool {
-		return slices.ContainsFunc(readings, func(other reading) bool { return other.gaps.Fewer(r.gaps) })
-	})
-	if len(tied) < 2 || slices.ContainsFunc(tied, func(r reading) bool { return !schema.Predates(data, reflect.TypeOf(r.value).Elem()) }) {
-		return tied
-	}
-	earliest := slices.IndexFunc(tied, func(r reading) bool { return r.conversion != nil })
-	return tied[earliest : earliest+1]
 }
 
 // readings returns those of the types that may have written some JSON, and that it fits. The error is the likeliest one's.
@@ -229,7 +220,7 @@ func errAmbiguous(one, other reflect.Type, fromClient bool) error {
 	if fromClient {
 		return errors.New("it could be in either of two forms that the message has had, which mean different things: leave no field out")
 	}
-	return fmt.Errorf("its JSON could be that of a %v or of a %v, and actor.Convert makes them differ: have the newer type always write its new field, without omitempty or omitzero; or if the value is older than both, list a Convert from its own type first", one, other)
+	return fmt.Errorf("its JSON could be that of a %v or of a %v, and actor.Convert makes them differ: if it was written by neither, add a Convert from the type that wrote it; or else have the newer type always write its new field, without omitempty or omitzero", one, other)
 }
 
 // encode is [schema.Encode] for a value that will be read by these conversions. It fails if they would not give it back.

@@ -6,9 +6,12 @@
 
 **The cause.** Such an item fits both forms equally, and they come to different values.
 
-**The fix.** If the stamp shows that each of the forms has a field which the writer had not, the value is older than all of them. It is read as the earliest, as that release would have read it.
-Without a stamp that is not known, since the new field may once have been omitted. So a `Convert` from the first type is now allowed before one from the second, and the error says to add it.
+**Tried, and taken out again.** A value whose writer lacked the fields of both forms was read as the earliest. That misread another history with the very same shapes:
+a `Convert` folds a flag into a status, and a later release adds a field. The values in between were folded a second time, and open cards were read as closed.
+To stamp whether the writer had a `Convert` does not help here, since that may have been forgotten and added later. So no reader can tell, and it refuses.
 
-**Test.** `TestBugConvertRefusesValuesFromBeforeItsField`.
+**The way out.** A `Convert` from the writer's type is now allowed, if both of the other forms have all of its fields. The error says to add it. That works without a stamp too.
+
+**Tests.** `TestConvertFromTheWritersTypeSettlesATie` and `TestValueBetweenTwoFormsIsNotTakenForTheEarlier`. That it takes a declaration stays open: `TestBugConvertRefusesValuesFromBeforeItsField` is expected to fail.
 
 **Cost.** None.

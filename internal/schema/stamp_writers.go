@@ -120,20 +120,6 @@ func Covers(t reflect.Type, storedShape []byte) bool {
 	return !requoted && covers(reader.shape, writer, map[[2]*shape]bool{})
 }
 
-// Predates reports whether a value's stamp shows that a type has a field, at any depth, which its writer had not.
-func Predates(data []byte, t reflect.Type) (older bool) {
-	reader := shapeOf(t)
-	_, st := cutStamp(data)
-	writer, _ := st.writer(reader)
-	if writer == nil {
-		return false
-	}
-	eachPair(writer, reader.shape, func(p pair) {
-		older = older || p.is != nil && p.was.innermost().kind == kindStruct && p.is.innermost().gainedOver(p.was.innermost()) != nil
-	})
-	return older || writer.innermost().kind == kindStruct && reader.innermost().gainedOver(writer.innermost()) != nil
-}
-
 // HasShapeOf reports whether a stored value was written by a type with the very shape of another.
 func HasShapeOf(data []byte, t reflect.Type) bool {
 	return bytes.Equal(ShapeIn(data), shapeOf(t).stored)

@@ -1,0 +1,51 @@
+package actor_test
+
+import (
+	"testing"
+
+	"github.com/keelhaul/keelhaul/actor"
+)
+
+// Three releases of an item.
+type (
+	bareInvoice  struct{ Number string }
+	centsInvoice struct {
+		Number   string
+		FeeCents int
+	}
+	feeInvoice struct{ Number, Fee string }
+)
+
+var (
+	fromCents = actor.Convert(func(old centsInvoice) (feeInvoice, error) { return feeInvoice{old.Number, "0 EUR"}, nil })
+	fromBare  = actor.Convert(func(old bareInvoice) (feeInvoice, error) { return feeInvoice{old.Number, "none"}, nil })
+)
+
+func TestConvertFromTheWritersTypeSettlesATie(t *testing.T) {
+	for _, stamp := range []bool{true, false} {
+		for _, earlier := range [][]actor.Conversion{{fromBare, fromCents}, {fromCents, fromBare}} {
+			d := &depot{t: t, stamp: stamp}
+			want := func(fee string) {
+				t.Helper()
+				if got, err := get[feeInvoice](d, earlier...); got != (feeInvoice{"812", fee}) {
+					t.Errorf("with a stamp %v: got %v, %v, and want the fee %q", stamp, got, err, fee)
+				}
+			}
+			put(d, bareInvoice{"812"})
+			want("none")
+			put(d, centsInvoice{Number: "812"})
+			want("0 EUR")
+			put(d, feeInvoice{Number: "812"}, earlier...)
+			want("")
+		}
+	}
+}
+
+// Here the bare type came second, and its successor has only gained a field.
+func TestValueBetweenTwoFormsIsNotTakenForTheEarlier(t *testing.T) {
+	d := &depot{t: t, stamp: true}
+	put(d, bareInvoice{"812"}, actor.Convert(func(old centsInvoice) (bareInvoice, error) { return bareInvoice{old.Number}, nil }))
+	if got, err := get[feeInvoice](d, fromCents); err == nil && got.Fee != "" {
+		t.Errorf("it was converted a second time, to %v", got)
+	}
+}
