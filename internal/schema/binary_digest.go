@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -498,8 +499,9 @@ func checkDigests(state any, form, digests []byte) error {
 	parts := partsOf(v, d.pkg)
 	keys := keysOf(parts)
 	var (
-		index int       // of the state's own field that is being checked
-		chain []*column // from that to the field of the latest entry, or as far as there are any
+		index     int       // of the state's own field that is being checked
+		chain     []*column // from that to the field of the latest entry, or as far as there are any
+		lacksZero bool      // a struct lacks a field that was zero
 	)
 	for ; len(digests) > 0; digests = digests[digestEntry:] {
 		depth, key, want := int(digests[0]), binary.BigEndian.Uint32(digests[1:]), binary.BigEndian.Uint32(digests[5:])
@@ -514,7 +516,10 @@ func checkDigests(state any, form, digests []byte) error {
 		if c != nil {
 			chain = append(chain, c)
 		}
-		if c == nil && want == 0 || c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
+		if c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
+			continue
+		} else if c == nil && want == 0 {
+			lacksZero = lacksZero || key != vacancyKey && len(chain) == depth && (depth == 0 || chain[depth-1].within != nil)
 			continue
 		} else if c != nil && (c.hasLostPointers(want) && isSameGob(state, form) || c.hasGainedPointers(want) && (storesFieldsWithin(digests) || isSameGob(state, form))) {
 			continue
@@ -532,7 +537,20 @@ func checkDigests(state any, form, digests []byte) error {
 			return errNoPlace(v.Type())
 		}
 	}
+	if lacksZero && mayDropZero(state, form) {
+		return errNoPlace(v.Type())
+	}
 	return nil
+}
+
+// mayDropZero reports whether a form has bytes that a state would not write again. They may hold a zero, which a later
+// release tells from a form that ends before it. A gob holds no zeros, and JSON has been judged already.
+func mayDropZero(state any, form []byte) bool {
+	if gobValueBytes(form) > 0 || bytes.HasPrefix(form, []byte("{")) && json.Valid(form) {
+		return false
+	}
+	again, err := marshalBinary(state)
+	return err != nil || len(again) < len(form)
 }
 
 // hasLostPointers reports whether a stored digest is that of the column's structs or arrays, each behind a pointer that is not nil.
