@@ -179,6 +179,8 @@ func (f *fitting) value(n *node, label string) error {
 		return f.value(n.elem, label)
 	case next == '"' && f.from == stored && (kind == reflect.String || kind == reflect.Slice || kind == reflect.Interface):
 		return f.text(n, label)
+	case next == '"' && f.from == stored && kind >= reflect.Int && kind <= reflect.Float64:
+		return f.quotedNumber(n, label)
 	case next == '{' && kind == reflect.Struct:
 		return f.object(n)
 	case next == '{' && (kind == reflect.Map || kind == reflect.Interface):
@@ -395,8 +397,13 @@ func keepsKey(t reflect.Type, key, quoted []byte) bool {
 		again, err := read.Interface().(encoding.TextMarshaler).MarshalText()
 		return err == nil && bytes.Equal(again, key)
 	}
-	digits := bytes.TrimPrefix(key, []byte("-"))
-	return string(key) == "0" || len(digits) > 0 && digits[0] != '0' && digits[0] != '+'
+	return isShortestInteger(key)
+}
+
+// isShortestInteger is for a text that has been read as one.
+func isShortestInteger(text []byte) bool {
+	digits := bytes.TrimPrefix(text, []byte("-"))
+	return string(text) == "0" || len(digits) > 0 && digits[0] != '0' && digits[0] != '+'
 }
 
 // elements reads an array into a slice, an array or an interface.
@@ -419,6 +426,30 @@ func (f *fitting) float(t reflect.Type, bits int, label string) error {
 	if err != nil || f.from == request && strings.ContainsAny(text, ".eE") {
 		return err // a client that writes a fraction expects it to be rounded
 	}
+	return checkRounding(text, t, bits, label)
+}
+
+// quotedNumber reads one for a field with the option "string". It may have been stored as a text, such as "007", whose spelling counts.
+func (f *fitting) quotedNumber(n *node, label string) error {
+	value, err := f.dec.ReadValue()
+	if err != nil {
+		return err
+	}
+	text := unquoteName(value)
+	same := isFloat(n.typ) || isShortestInteger(text)
+	if isFloat(n.typ) && f.reshaped && f.writerHere().pointee().kind == kindText {
+		number := reflect.New(n.typ).Interface()
+		same = json.Unmarshal(text, number) == nil && rewrites(number, text)
+	}
+	if !same {
+		return fmt.Errorf("%s is a %v, which would change the spelling of the text that is stored for it", label, n.typ)
+	} else if isFloat(n.typ) {
+		return checkRounding(string(text), n.typ, n.typ.Bits(), label)
+	}
+	return nil
+}
+
+func checkRounding(text string, t reflect.Type, bits int, label string) error {
 	parsed, err := parseFloat(text, bits)
 	if err == nil && !sameNumber(text, strconv.FormatFloat(parsed, 'e', -1, bits)) {
 		return fmt.Errorf("%s is a %v, which would round the number given for it to a float%d", label, t, bits)
