@@ -63,7 +63,7 @@ func (c *stateCodec[S]) load(stored app.State, state *S) error {
 	if err := schema.DecodeState(stored.Data, state); err != nil {
 		t := reflect.TypeFor[S]()
 		return fmt.Errorf("cannot read the state as %v; if the type has changed, keep the old one and add actor.Migrate(%d, func(Old) (%s, error)), %s: %w",
-			t, stored.Version, t.Name(), orDrop, perhapsNewer(err))
+			t, stored.Version, t.Name(), orDropFrom[S](), perhapsNewer(err))
 	}
 	return nil
 }
@@ -80,7 +80,7 @@ func (c *stateCodec[S]) migrate(stored app.State, state *S) error {
 		return c.load(app.State{Version: later, Data: stored.Data}, state)
 	}
 	return fmt.Errorf("cannot read state of version %d as %v; give that actor.Migrate the type as it was stored, with the fields of both if the version has had two, %s: %w",
-		stored.Version, m.old, orDrop, misfit)
+		stored.Version, m.old, orDropFrom[S](), misfit)
 }
 
 // versionThatWrote returns the next version whose type has the very shape of a state's writer, or 0. A release that
@@ -127,4 +127,12 @@ func (c *stateCodec[S]) view(stored app.State) ([]byte, error) {
 		return nil, err
 	}
 	return schema.Show(&state)
+}
+
+// orDropFrom is [orDrop] for a state.
+func orDropFrom[S any]() string {
+	if _, binary := any(new(S)).(schema.Binary); binary {
+		return orDrop + " (for gob also give it a new Go name, and keep the old one in its json tag)"
+	}
+	return orDrop
 }
