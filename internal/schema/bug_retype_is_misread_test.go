@@ -104,7 +104,7 @@ func TestBugBinaryFormIsMisread(t *testing.T) {
 		{&books{900, 7}, new(booksSwapped), `reads the field "owed"`},
 		{&books{0, 7}, new(booksSwapped), `reads the field "owed"`},
 		{&books{900, 7}, new(booksGrown), ""},
-		{&booksGrown{900, 7, 0}, new(books), ""},
+		{&booksGrown{900, 7, 0}, new(books), "has no place"},
 		{&booksGrown{900, 7, 25}, new(books), "has no place"},
 		{&jsonInside{Cents: 9}, new(fee), ""},
 	} {
