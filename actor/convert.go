@@ -119,10 +119,7 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 
 	readings, err := cs.readings(data, t, fromClient)
 	var first reading
-	for _, r := range readings {
-		if slices.ContainsFunc(readings, func(other reading) bool { return other.gaps.Fewer(r.gaps) }) {
-			continue
-		}
+	for _, r := range likeliest(readings, data) {
 		value, err := r.value, error(nil)
 		if r.conversion != nil {
 			value = reflect.New(t).Interface()
@@ -142,6 +139,18 @@ func (cs conversions) read(data []byte, into any, fromClient bool) (fits bool, e
 		return false, err
 	}
 	return true, nil
+}
+
+// likeliest returns the readings that have the fewest gaps. Of those, a form that the value's writer converted from gives way to any other.
+func likeliest(readings []reading, data []byte) []reading {
+	tied := slices.DeleteFunc(slices.Clone(readings), func(r reading) bool {
+		return slices.ContainsFunc(readings, func(other reading) bool { return other.gaps.Fewer(r.gaps) })
+	})
+	superseded := func(r reading) bool { return r.conversion != nil && schema.Supersedes(data, r.conversion.from) }
+	if slices.ContainsFunc(tied, func(r reading) bool { return !superseded(r) }) {
+		return slices.DeleteFunc(tied, superseded)
+	}
+	return tied
 }
 
 // readings returns those of the types that may have written some JSON, and that it fits. The error is the likeliest one's.
@@ -223,18 +232,24 @@ func errAmbiguous(one, other reflect.Type, fromClient bool) error {
 	return fmt.Errorf("its JSON could be that of a %v or of a %v, and actor.Convert makes them differ: if it was written by neither, add a Convert from the type that wrote it; or else have the newer type always write its new field, without omitempty or omitzero", one, other)
 }
 
+// stamping is what the cluster's version allows: see [app.Input].
+type stamping struct{ shape, predecessors bool }
+
 // encode is [schema.Encode] for a value that will be read by these conversions. It fails if they would not give it back.
 // That must not depend on its stamp, which a later release may match no better than it does an earlier form.
-func (cs conversions) encode(value any, stamp bool) ([]byte, error) {
+func (cs conversions) encode(value any, stamp stamping) ([]byte, error) {
 	encode := schema.Encode
-	if stamp {
+	if stamp.shape {
 		encode = schema.EncodeStamped
 	}
 	data, err := encode(value)
 	if err != nil || len(cs) == 0 {
 		return data, err
 	}
-	_, err = cs.read(app.Unstamped(data), reflect.New(app.TypeOf(value)).Interface(), false)
+	t := app.TypeOf(value)
+	if _, err = cs.read(app.Unstamped(data), reflect.New(t).Interface(), false); stamp.predecessors {
+		data = schema.WithPredecessors(data, cs.forms(t)[1:])
+	}
 	return data, err
 }
 

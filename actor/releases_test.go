@@ -12,7 +12,7 @@ import (
 type depot struct {
 	t     *testing.T
 	rows  app.Overlay
-	stamp bool // the cluster is at version 7
+	stamp bool // the cluster is at version 7 or later
 }
 
 // errand runs whatever the test has put in onErrand.
@@ -27,7 +27,7 @@ func (d *depot) turn(do func(*actor.Turn[Vault]), holds ...actor.Part[Vault]) er
 	d.t.Helper()
 	onErrand = do
 	in := input("{}", app.State{})
-	in.Rows, in.Stamp = &d.rows, d.stamp
+	in.Rows, in.Stamp, in.Predecessors = &d.rows, d.stamp, d.stamp
 	out, err := compile(d.t, actor.Define("gauge", append(holds, actor.On[errand]("errand"))...)).Handlers["errand"].Run(in)
 	for _, r := range out.Rows {
 		d.rows.Set(r)

@@ -41,10 +41,10 @@ func TestConvertFromTheWritersTypeSettlesATie(t *testing.T) {
 	}
 }
 
-// Here the bare type came second, and its successor has only gained a field.
+// Here the bare type came second, before stamps named its Convert, and its successor has only gained a field.
 func TestValueBetweenTwoFormsIsNotTakenForTheEarlier(t *testing.T) {
 	d := &depot{t: t, stamp: true}
-	put(d, bareInvoice{"812"}, actor.Convert(func(old centsInvoice) (bareInvoice, error) { return bareInvoice{old.Number}, nil }))
+	put(d, bareInvoice{"812"})
 	if got, err := get[feeInvoice](d, fromCents); err == nil && got.Fee != "" {
 		t.Errorf("it was converted a second time, to %v", got)
 	}

@@ -42,7 +42,7 @@ type effects struct {
 	collections map[string]*collection
 	rows        app.Overlay
 	ends        bool
-	stamp       bool // see [app.Input]
+	stamp       stamping
 
 	refusal error // an effect that data made impossible
 	failure error // an effect that code made impossible
@@ -168,7 +168,7 @@ func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
 func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
 		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result,
-		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}, stamp: in.Stamp},
+		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}, stamp: stamping{in.Stamp, in.Predecessors}},
 	}
 	if err := k.state.load(in.State, &t.State); err != nil {
 		return app.Output{}, err
@@ -199,7 +199,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	}
 	if reply != nil {
 		if in.Stored { // an actor asked, whose sequel will read the reply back
-			out.Reply, err = k.program.sent[[2]reflect.Type{nil, app.TypeOf(reply)}].encode(reply, in.Stamp)
+			out.Reply, err = k.program.sent[[2]reflect.Type{nil, app.TypeOf(reply)}].encode(reply, t.stamp)
 		} else {
 			out.Reply, err = schema.Show(reply)
 		}

@@ -88,6 +88,9 @@ const (
 	// waiversVersion has a shard note which kinds of message have had ForgetID.
 	waiversVersion = 8
 
+	// PredecessorsVersion has a value's stamp name the forms that its writer converted from.
+	PredecessorsVersion = 8
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 8
 )

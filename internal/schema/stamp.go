@@ -13,23 +13,24 @@ import (
 // stamp is what a stored value says of its writer. These are its parts, in the order of the disk format.
 // A value that was saved before cluster version 7 has none, and is judged by its JSON alone.
 type stamp struct {
-	shape       []byte // of the type, unless the form is binary: see stamp_rules.go
-	originals   []byte // see stamp_originals.go
-	occupied    []byte // only if the form is binary: see binary_occupied.go
-	unset       []byte // see stamp_unset.go
-	formerZeros []byte // see stamp_formerzeros.go
-	quotes      []byte // see stamp_quotes.go
+	shape        []byte // of the type, unless the form is binary: see stamp_rules.go
+	originals    []byte // see stamp_originals.go
+	occupied     []byte // only if the form is binary: see binary_occupied.go
+	unset        []byte // see stamp_unset.go
+	formerZeros  []byte // see stamp_formerzeros.go
+	quotes       []byte // see stamp_quotes.go
+	predecessors []byte // from cluster version 8: see stamp_predecessors.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [6][]byte
+	var all [7][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.
@@ -68,7 +69,7 @@ func EncodeStamped(value any) ([]byte, error) {
 // WithoutShape returns a stored value without that part of its stamp, for a turn that has no room for it.
 func WithoutShape(data []byte) []byte {
 	value, st := cutStamp(data)
-	st.shape, st.unset, st.formerZeros, st.quotes = nil, nil, nil, nil
+	st.shape, st.unset, st.formerZeros, st.quotes, st.predecessors = nil, nil, nil, nil, nil
 	return st.on(value)
 }
 
