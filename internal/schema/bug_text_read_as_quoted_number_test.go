@@ -3,6 +3,7 @@ package schema
 import "testing"
 
 type quoting[T any] struct {
+	//lint:ignore SA5008 T is a number
 	V T `json:",string"`
 }
 
