@@ -106,7 +106,7 @@ func (n *Node) seesWhole(ctx context.Context) error {
 			alive++
 		}
 	}
-	if alive != len(n.cluster.Nodes) || view.Shards.Unavailable > 0 || view.Shards.UnderReplicated > 0 {
+	if alive != len(n.cluster.Nodes) || view.Shards.Unavailable > 0 || LacksReplica(view) {
 		return fmt.Errorf("%s sees %d of %d nodes alive, %d shards unavailable and %d under-replicated",
 			n.Name, alive, len(n.cluster.Nodes), view.Shards.Unavailable, view.Shards.UnderReplicated)
 	}

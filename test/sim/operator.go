@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/test/cluster"
 )
 
 // wholeWithin is the longest that a cluster may take to get over a round.
@@ -80,7 +81,7 @@ func (s *simulation) wholeView(m *machine) (view api.Cluster, err error) {
 		return view, err
 	}
 	ailing := slices.ContainsFunc(view.Nodes, func(n api.Node) bool { return n.State != "alive" })
-	if ailing || len(view.Nodes) != s.Nodes || view.Shards.Unavailable > 0 || view.Shards.UnderReplicated > 0 && !s.shortByLastingFault(view) {
+	if ailing || len(view.Nodes) != s.Nodes || view.Shards.Unavailable > 0 || cluster.LacksReplica(view) && !s.shortByLastingFault(view) {
 		return view, fmt.Errorf("%s sees %+v", m.name, view)
 	}
 	return view, nil
