@@ -1,14 +1,16 @@
-# A starved node takes its disk for stalled
+# A starved node took its disk for stalled
 
-`starved_node_blames_its_disk`. **Open.**
+`starved_node_blames_its_disk`.
 
 **Who found it.** One of our testers suspected it.
 
-**How it shows.** Three nodes with a processor each had thirty times the work that they could do. In four runs of five, one logged that its disk had stalled, and gave up its shards. With handlers that computed nothing, none did in two runs. The disk was shared with other work.
+**How it showed.** Three nodes with a processor each had thirty times the work that they could do. In four runs of five, one logged that its disk had stalled, and gave up its shards.
 
-**The cause,** by the code. A read or a write is timed by its own goroutine. When the system call has returned, that waits for a processor behind all the handlers, and the wait counts as the disk's. In the two runs where we looked,
-it was the store's watch that fired. The recorder's (`internal/quarantine/stall.go`) has the same flaw, which we saw only in a test of it alone, beside 400 busy goroutines. A stall that lasts a minute ends the node; we did not see one.
+**The cause.** A read or a write is timed by its own goroutine. When the system call has returned, that waits for a processor behind all the handlers, and the wait counted as the disk's. The watch is woken by a timer, and so ran ahead of it.
 
-**Why it is open.** Nothing records when the kernel returned. To discount stalls while the processors are busy would hide a real one under load. No fix was built.
+**The fix.** A watch that finds a call overdue goes to the back of Go's run queue, three times, and then looks at the same calls again (`wake.Blocked`). One that had returned has ended by then. The store's watches and the recorder's both do so.
+On real processes no node gave up its shards, in two runs of two.
 
-**Test.** `test/bugs/real/starved_node_blames_its_disk`, an expected failure.
+**Test.** `TestBugStarvedNodeBlamesItsDisk`.
+
+**Cost.** None with a processor to spare. On a starved node a real stall is noticed later by those three waits, and the supervisor does nothing else meanwhile.

@@ -30,6 +30,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/disk/diskpb"
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // The rows of [KindDisk].
@@ -331,7 +332,11 @@ func (d *Disk) SetAlone(alone bool) {
 }
 
 // Stalled reports whether a write has been stuck for two seconds or so, or reads hang.
-func (d *Disk) Stalled() bool { return d.guard.stalled() || d.guard.reads.stalled() }
+// If so, it may take a while on starved processors: see [wake.Blocked].
+func (d *Disk) Stalled() bool {
+	now := time.Now()
+	return wake.Blocked(func() bool { return d.guard.stalledAt(now) || d.guard.reads.stalledAt(now) })
+}
 
 // NewTable starts a scratch table for [Disk.Ingest]. Open clears any that are left.
 func (d *Disk) NewTable() (path string, t *Table, err error) {

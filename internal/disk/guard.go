@@ -81,11 +81,12 @@ func (g *guard) dead() bool {
 	}
 }
 
-func (g *guard) stalled() bool {
+// stalledAt reports whether a write that is still under way was overdue at that time.
+func (g *guard) stalledAt(then time.Time) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, began := range g.pending {
-		if time.Since(began) >= stallAfter {
+		if then.Sub(began) >= stallAfter {
 			return true
 		}
 	}

@@ -37,15 +37,16 @@ func (w *readWatch) end(read uint64) {
 	w.completed = time.Now()
 }
 
-func (w *readWatch) stalled() bool {
+// stalledAt reports whether a read that is still under way was overdue at that time.
+func (w *readWatch) stalledAt(then time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	limit := readHangsAfter
-	if time.Since(w.completed) >= stallAfter {
+	if then.Sub(w.completed) >= stallAfter {
 		limit = stallAfter
 	}
 	for _, began := range w.pending {
-		if time.Since(began) >= limit {
+		if then.Sub(began) >= limit {
 			return true
 		}
 	}

@@ -11,7 +11,7 @@ func TestReadsThatQueueAreNoStallAndOneThatHangsIs(t *testing.T) {
 		var w readWatch
 		want := func(stalled bool, when string) {
 			t.Helper()
-			if w.stalled() != stalled {
+			if w.stalledAt(time.Now()) != stalled {
 				t.Fatalf("%s: stalled is %v", when, !stalled)
 			}
 		}

@@ -3,6 +3,8 @@ package quarantine
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // stallAfter is how long a write to the recorder may take. It is what package disk allows its own.
@@ -33,5 +35,6 @@ func (q *Quarantine) Stalled() bool {
 		s.newer.Store(older)
 		s.since = time.Now()
 	}
-	return time.Since(s.since) >= stallAfter
+	older := &s.underWay[1-s.newer.Load()]
+	return time.Since(s.since) >= stallAfter && wake.Blocked(func() bool { return older.Load() > 0 })
 }
