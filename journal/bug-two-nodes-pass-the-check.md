@@ -14,5 +14,4 @@
 
 **Cost.** A script that waits for the check never goes on in a cluster of two.
 
-**What is left.** The count of under-replicated shards is still zero there, which is `two_nodes_count_no_shard_short`, and **open**. Whatever waits for a cluster to be whole reads that count,
-and every cluster that grows from one node passes through two. Nothing was tried. A cluster of one, or with one replica, still passes the check, since it was never meant to spare a node.
+**What is left.** The count of under-replicated shards was [mended later](bug-two-nodes-count-no-shard-short.md). A cluster of one, or with one replica, still passes the check, since it was never meant to spare a node.

@@ -72,12 +72,12 @@ func health(cluster api.Cluster) string {
 		return "partly stalled"
 	case slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.NearlyFull }):
 		return "short of disk space: see `keelhaul doctor`"
+	case len(cluster.Nodes) == 2 && alive(cluster) == 2: // a majority of two is both
+		return "serving, but would stop without either of its two nodes: add a third"
 	case cluster.Shards.UnderReplicated > 0 || alive(cluster) < len(cluster.Nodes):
 		return "serving, but degraded"
 	case cluster.IndispensableMachine != "":
 		return "serving, but would stop without machine " + cluster.IndispensableMachine + ": see `keelhaul doctor`"
-	case len(cluster.Nodes) == 2: // a majority of two is both
-		return "serving, but would stop without either of its two nodes: add a third"
 	default:
 		return healthy
 	}

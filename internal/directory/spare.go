@@ -37,7 +37,7 @@ func quorumWithout(t *placement.Table, id ident.Node, present func(ident.Node) b
 }
 
 // thinRoster reports whether so many members are dead that the loss of one more would stop the cluster.
-// One or two nodes can never lose any, so that is not held against them while they are all there.
+// One or two nodes can never lose any, so that is not put down to the dead while they are all there.
 func thinRoster(t *placement.Table, view *membership.View) bool {
 	dead := slices.ContainsFunc(t.Members, func(m placement.Member) bool { return !view.Alive(m.ID) })
 	i := slices.IndexFunc(t.Members, func(m placement.Member) bool { return view.Alive(m.ID) && m.ID != t.Provisional() })

@@ -39,7 +39,8 @@ func (d *Directory) Status() api.Cluster {
 	status.Attempt, status.Restoring = t.Backup, t.Restoring
 	status.Nodes = nodeStatuses(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })
-	if status.ThinRoster = thinRoster(t, view); status.ThinRoster { // as for the directory's group
+	// As for the directory's group: zero would say that the next node may go down. A majority of two is both.
+	if status.ThinRoster = thinRoster(t, view); status.ThinRoster || len(t.Members) == 2 {
 		status.Shards.UnderReplicated = max(status.Shards.UnderReplicated, 1)
 	}
 	if slices.ContainsFunc(view.Members(), func(m membership.Member) bool { return m.Reliant }) { // its go-between must not be stopped

@@ -34,14 +34,14 @@ func (p *planner) graceNow() time.Duration {
 // that is gone or leaving. A replacement inherits its place in the order of
 // preference. Where there is no replacement yet, the old replica stays.
 func (p *planner) repair(s *Shard) {
-	size := copies(s.ID, p.table.Replicas, p.active)
+	size := p.table.copies(s.ID, p.active)
 	goal := p.lookup(s.Goal())
 	for len(goal) > size {
 		goal = without(goal, p.mostDispensable(goal))
 	}
 	for i, old := range goal {
 		if p.mustLeave(s, old) {
-			goal[i] = cmp.Or(p.replace(s, old, without(goal, i), size), old)
+			goal[i] = cmp.Or(p.replace(s, old, without(goal, i), size), p.reprieved(s, old, goal), old)
 		} else if p.lacksRoom(s, old) {
 			next := p.recruit(s, without(goal, i), size)
 			if next != nil && (!p.lacksRoom(s, next) || slices.Contains(s.Replicas, next.ID) && !slices.Contains(s.Replicas, old.ID)) {
@@ -60,6 +60,20 @@ func (p *planner) repair(s *Shard) {
 		goal = append(goal, next)
 	}
 	p.aim(s, goal)
+}
+
+// reprieved is the replica that stays after all, if a newcomer was to relieve it and has been removed with no node
+// left to take its place. The move could never end otherwise. It is nil if old is no such newcomer.
+func (p *planner) reprieved(s *Shard, old *site, goal []*site) *site {
+	if old.State != Retired || slices.Contains(s.Replicas, old.ID) {
+		return nil
+	}
+	for _, r := range p.lookup(s.Replicas) {
+		if r.State == Draining && !slices.Contains(goal, r) {
+			return r
+		}
+	}
+	return nil
 }
 
 // withoutIrreplaceable lets a drain end when every working node keeps the directory already. That would like five

@@ -246,18 +246,21 @@ func (t *Table) Named(name string) *Member {
 
 // Copies is the number of replicas that a group should have.
 func (t *Table) Copies(id ident.Shard) int {
-	return copies(id, t.Replicas, count(t.Members, func(m Member) bool { return m.State == Active }))
+	return t.copies(id, count(t.Members, func(m Member) bool { return m.State == Active }))
 }
 
-func copies(id ident.Shard, wanted, nodes int) int {
-	if id == ident.Directory {
-		// It is small, and no repair happens without it, so it gets five replicas where it can.
-		wanted = 3
-		if nodes >= 5 {
-			wanted = 5
-		}
+// copies counts the members that drain too. A drain begins only if enough others are left, but
+// one of those may be removed meanwhile. The group then lacks a replica, or keeps the one that was to leave.
+func (t *Table) copies(id ident.Shard, active int) int {
+	wanted := min(t.Replicas, len(t.Members))
+	if id != ident.Directory {
+		return max(1, wanted)
 	}
-	return max(1, min(wanted, nodes))
+	// It is small, and no repair happens without it, so it gets five replicas where it can.
+	if active >= 5 {
+		return 5
+	}
+	return max(1, min(3, max(active, wanted)))
 }
 
 // Groups yields every Raft group: the directory first, then the shards.
