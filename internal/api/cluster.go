@@ -98,6 +98,8 @@ type ShardCounts struct {
 	UnderReplicated int `json:"under_replicated"`
 	Moving          int `json:"moving"`
 	Lost            int `json:"lost"` // have lost most of their disks, and refuse until recovered
+	// Recovering have been given to a keeper by a forced recovery, and have not started there yet.
+	Recovering int `json:"recovering,omitempty"`
 	// Stalled adds up the nodes' counts, so a shard that is passed between them may count for each.
 	Stalled int `json:"stalled"`
 }

@@ -28,6 +28,9 @@ func (m mishap) mustWait(at ident.Slice) {
 	if !m.keeper.Table().Locate(at).Recovering {
 		m.Fatal("it has gone on with less than the plan promised")
 	}
+	if counts := m.keeper.Status().Shards; counts.Recovering == 0 {
+		m.Fatalf("the status does not tell of the wait: %+v", counts)
+	}
 }
 
 // The damaged disk's node reads it anew, as after a restart, and finds another bad block.

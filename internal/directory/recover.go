@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -71,9 +72,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 			d.nudge(append(memberIDs(slices.Concat(t.Members, found.successors)), salvage.Readmit...), version)
 		}
 	} else {
-		amendment := encodeRows(salvage.Rows)
-		amendment.Base = t.Version
-		err = d.order(ctx, t, &pb.Request{Kind: &pb.Request_Amend{Amend: amendment}})
+		err = d.orderRecovery(ctx, t, salvage.Rows)
 		if waiting := d.votelessInDirectory(t); transient(err) && len(waiting) > 0 {
 			err = api.Errorf(api.CodeUnavailable, "%s, and no vote from %s; see /readyz there, and if it waits for disks that are gone for good, "+
 				"and its own is no old copy, run `keelhaul vouch` against it first", asProblem(err).Detail, nameList(t, waiting))
@@ -84,6 +83,23 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	}
 	plan.Done = true
 	return plan, nil
+}
+
+// electionWait is long enough for the directory to elect a leader, as it must just after a vouch.
+const electionWait = 4 * time.Second
+
+// orderRecovery has the directory's leader write a plan's rows.
+func (d *Directory) orderRecovery(ctx context.Context, t *placement.Table, rows placement.Rows) error {
+	amendment := encodeRows(rows)
+	amendment.Base = t.Version
+	request := &pb.Request{Kind: &pb.Request_Amend{Amend: amendment}}
+	err := d.order(ctx, t, request)
+	for began := time.Now(); transient(err) && time.Since(began) < electionWait && pause(ctx, askInterval/4, nil, nil); {
+		if err = d.order(ctx, t, request); api.HasCode(err, api.CodeConflict) { // an earlier try may have lost only its answer
+			return api.Errorf(api.CodeConflict, "the table changed meanwhile, perhaps by this very plan; ask for a new one")
+		}
+	}
+	return err
 }
 
 // votelessInDirectory lists the directory's replicas that run, but do not vote, as after a reboot. A plan counts on them all the same.

@@ -154,6 +154,9 @@ func countShards(t *placement.Table, view *membership.View, inMajority bool, wea
 		if s.Target != nil || s.SplitTo != 0 {
 			counts.Moving++
 		}
+		if s.Recovering {
+			counts.Recovering++
+		}
 	}
 	for _, m := range view.Members() {
 		counts.Stalled = min(counts.Stalled+int(m.Stalled), counts.Total)

@@ -101,6 +101,11 @@ func (d *diagnosis) shards() {
 		d.add("lost", api.Critical, nil, fmt.Sprintf("Most of the disks of %s are gone.", what),
 			"Put the old disks back if they exist. If not, `keelhaul recover` restarts from what is left, and says first what that may lose.")
 	}
+	if c.Shards.Recovering > 0 {
+		d.add("recovering", api.Critical, nil, fmt.Sprintf("A forced recovery has yet to restart %d of %d shards.", c.Shards.Recovering, c.Shards.Total),
+			"To copy them from a disk that was set aside takes time. If the log of their keeper says \"could not recover a group\", "+
+				"mend what it names, or run `keelhaul recover` again: a second plan goes without what is gone, and says first what that loses.")
+	}
 	hostless, silent := 0, d.silent()
 	for _, s := range d.Shards {
 		// A node that does not answer this one may be hosting for all the others.
@@ -115,7 +120,7 @@ func (d *diagnosis) shards() {
 	case c.Shards.Unavailable > 0:
 		d.add("unavailable", api.Critical, nil, fmt.Sprintf("Most replicas are out of reach, or wait, for %d of %d shards, whose actors wait.", c.Shards.Unavailable, c.Shards.Total),
 			"Start the nodes that are down, or mend the network. A node that waits says why. Nothing is lost while their disks are whole.")
-	case hostless > 0:
+	case hostless > c.Shards.Recovering:
 		d.add("hostless", api.Critical, nil, fmt.Sprintf("No node reports hosting %d of %d shards.", hostless, c.Shards.Total),
 			"A failover takes seconds, so look again. If it lasts, check that the replicas reach each other on the port after --listen.")
 	case c.Shards.UnderReplicated == 1 && len(c.Nodes) == 2:
