@@ -8,14 +8,14 @@ import (
 
 func TestAnUnorderedSplitIsTakenOnlyIfItFitsExactly(t *testing.T) {
 	for name, spoil := range map[string]func(*Table, *Report){
-		"":                   func(*Table, *Report) {},
-		"never recovered":    func(t *Table, _ *Report) { t.Directory.Epoch = 0 },
-		"number in use":      func(t *Table, r *Report) { r.Shard = t.Shards[1].ID },
-		"number promised":    func(t *Table, r *Report) { t.Shards[1].SplitTo = r.Shard },
-		"being recovered":    func(t *Table, _ *Report) { t.Shards[0].Recovering = true },
-		"another epoch":      func(_ *Table, r *Report) { r.Epoch++ },
-		"another generation": func(_ *Table, r *Report) { r.Generation++ },
-		"another range":      func(_ *Table, r *Report) { r.Range.Start++ },
+		"":                    func(*Table, *Report) {},
+		"never recovered":     func(t *Table, _ *Report) { t.Directory.Epoch = 0 },
+		"number in use":       func(t *Table, r *Report) { r.Shard = t.Shards[1].ID },
+		"number promised":     func(t *Table, r *Report) { t.Shards[1].SplitTo = r.Shard },
+		"being recovered":     func(t *Table, _ *Report) { t.Shards[0].Recovering = true },
+		"another epoch":       func(_ *Table, r *Report) { r.Epoch++ },
+		"no later generation": func(_ *Table, r *Report) { r.Generation-- },
+		"another range":       func(_ *Table, r *Report) { r.Range.Start++ },
 	} {
 		table := newWorld(t, nodes(3, 1), Charter{Shards: 2}).table
 		table.Directory.Epoch = 1
