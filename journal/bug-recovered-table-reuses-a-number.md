@@ -20,8 +20,7 @@ Skipping a fixed amount at each recovery would not do: an earlier release takes 
 **Cost.** No format changes, and a cluster that was never recovered is as before. In one that was, new shards have numbers of five digits, and a split shows in the table only when its upper half has
 elected a leader. The set of shards in which a node has no vote takes about a byte for each in gossip, where it took a bit, and so is sooner folded into its rougher form.
 
-**What is left,** by reading, and untested. The upper half's report is refused if the row has missed a change of voters. A second recovery, between the commit and the report, still goes by the number
-that its table ordered. An earlier release that leads the directory, or plans the recovery, counts up as before. The README tells of these as suspected.
+**What is left.** A release from before cluster version 7 that leads the directory, or plans the recovery, counts up as before. Two other ways were [fixed later](bug-half-a-shard-is-out-of-reach.md).
 
 **Attacked.** A cluster in memory lost two of its three nodes, was recovered, and grew to seven under sends: from 8 shards to 16, and from 12 to 48. In half of the 12 runs, nodes lost power as the shards split.
 All nodes were then restarted, and the cluster was backed up and restored. Every split ended, and every payment was there once. A search of the code found nothing that needs small or dense numbers, but for this:

@@ -63,13 +63,14 @@ func (t *Table) Absorb(r Report) []Shard {
 // A forced recovery of the directory can lose the order while the split is in the log of a silent voter,
 // which may yet commit it. It returns both halves, or nothing if the report is not of exactly that.
 // If the table has since ordered that split under another number, the group will refuse that as stale.
+// If the row has missed changes of voters too, each half's next report brings those.
 func (t *Table) AbsorbUnordered(r Report) []Shard {
 	ordered := func(s Shard) bool { return s.SplitTo == r.Shard }
 	if t.Directory.Epoch == 0 || r.Range.Start >= ident.Slices || t.Shard(r.Shard) != nil || slices.ContainsFunc(t.Shards, ordered) {
 		return nil
 	}
 	s := *t.Locate(r.Range.Start)
-	if s.Recovering || r.Epoch != s.Epoch || r.Generation != s.Generation+1 || r.Range.Start == s.Range.Start {
+	if s.Recovering || r.Epoch != s.Epoch || r.Generation <= s.Generation || r.Range.Start == s.Range.Start {
 		return nil
 	}
 	s.SplitTo = r.Shard

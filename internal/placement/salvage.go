@@ -241,6 +241,9 @@ func (t *Table) caughtUp(all []survivor, numbers shardNumbers) (_ *Table, guesse
 	slices.SortStableFunc(replicas, func(a, b survivor) int {
 		return cmp.Or(cmp.Compare(a.Epoch, b.Epoch), cmp.Compare(a.Generation, b.Generation))
 	})
+	for _, f := range replicas { // first, or a lower half would pass for proof of the number that this table ordered
+		write(t.AbsorbUnordered(f.Report))
+	}
 	guessed = make(map[ident.Shard]bool)
 	for _, f := range replicas {
 		write(t.Absorb(f.Report))
