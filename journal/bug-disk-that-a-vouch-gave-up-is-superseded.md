@@ -14,4 +14,6 @@
 
 **Cost.** After a true vouch, a disk that was set aside before it may be kept needlessly.
 
-**What is left.** A disk that saves the new table, and is then set aside for another reason, can still be superseded, such as that of a node whose admission was given up. This was not tried.
+**A second way.** A disk that saved the new table, and was then set aside for another reason, was still superseded. A test showed it for a node whose admission had been given up.
+The disk's table cannot tell, but its logs can. So the node now asks the voters of each shard for their last terms, and keeps a disk whose log ends before a vouch's leap (`askVoters`, in `internal/directory/supersede.go`).
+The test is `TestBugDiskWhoseAdmissionAVouchGaveUpIsSuperseded`. It costs one survey of those voters. An earlier release answers that too, but first reads any disk that it has set aside itself.

@@ -1,17 +1,29 @@
-# A disk that was set aside leaves no room for its rebuild
+# A disk that was set aside left no room for its rebuild
 
-`set_aside_disk_leaves_no_room_to_rebuild`. **Open.**
+`set_aside_disk_leaves_no_room_to_rebuild`. It broke P35. It is fixed for a disk with damaged files. For an old copy it is **open**, as `old_copy_leaves_no_room_to_rebuild`.
 
 **Who found it.** One of our testers.
 
-**How it shows.** A node whose disk was 55% full finds a bad byte and sets its store aside. Half of its replicas are never rebuilt, so those shards stay on two copies.
+**How it showed.** A node whose disk was 55% full found a bad byte and set its store aside. Half of its replicas were never rebuilt, so those shards stayed on two copies.
 
-**The cause.** The old store is kept until every shard has all its replicas, and those need its room.
+**The cause.** The old store was kept until every shard had all its replicas, and those needed its room.
 
-**Why it is open.** Both cannot fit, so any fix deletes the old store sooner. It could go once each of its shards has a working majority elsewhere. But a node knows that only by gossip, and the finding that
-condemned the store may have been a mistake: a store that was [wrongly taken for the old copy](bug-recovery-prefers-a-copy.md) holds turns that no other has. An operator can undo a shortage of room, and not a deletion. So this was not built.
-To delete only stores that are corrupt, and none that is out of date, is the fix left to try.
+**The fix.** Once a replica has been refused for want of room, the node deletes the old store, if all of this holds (`internal/directory/supersede.go`):
 
-**Meanwhile** the log names the folder to move whenever it refuses a replica, and the runbook says how much room a rebuild without an operator takes. That is no fix.
+- It was condemned as corrupt, and a new reading of its files finds bad bytes. A store that only differed from its peers may be the true one.
+- No forced recovery and no vouch has come since.
+- For each of its replicas, two voters say that they have committed all that it can have. Gossip is not asked for that.
 
-**Test.** `test/bugs/real/set_aside_disk_leaves_no_room_to_rebuild`, an expected failure.
+**Test.** `TestBugSetAsideDiskLeavesNoRoomToRebuild` and `TestDiskThatMayBeNeededIsNotDeletedForItsRoom`. The tester's script now ends with the node rebuilt.
+
+**Cost.** The store's files are read once more, and are then not there for anybody to look at. The rebuild goes on up to 30 s after the deletion. A survey has a new field, which an earlier release ignores.
+
+## What is left
+
+Both stores cannot fit, so any fix deletes the old one. Two kinds are still kept, and the log names the folder to move:
+
+- One that was set aside as out of date. It may have been [wrongly taken for the old copy](bug-recovery-prefers-a-copy.md), and then holds turns that no other disk has, under the same indexes and terms as the copy's.
+  No voter's word can rule that out.
+- One whose table or list of replicas cannot be read, since there is no telling what to ask the voters.
+
+An operator can undo a shortage of room, and not a deletion. `TestBugOldCopyLeavesNoRoomToRebuild` is the expected failure.

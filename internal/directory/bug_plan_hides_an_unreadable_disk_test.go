@@ -11,7 +11,7 @@ import (
 
 // hideManifest makes a store that was set aside unreadable, until mend is called. The node has yet to read it.
 func (n *testNode) hideManifest() (mend func()) {
-	const store = "data/set-aside/1"
+	const store = firstSetAside
 	names, err := n.fs.List(store)
 	n.c.must(err)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "MANIFEST") })

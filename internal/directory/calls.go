@@ -82,7 +82,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		if request.Reread {
 			d.surveyor.doubtDamage()
 		}
-		err = d.describeHoldings(ctx, &a, request.Page)
+		err = d.describeHoldings(ctx, &a, &request)
 	default:
 		if g := d.governor.Load(); g != nil && d.members.InMajority() {
 			err = g.serve(ctx, from, &request)
@@ -109,7 +109,7 @@ func transient(err error) bool { return err != nil && asProblem(err).Code == api
 // call returns a node's answer, with all the pages of its update.
 func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	return inPages(request.Page, func(from *pb.Cursor) (*pb.Answer, error) {
-		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from, Relay: request.Relay, Reread: request.Reread})
+		return d.callOnce(ctx, to, &pb.Request{Kind: request.Kind, Page: from, Relay: request.Relay, Reread: request.Reread, OnlyRunning: request.OnlyRunning})
 	})
 }
 

@@ -200,6 +200,7 @@ type testNode struct {
 	c        *testCluster
 	name, ip string
 	fs       *vfs.MemFS
+	small    atomic.Bool // its disk has no room for a rebuild beside a store that was set aside
 
 	slowSetAside atomic.Bool // files that were set aside take time to open
 	slowSyncs    atomic.Bool // so does each sync of the write-ahead log
@@ -218,7 +219,7 @@ func (n *testNode) start() {
 	c := n.c
 	c.lives++
 	e := env.Env{
-		Now: time.Now, Rand: env.Seeded(1, c.lives), Net: c.net.Host(n.ip), FS: errorfs.Wrap(memdisk.Mount(n.fs), errorfs.InjectorFunc(n.delay)), Metrics: prometheus.NewRegistry(),
+		Now: time.Now, Rand: env.Seeded(1, c.lives), Net: c.net.Host(n.ip), FS: errorfs.Wrap(tight{memdisk.Mount(n.fs), n}, errorfs.InjectorFunc(n.delay)), Metrics: prometheus.NewRegistry(),
 		Log: slog.New(slog.NewTextHandler(c.Output(), &slog.HandlerOptions{Level: slog.LevelWarn})).With("node", n.name),
 	}
 	d, err := disk.Open(e, "data", n.name)

@@ -200,7 +200,7 @@ func (d *Directory) mayCoordinateUnseated(t *placement.Table, living []membershi
 }
 
 // describeHoldings answers a survey.
-func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb.Cursor) error {
+func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, request *pb.Request) error {
 	if !d.Disk.Trusted() {
 		return api.Errorf(api.CodeConflict, "it cannot tell whether its disk is an old copy; stop it if it may be a copy that has run elsewhere, "+
 			"or if it is the newest that is left, run `keelhaul vouch` against it first")
@@ -210,9 +210,12 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout/2) // so that the caller learns what it is waiting for
 	defer cancel()
-	setAside, err := d.inventory(ctx)
-	if err != nil {
-		return err
+	setAside := new(inventory)
+	var err error
+	if !request.OnlyRunning {
+		if setAside, err = d.inventory(ctx); err != nil {
+			return err
+		}
 	}
 	a.Unread = setAside.unread
 	if a.Promises, err = d.savedPromises(); err != nil {
@@ -234,7 +237,7 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, from *pb
 	}
 	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)
 	if setAside.table != nil && d.Table() == nil { // one that is ahead of the table which admitted this node again is of another history
-		a.Update, a.NextPage = page(0, setAside.table, from)
+		a.Update, a.NextPage = page(0, setAside.table, request.Page)
 	}
 	return nil
 }

@@ -19,14 +19,11 @@ import (
 
 // A store that this node has set aside may be the last copy of its shards, because every
 // replica can condemn its disk for the same reason. So it is offered to a forced recovery,
-// and is kept until the cluster has been seen whole without one.
+// and is kept until other disks have all that it had: see supersede.go.
 
 // setAsideAdvice must not suggest a new cluster, whatever else has gone wrong.
 const setAsideAdvice = "if most of the cluster's disks were set aside, their data is still there: stop each such node and run " +
 	"`keelhaul disk take-back` on its data folder, or, if that refuses, start them all and run `keelhaul recover`"
-
-// supersedeEvery is how often a node that has set a store aside looks whether the cluster is whole.
-const supersedeEvery = 5 * time.Second
 
 // inventory is what can be read on the stores that this node has set aside.
 type inventory struct {
@@ -170,7 +167,7 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 		inv.replicas = append(inv.replicas, keptReplica{r, store})
 		inv.damaged = inv.damaged || r.Cut || len(r.Unreadable) > 0
 	}
-	if all, err := replication.Descriptors(remains.Rows()); err != nil || len(all) > len(replicas) {
+	if all, err := replication.ListReplicas(remains.Rows()); err != nil || len(all) > len(replicas) {
 		inv.noteUnread(store)
 	}
 	return err
@@ -295,59 +292,4 @@ func (im *importer) close() {
 	for _, remains := range im.open {
 		remains.Close()
 	}
-}
-
-// supersedeSetAside waits until every shard has all its replicas, and then lets go of the
-// stores that can add nothing to them.
-func (d *Directory) supersedeSetAside() {
-	stores, err := d.Disk.SetAside()
-	if err != nil || len(stores) == 0 {
-		return
-	}
-	for pause(d.ctx, supersedeEvery, nil, nil) {
-		t := d.Table()
-		if t == nil || !d.Disk.Trusted() || !d.members.InMajority() {
-			continue
-		}
-		none := func(ident.Node) bool { return false } // a disk that is nearly full has the data, and needs the room
-		if counts := countShards(t, d.members.View(), true, none); counts.Unavailable+counts.UnderReplicated > 0 {
-			continue
-		}
-		for _, store := range stores {
-			if !store.Superseded && descendsFrom(t, store) {
-				err = errors.Join(err, d.Disk.Supersede(store))
-			}
-		}
-		if err := errors.Join(err, d.Disk.PruneSetAside()); err != nil {
-			d.Env.Log.Warn("could not clear away the disks that were set aside", "error", err)
-		}
-		return
-	}
-}
-
-// descendsFrom reports whether the shards are known to have all that the store had committed.
-// Raft sees to that, unless a forced recovery has come between: the store may not have been
-// there for it, or may hold more than was salvaged. Then only an operator can let it go.
-//
-// The store's table does not show that by itself: a disk that was given up saves the new one
-// before it finds out. Its replicas do.
-//
-// Likewise after a vouch, which may have given up turns that only this store has. Its table is then
-// from before the leap, or it has saved the new one, and a leader has contradicted it.
-func descendsFrom(t *placement.Table, store disk.Condemned) bool {
-	remains, err := store.Open()
-	if err != nil {
-		return false
-	}
-	defer remains.Close()
-	then, _ := copied.read(remains.Rows())
-	replicas, err := replication.Descriptors(remains.Rows())
-	missedOne := func(r replication.Descriptor) bool {
-		return slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch != r.Epoch })
-	}
-	if then == nil || store.GivenUp() || leapt(then.Version, t) {
-		return false
-	}
-	return then.Cluster == t.Cluster && err == nil && !slices.ContainsFunc(replicas, missedOne) &&
-		!slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Epoch != then.Locate(s.Range.Start).Epoch })
 }

@@ -76,6 +76,16 @@ func (c Condemned) Forked() bool { return strings.Contains(c.Reason, ErrForked.E
 // GivenUp reports whether the store was condemned with [ErrGivenUp].
 func (c Condemned) GivenUp() bool { return strings.Contains(c.Reason, ErrGivenUp.Error()) }
 
+// Damaged reads all of the store's files, and reports whether some bytes in them are bad.
+func (c Condemned) Damaged() bool {
+	remains, err := c.Open()
+	if err != nil {
+		return false
+	}
+	defer remains.Close()
+	return IsDamage(remains.Verify())
+}
+
 // SetAside lists the stores that this node has set aside, oldest first.
 func (d *Disk) SetAside() ([]Condemned, error) {
 	stores, err := ListCondemned(d.env.FS, d.folder.dir)
@@ -87,12 +97,15 @@ func (d *Disk) Supersede(c Condemned) error {
 	return d.folder.createFile(c.Path, supersededName, "Its shards were seen whole on other disks. It may be deleted.\n")
 }
 
+// Discard deletes a store that was set aside.
+func (d *Disk) Discard(c Condemned) error { return d.folder.discard(c.Path) }
+
 // PruneSetAside deletes the superseded stores, but for the last few, which are for people to look at.
 func (d *Disk) PruneSetAside() error {
 	stores, err := d.SetAside()
 	for _, c := range stores[:max(0, len(stores)-keptAside)] {
 		if c.Superseded {
-			err = errors.Join(err, d.folder.discard(c.Path))
+			err = errors.Join(err, d.Discard(c))
 		}
 	}
 	return err

@@ -175,10 +175,14 @@ func (s *Store) Remnants() ([]Status, error) {
 	remnants, err := s.remnants(ident.Range{End: ident.Slices})
 	var list []Status
 	for _, r := range remnants {
-		last := r.lastEntry()
-		list = append(list, Status{Descriptor: r.descriptor(), Commit: r.Applied.Index, LastIndex: last.index, LastTerm: last.term, Log: r.outline(nil)})
+		list = append(list, r.status())
 	}
 	return list, s.fatal(err)
+}
+
+func (r remnant) status() Status {
+	last := r.lastEntry()
+	return Status{Descriptor: r.descriptor(), Commit: r.Applied.Index, LastIndex: last.index, LastTerm: last.term, Log: r.outline(nil)}
 }
 
 // DropRemnants deletes whatever remnants have of a range.

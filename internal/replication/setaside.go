@@ -99,27 +99,32 @@ func Survey(ctx context.Context, r *disk.Store, actors Machine) (found []Salvage
 	return found, nil
 }
 
-// Descriptors lists the replicas and remnants of actors on a store that was set aside. It fails
-// if it might miss one.
-func Descriptors(r *disk.Store) (found []Descriptor, err error) {
+// ListReplicas lists the replicas and remnants of actors on a store that was set aside, each with
+// the last entry that can be read. It fails if it might miss one.
+func ListReplicas(r *disk.Store) (found []Status, err error) {
 	shards, err := savedShards(r)
 	if err != nil {
 		return nil, err
 	}
-	for _, shard := range shards {
-		var desc pb.Descriptor
-		if err := get(r, rowKey(shard, rowDescriptor), &desc); err != nil {
+	all, err := readRemnants(r, ident.Range{End: ident.Slices})
+	if err != nil {
+		return nil, err
+	}
+	for _, remains := range all {
+		found = append(found, remains.status())
+	}
+	for _, shard := range slices.DeleteFunc(shards, func(s ident.Shard) bool { return s == ident.Directory }) {
+		remains, _, err := readRemnant(r, shard)
+		if err != nil {
 			return nil, err
-		} else if shard != ident.Directory {
-			found = append(found, descriptorOf(&desc))
 		}
+		found = append(found, remains.status())
 	}
-	remnants, err := readRemnants(r, ident.Range{End: ident.Slices})
-	for _, remains := range remnants {
-		found = append(found, remains.descriptor())
-	}
-	return found, err
+	return found, nil
 }
+
+// EndsBeforeVouch reports whether a vouch lies between the end of the replica's log and a later term of its group.
+func (s Status) EndsBeforeVouch(term uint64) bool { return vouchedBetween(s.LastTerm, term) }
 
 // read finds the replica or remnant again. It fails if less of the log is left than the survey found.
 func (s Salvageable) read(from *disk.Store) (remnant, error) {

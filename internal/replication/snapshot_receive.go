@@ -32,11 +32,17 @@ func (s *Store) roomForCopy(d Descriptor, bytes int) error {
 		s.Env.Log.Error("the disk is too full for a new replica, whose move or rebuild waits; make room", "shard", d.Shard)
 		aside, _ := s.Disk.SetAside() // it is only advice
 		for _, old := range aside {
-			s.Env.Log.Error("a disk that was set aside takes room that a rebuild needs; move its folder to another disk",
+			s.Env.Log.Error("a disk that was set aside takes room that a rebuild needs; unless this node soon deletes it, move its folder to another disk",
 				"path", old.Path)
 		}
 	}
 	return errCramped
+}
+
+// Cramped reports whether a new replica has lately been refused for want of room.
+func (s *Store) Cramped() bool {
+	since := s.cramped.Load()
+	return since != nil && time.Since(*since) < 2*crampedFor
 }
 
 // roomForVoter is more lenient, since the shard may need its voter. The copy may take more

@@ -32,3 +32,30 @@ func TestBugDiskThatAVouchGaveUpIsSuperseded(t *testing.T) {
 		}
 	})
 }
+
+// The fourth node's admission was given up too. So it saves the new table, and is set aside before any leader contradicts it.
+func TestBugDiskWhoseAdmissionAVouchGaveUpIsSuperseded(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 2`)
+		older := c.Nodes[:3]
+		payEachShipment(t, c, older[0], "before")
+		copies := copyDisks(c)
+		newer := c.Add()
+		newer.Start()
+		time.Sleep(time.Minute)
+		payEachShipment(t, c, older[0], "given-up")
+		time.Sleep(time.Second)
+
+		rebootOnCopies(c, older, copies)
+		for _, n := range older {
+			oldDisksCall(c, n, "/v1/cluster/vouch", "{}")
+		}
+		payEachShipment(t, c, older[0], "since")
+		newer.Start()
+		time.Sleep(2 * time.Minute)
+		wantWhole(t, c, older[0], 4)
+		if stores, err := disk.ListCondemned(newer.FS, memcluster.Data); len(stores) != 1 || stores[0].Superseded {
+			t.Errorf("the disks that were set aside are %+v: %v", stores, err)
+		}
+	})
+}

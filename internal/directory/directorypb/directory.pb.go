@@ -756,7 +756,8 @@ type Request struct {
 	Page *Cursor        `protobuf:"bytes,30,opt,name=page,proto3" json:"page,omitempty"` // for pull and survey: send a large update in pages, from here on
 	// From cluster version 7 on, for report, set_state and leap: the caller cannot reach the leader, so call it in its stead.
 	Relay         bool `protobuf:"varint,31,opt,name=relay,proto3" json:"relay,omitempty"`
-	Reread        bool `protobuf:"varint,37,opt,name=reread,proto3" json:"reread,omitempty"` // for survey: this is for a new plan, so see whether a fault of a store that was set aside has passed
+	Reread        bool `protobuf:"varint,37,opt,name=reread,proto3" json:"reread,omitempty"`                              // for survey: this is for a new plan, so see whether a fault of a store that was set aside has passed
+	OnlyRunning   bool `protobuf:"varint,38,opt,name=only_running,json=onlyRunning,proto3" json:"only_running,omitempty"` // for survey: the stores that were set aside may be left out
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +951,13 @@ func (x *Request) GetRelay() bool {
 func (x *Request) GetReread() bool {
 	if x != nil {
 		return x.Reread
+	}
+	return false
+}
+
+func (x *Request) GetOnlyRunning() bool {
+	if x != nil {
+		return x.OnlyRunning
 	}
 	return false
 }
@@ -1913,7 +1921,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xc2\x05\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xe5\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1933,7 +1941,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04leap\x18\x16 \x01(\x04H\x00R\x04leap\x12.\n" +
 	"\x04page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\x04page\x12\x14\n" +
 	"\x05relay\x18\x1f \x01(\bR\x05relay\x12\x16\n" +
-	"\x06reread\x18% \x01(\bR\x06rereadB\x06\n" +
+	"\x06reread\x18% \x01(\bR\x06reread\x12!\n" +
+	"\fonly_running\x18& \x01(\bR\vonlyRunningB\x06\n" +
 	"\x04kind\">\n" +
 	"\aEntries\x123\n" +
 	"\aentries\x18\x01 \x03(\v2\x19.keelhaul.directory.EntryR\aentries\"I\n" +
