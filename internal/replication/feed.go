@@ -33,9 +33,28 @@ type feed struct {
 	flying  int      // their bytes
 	offered uint64   // the entry that it was last told to fetch
 	fetches fetches
+	joining joining
 	// check is set by the answer to a heartbeat, and by a rejection. Raft's next cue is then
 	// followed even with nothing to send, since the answer to an empty append shows what was lost.
 	check bool
+}
+
+// joining is a fetch that has brought a follower up to the entries in memory. Those must stay there until it has synced the piece,
+// so that they can be pushed. Otherwise one with a slow disk would fetch for ever, and keep its node's other replicas from their turns.
+type joining struct {
+	after uint64 // the end of the piece
+	until tick
+}
+
+// evictable is the last entry that a leader may drop from memory for such followers' sake. The budget of memory overrides it.
+func (g *group) evictable(now tick) uint64 {
+	last := g.entries.last
+	for _, p := range g.peers {
+		if j := p.feed.joining; now < j.until && p.feed.sent <= j.after {
+			last = min(last, j.after)
+		}
+	}
+	return last
 }
 
 type flight struct {
@@ -222,7 +241,11 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 		if w = g.appendAfter(ask.After, ask.From, entries); err != nil {
 			g.fail(err)
 		} else if len(entries) > 0 {
-			g.peers[ask.From].feed.fetches.note(first)
+			f := &g.peers[ask.From].feed
+			f.fetches.note(first)
+			if end := entries[len(entries)-1].GetIndex(); end+1 >= g.entries.tailStart() {
+				f.joining = joining{after: end, until: s.now() + roundTime}
+			}
 		}
 	}) && err == nil {
 		w.Syncs = s.Disk.Syncs()

@@ -64,7 +64,7 @@ func (g *group) truncate(maxBytes int) {
 		})
 		g.floor = floor
 	}
-	g.entries.evict(min(g.applied.Index, g.commits[0]))
+	g.entries.evict(min(g.applied.Index, g.commits[0], g.evictable(g.store.now())))
 
 	// Raft hears of a batch only once all of it is applied, so its count may trail
 	// ours. It reads the log from there on when it campaigns.

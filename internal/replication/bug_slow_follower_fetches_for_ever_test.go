@@ -1,0 +1,35 @@
+package replication_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/test/rig"
+)
+
+// A node with a slow disk returns to more busy shards than it may catch up on at once.
+func TestBugSlowFollowerFetchesForEver(t *testing.T) {
+	inWorld(t, three, func(t *testing.T, w *world) {
+		const shards = 16
+		leads, slow := w.divide(shards), w.Nodes[2]
+		work := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(250 * time.Millisecond) {
+				for i, l := range leads {
+					l.Propose(append(cellKey(ident.Slice(i)), "turn"...), func(any, error) {})
+				}
+			}
+		}
+		slow.Crash()
+		work(3 * time.Second)
+		slow.Restart()
+		slow.DelaySyncs(1400 * time.Millisecond)
+		defer slow.DelaySyncs(0)
+		work(25 * time.Second)
+		for i := range ident.Shard(shards) {
+			if lacks := statusOf(w.Nodes[0], rig.Shard+i).LastIndex - statusOf(slow, rig.Shard+i).LastIndex; lacks > 2 {
+				t.Errorf("after 25 s its replica of shard %d lacks %d entries", rig.Shard+i, lacks)
+			}
+		}
+	})
+}
