@@ -12,6 +12,7 @@
 
 That alone would have made the status lie. Of three nodes with a cut link, all replicas are then whole, and yet to stop the third node stops everything. So a node that tunnels looks for a second go-between, and gossips that it lacks one.
 The count of under-replicated shards then stays at 1 or more, and after a start that node fails `/readyz?caught_up=true`, which halts a rolling update as the cut did before.
+A node may be fed through its peer's tunnel and never dial, so the hello of a tunnel says what it is. And a failed trial of a link begins a search too, so an idle cut is known.
 
 **Test.** `TestBugCutLinkStarvesAReplica`. It first asked for a count of zero on three nodes, which is the sign that any node may be stopped. It now asks that no node be behind, and for zero on four.
 

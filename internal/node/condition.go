@@ -157,7 +157,7 @@ func (s *supervisor) review() {
 		s.warm.Store(false)
 	}
 	s.fit = fit
-	if fit && !s.whole.Load() && !s.behind && table.Seated(s.self.ID) && !table.Owed(s.self.ID) && !s.transport.Reliant() {
+	if fit && !s.whole.Load() && !s.behind && table.Seated(s.self.ID) && !table.Owed(s.self.ID) && !s.transport.MayBeReliant() {
 		s.whole.Store(true)
 	}
 

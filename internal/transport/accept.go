@@ -79,6 +79,9 @@ func (t *Transport) serve(c *conn) {
 func (t *Transport) serveLane(c *conn, h hello) {
 	in := newInbound(t, c, h.from)
 	if h.purpose == forPosts {
+		if h.kind == tunnelled {
+			defer t.answerTunnel(t.peer(h.from))()
+		}
 		if t.onPoster != nil {
 			t.onPoster(h.from)
 		}

@@ -17,7 +17,7 @@ import (
 //	0   "KEEL"
 //	4   version: the dialler's newest; in the reply, the one to use
 //	5   purpose
-//	6   kind, for a stream
+//	6   kind, for a stream; for posts, [tunnelled] or zero
 //	7   verdict, in the reply
 //	8   the sender's cluster
 //	16  the sender

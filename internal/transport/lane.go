@@ -125,7 +125,7 @@ func (l *lane) run() {
 	var until time.Time // keep dialling, even with nothing queued
 	for pause := minRedial; ; pause = min(2*pause, maxRedial) {
 		directs := l.peer.directs.Load()
-		c, err := l.t.connect(ctx, l.peer, l.purpose, 0)
+		c, err := l.t.connect(ctx, l.peer, l.peer.path.Load(), l.purpose, 0)
 		down := err != nil
 		if !down {
 			began := time.Now()

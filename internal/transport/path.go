@@ -144,6 +144,17 @@ func (t *Transport) Reliant() bool {
 	return slices.ContainsFunc(t.Indirect(), func(i Indirect) bool { return i.Sole })
 }
 
+// MayBeReliant is [Transport.Reliant], but also true while a peer comes through a tunnel and there is no path back yet.
+func (t *Transport) MayBeReliant() bool {
+	for _, known := range t.peers.Range {
+		p := known.(*peer)
+		if by := p.path.Load(); t.sole(by) || by == nil && p.tunnelsIn.Load() > 0 && !t.dead(p.id) {
+			return true
+		}
+	}
+	return false
+}
+
 // ReliantFor is [Transport.Reliant] for one peer.
 func (t *Transport) ReliantFor(n ident.Node) bool { return t.sole(t.peer(n).path.Load()) }
 

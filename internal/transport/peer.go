@@ -29,6 +29,7 @@ type peer struct {
 	path       atomic.Pointer[path]
 	directs    atomic.Uint64 // counts the handshakes by the direct path
 	reversed   chan *conn    // see reverse.go
+	tunnelsIn  atomic.Int32  // see [tunnelled]
 	searching  atomic.Bool
 	volunteers chan ident.Node // see search.go
 
@@ -60,9 +61,8 @@ func (t *Transport) greeted(id ident.Node) {
 
 func (t *Transport) dead(id ident.Node) bool { return t.cfg.Dead != nil && t.cfg.Dead(id) }
 
-// connect opens a connection by the peer's path, and looks for another path if that fails.
-func (t *Transport) connect(ctx context.Context, p *peer, purpose purpose, k Kind) (*conn, error) {
-	by := p.path.Load()
+// connect opens a connection by a path. If that is the peer's present one and fails, it looks for another.
+func (t *Transport) connect(ctx context.Context, p *peer, by *path, purpose purpose, k Kind) (*conn, error) {
 	c, err := t.connectBy(ctx, p, by, purpose, k)
 	if ctx.Err() != nil || err != nil && p.path.Load() != by {
 		return c, err
@@ -87,6 +87,9 @@ func (t *Transport) connectBy(ctx context.Context, p *peer, by *path, purpose pu
 	slack := t.Slack()
 	if by.tunnels() { // the go-between has yet to dial
 		slack = 3*slack + dialTimeout
+		if purpose == forPosts {
+			k = tunnelled
+		}
 	}
 	c, err := t.open(ctx, p, by)
 	if err == nil {

@@ -12,23 +12,20 @@ import (
 // The context covers only the opening. No watchdog guards a stream, because only
 // its users know how long a silence is too long: both ends must set deadlines.
 func (t *Transport) Stream(ctx context.Context, to ident.Node, k Kind) (net.Conn, error) {
-	if t.ctx.Err() != nil {
-		return nil, notSent(errClosed)
-	}
-	c, err := t.connect(ctx, t.peer(to), forStream, k)
-	if err != nil {
-		return nil, notSent(err)
-	}
-	return newStream(c), nil
+	p := t.peer(to)
+	return t.streamBy(ctx, p, p.path.Load(), k)
 }
 
 // DirectStream is [Transport.Stream] by the direct path alone, for whoever wants to try that.
 func (t *Transport) DirectStream(ctx context.Context, to ident.Node, k Kind) (net.Conn, error) {
-	p := t.peer(to)
-	c, err := t.connectBy(ctx, p, nil, forStream, k)
-	if ctx.Err() == nil && p.path.Load() == nil {
-		p.noteRefusal(err)
+	return t.streamBy(ctx, t.peer(to), nil, k)
+}
+
+func (t *Transport) streamBy(ctx context.Context, p *peer, by *path, k Kind) (net.Conn, error) {
+	if t.ctx.Err() != nil {
+		return nil, notSent(errClosed)
 	}
+	c, err := t.connect(ctx, p, by, forStream, k)
 	if err != nil {
 		return nil, notSent(err)
 	}

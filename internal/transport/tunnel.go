@@ -5,6 +5,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // A tunnel begins as a connection to the go-between. The dialler then greets its peer on it. That hello
@@ -19,6 +21,27 @@ const (
 	// mostTunnels keeps their buffers within 8 MiB.
 	mostTunnels = 256
 )
+
+// tunnelled marks the hello of posts that come through a tunnel. Their receiver may post on the same connection
+// and never dial, so this is how it learns that it relies on a go-between.
+const tunnelled Kind = 255
+
+// answerTunnel looks for a path of this node's own to such a peer, until the connection has ended.
+func (t *Transport) answerTunnel(p *peer) (ended func()) {
+	ctx, cancel := context.WithCancel(t.ctx)
+	p.tunnelsIn.Add(1)
+	t.spawn(func() {
+		for more := true; more; more = wake.After(ctx, time.Second) {
+			if p.path.Load() == nil {
+				t.searchFor(p)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		p.tunnelsIn.Add(-1)
+	}
+}
 
 func (t *Transport) openTunnel(ctx context.Context, via *peer) (*conn, error) {
 	return t.connectBy(ctx, via, via.hop(), forTunnel, 0)
