@@ -17,3 +17,4 @@ That check had a hole of its own: a renamed optional's `null` inside such a stru
 
 **Two more,** from later seeds, are in `TestPairsThatOnceFailed`. The struct was judged without its writer's shape, so one within it that had also become zero was refused (208371).
 And a decimal's own fields counted as lost when it became a number (217494).
+A third (240167): a struct with methods was taken for an optional, though its reader has each of its fields, so that none can be a flag.

@@ -240,7 +240,15 @@ func (f *slot) isPlainNil() bool {
 
 // tellsAbsentFromZero reports whether a field may have been written with a value that another's omitempty or omitzero leaves out.
 func (f *slot) tellsAbsentFromZero(other *slot) bool {
-	return f.kind != other.kind && (f.tellsNilFromZero() || f.own && f.omits) || f.own && f.omits && !other.own
+	return f.kind != other.kind && (f.tellsNilFromZero() || f.own && f.omits) || f.own && f.omits && !other.own && !other.mirrors(f.shape)
+}
+
+// mirrors reports whether a struct has a like field for each of another's. That one then has no flag to say that it is set.
+func (s *shape) mirrors(writer *shape) bool {
+	return s.kind == kindStruct && writer.kind == kindStruct && !slices.ContainsFunc(writer.fields, func(w *slot) bool {
+		own := namesake(w, writer, s)
+		return own == nil || own.kind != w.kind
+	})
 }
 
 // losesPointer reports whether a struct that is zero to its reader may have held a pointer to zero.
