@@ -2,35 +2,33 @@
 
 package schema
 
-import "testing"
+import (
+	"encoding/json"
+	"testing"
+)
+
+// portCustoms is a customs beside another member.
+type portCustoms struct {
+	Port string
+	customs
+}
+
+func (p portCustoms) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]string{"Port": p.Port, "regime": map[bool]string{false: "free", true: "bonded"}[p.code == 4711]})
+}
+
+func (p *portCustoms) UnmarshalJSON(data []byte) error {
+	var read struct{ Port string }
+	_ = json.Unmarshal(data, &read)
+	p.Port = read.Port
+	return p.customs.UnmarshalJSON(data)
+}
 
 // Nothing that is tried shows that the member is read, so it passes for one that is derived.
-// No writer has marked this JSON, as none did before there were marks on members.
+// No writer has marked it: it was saved before there were marks, or is another name for the number 0.
 func TestBugLenientEnumPassesForDerived(t *testing.T) {
-	if Decode([]byte(`{"regime":"transit"}`), new(customs)) == nil {
+	if Decode([]byte(`{"Port":"Oslo","regime":"transit"}`), new(portCustoms)) == nil {
 		t.Error("a name that a later release stored is read as another")
-	}
-}
-
-// customsRenamed has another name for the number 0, which is its default.
-type customsRenamed customs
-
-func (c customsRenamed) MarshalJSON() ([]byte, error) {
-	if c.code == 0 {
-		return []byte(`{"regime":"transit"}`), nil
-	}
-	return customs(c).MarshalJSON()
-}
-
-func (c *customsRenamed) UnmarshalJSON(data []byte) error { return (*customs)(c).UnmarshalJSON(data) }
-
-// Not even the writer can see that the member is read, so it gives it no mark. The number is read as it was saved, under another name.
-func TestBugLenientEnumPassesForDerivedAtZero(t *testing.T) {
-	data, err := Encode(customsRenamed{})
-	if err != nil {
-		t.Fatal(err)
-	} else if Decode(data, new(customs)) == nil {
-		t.Error("a later release's name for zero is read as another")
 	}
 }
 
