@@ -70,3 +70,7 @@ Folders of 4401034 were read after a clean stop and after a kill (42,161 message
 **Tried again, with [stamps](stamps-on-stored-values.md).** With every save of the package's tests stamped, the three open tests still fail: the first value has no stamp, and in the other two both releases have one shape.
 We then let a stamped member pass for derived only if each of its writer's fields has a member of its own, and made no tries at a save. That cured those two, and [the five hangs](bug-save-probe-hangs.md).
 But 16 other tests failed, nearly all of sound types, with `TestBugSmallMapWithClockMemberStopsActor` among them: a type with one field under another name and one member from the clock cannot read what it saved the day before. So it was dropped.
+
+**Tried again, and fixed for an enum that is a type's only member.** We refused every changed name while some integer of the value showed nowhere in the JSON. That cured the first two open tests, and stopped the sound union of `TestLenientEnumIsSeenWhereverItIs`,
+as "Rejected" above had foreseen. But if the JSON has no other member, the integer has no other place to be stored. That much is kept, and the two tests pass, as `TestBugLoneMemberPassesForDerived` and `TestBugLoneMemberPassesForDerivedAtZero`.
+`TestBugLenientEnumPassesForDerived` now has the enum beside another member, and is still expected to fail.

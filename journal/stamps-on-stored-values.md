@@ -33,4 +33,6 @@ That is wrong both ways. A lenient enum that gains a name at its default's numbe
 unequal ones, and stops the program that saved it. The probes get both right. So such a type still has them, and its marks, and the shape adds facts: a member that the writer
 had a field for is never derived, and one beside fields that all have members of their own needs only one small probe. Their work on a large value is now [bounded](bug-large-state-with-clock-member-stops-later.md).
 
+**The layout.** So the probes cannot be kept for values without a stamp alone. They are kept apart instead: the files `probe_*.go` know no shapes, and ask a `witness` what the stamp says, which `TestProbesKnowNoShapes` checks.
+
 **What is left.** [Values without a stamp](bug-unstamped-value-is-misread.md), and a new meaning for the same JSON.

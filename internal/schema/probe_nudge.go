@@ -79,6 +79,9 @@ func (p *probe) heedsItsOwn(members []path, together bool) bool {
 		return ok && !identical(baseline, other)
 	}
 	n := nudging{left: 2 * fewMembers, together: together, spare: probeBytes / 16 / size}
+	object, _ := p.given.(map[string]any)
+	name, isText := given[0].(string) // one with digits may be an age or a date, beside fields that are all omitted
+	n.soleMember = len(object) == 1 && len(members[0]) == 1 && isText && !strings.ContainsAny(name, "0123456789")
 	n.showsAsTwo = func() bool { return becameTwo(likes, len(members[0]), before, latest) }
 	return heeds(before) || n.each([]twins{{reflect.ValueOf(value).Elem(), reflect.ValueOf(baseline).Elem()}}, func() (heeded, elsewhere bool) {
 		defer func() { _ = recover() }() // the marshaler objects
@@ -126,6 +129,9 @@ type nudging struct {
 	left     int  // how many more parts it may visit
 	spare    int  // how many more times it may try [enumNumbers]
 	together bool // it changes a part in all the elements of a list or a map at once
+	// soleMember says that the JSON has no member but the one that is asked about, which is a name. A number
+	// that brings out no other can then be stored only there, whether or not a name for it has been found.
+	soleMember bool
 	// showsAsTwo is asked after a trial that has shown elsewhere: see [becameTwo].
 	showsAsTwo func() bool
 }
@@ -197,6 +203,7 @@ func (n *nudging) each(parts []twins, try trial) bool {
 			heeded, elsewhere = with(func(v reflect.Value) { v.Set(reflect.ValueOf(enumNumbers[i]).Convert(v.Type())) })
 			n.spare--
 		}
+		heeded = heeded || n.soleMember && !elsewhere
 	case kind == reflect.Pointer:
 		for _, p := range parts {
 			inner = append(inner, twins{p.v.Elem(), p.twin.Elem()})
