@@ -26,6 +26,7 @@ import (
 
 const (
 	requestTimeout = 10 * time.Second
+	maxRowsTimeout = 5 * time.Minute // which is the most that a node allows
 	retryPause     = 200 * time.Millisecond
 	// patience is how long one step may keep failing. It outlasts several failovers.
 	patience = time.Minute
@@ -48,23 +49,41 @@ type Cluster struct {
 	next   atomic.Int64 // which of the URLs anyNode asks; each failure moves it on
 	// heeding has the addresses whose nodes have ever named the cluster, and so turn away what is meant for another.
 	// The value says whether the latest answer did.
-	heeding sync.Map
+	heeding   sync.Map
+	rowsExtra atomic.Int64 // the time that a request with rows gets beyond requestTimeout
 }
 
 // post makes one request. A refusal is an [*api.Error].
 func (c *Cluster) post(ctx context.Context, url string, in, out any) error {
-	return c.request(ctx, http.MethodPost, url, in, out)
+	return c.request(ctx, requestTimeout, http.MethodPost, url, in, out)
+}
+
+// postRows is post for a page of rows, to a node or from it. If the page runs out of time though
+// the node is there, the link may be slow. So this and all later pages get twice as long.
+func (c *Cluster) postRows(ctx context.Context, url string, in, out any) error {
+	base, _, _ := strings.Cut(url, "/v1/")
+	for {
+		extra, began := time.Duration(c.rowsExtra.Load()), time.Now()
+		limit := requestTimeout + extra
+		err := c.request(ctx, limit, http.MethodPost, url, in, out)
+		if err == nil || time.Since(began) < limit*9/10 || limit == maxRowsTimeout {
+			return err
+		} else if c.request(ctx, requestTimeout, http.MethodGet, base+"/v1/cluster?brief=true", nil, new(api.Standing)) != nil {
+			return err
+		}
+		c.rowsExtra.CompareAndSwap(int64(extra), int64(min(2*limit, maxRowsTimeout)-requestTimeout))
+	}
 }
 
 // request makes one request, of this cluster only. A node of the first release serves whichever
 // cluster a request names, so any that may be so old is first asked for its own.
-func (c *Cluster) request(ctx context.Context, method, url string, in, out any) error {
+func (c *Cluster) request(ctx context.Context, limit time.Duration, method, url string, in, out any) error {
 	base, _, _ := strings.Cut(url, "/v1/")
 	id := c.id.Load()
 	lately, heeded := c.heeding.Load(base)
 	if id != nil && lately != true {
 		var standing api.Standing
-		named, err := c.exchange(ctx, http.MethodGet, base+"/v1/cluster?brief=true", nil, &standing)
+		named, err := c.exchange(ctx, requestTimeout, http.MethodGet, base+"/v1/cluster?brief=true", nil, &standing)
 		if heeded = heeded || named; err != nil {
 			return err
 		}
@@ -72,7 +91,7 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 			return fmt.Errorf("%s is no node of this cluster", base)
 		}
 	}
-	named, err := c.exchange(ctx, method, url, in, out)
+	named, err := c.exchange(ctx, limit, method, url, in, out)
 	if named {
 		c.heeding.Store(base, true)
 	} else if heeded {
@@ -85,8 +104,8 @@ func (c *Cluster) request(ctx context.Context, method, url string, in, out any) 
 }
 
 // exchange sends and receives [api.Rows] as they are, and all else as JSON. It reports whether the answer named this cluster.
-func (c *Cluster) exchange(ctx context.Context, method, url string, in, out any) (named bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func (c *Cluster) exchange(ctx context.Context, limit time.Duration, method, url string, in, out any) (named bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	body, isRows := in.(api.Rows)
 	contentType := typeRows
@@ -99,7 +118,7 @@ func (c *Cluster) exchange(ctx context.Context, method, url string, in, out any)
 		return false, err
 	}
 	request.Header.Set("Content-Type", contentType)
-	request.Header.Set(api.HeaderTimeout, fmt.Sprint(requestTimeout.Milliseconds()))
+	request.Header.Set(api.HeaderTimeout, fmt.Sprint(limit.Milliseconds()))
 	if id := c.id.Load(); id != nil {
 		request.Header.Set(api.HeaderCluster, *id)
 	}
@@ -171,7 +190,7 @@ func (c *Cluster) anyNode(ctx context.Context, method, path string, in, out any)
 		urls = slices.Concat(urls, slices.Sorted(maps.Values(routes.URLs)))
 	}
 	i := c.next.Load()
-	err := c.request(ctx, method, urls[i%int64(len(urls))]+path, in, out)
+	err := c.request(ctx, requestTimeout, method, urls[i%int64(len(urls))]+path, in, out)
 	if err != nil {
 		c.next.CompareAndSwap(i, i+1)
 	}

@@ -148,7 +148,7 @@ func (k *copier) fetch(ctx context.Context, request api.CutPage, holder int) (pa
 		return nil, errors.New("every node that took the cut is out of reach, or has restarted; take the backup again")
 	}
 	url := urls[holder%len(urls)]
-	if err := k.cluster.post(ctx, url+"/v1/backup/rows", request, &page); err != nil {
+	if err := k.cluster.postRows(ctx, url+"/v1/backup/rows", request, &page); err != nil {
 		return nil, err
 	}
 	pace, _ := k.paces.LoadOrStore(url, rate.NewLimiter(rate.Limit(k.nodeRate), limits.PageFull))
