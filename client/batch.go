@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -37,17 +38,28 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 		GetConn: func(string) { count(1); wanted.begin() },
 		GotConn: func(httptrace.GotConnInfo) { count(0); wanted.end(); connected.Store(new(time.Now())) },
 	})
-	body, cutOffs, attempt := encodeBatch(calls), 0, api.Attempt{Sender: c.name, Number: c.requests.Add(1)}
+	cutOffs, attempt := 0, api.Attempt{Sender: c.name, Number: c.requests.Add(1)}
 	for _, k := range calls {
 		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.settles
+	}
+	header := http.Header{"Content-Type": {"application/json"}, api.HeaderAttempt: {attempt.String()}}
+	if ages := doubtAges(calls); ages != "" {
+		header.Set(api.HeaderDoubt, ages)
+	}
+	path, body, decode := "/v1/batch", []byte(nil), decodeResults
+	if k := calls[0]; k.company == 1 && k.after == "" { // even the batch's envelope may be too much
+		header.Set(api.HeaderID, k.ID)
+		path, body, decode = api.ActorPath(ident.Actor{Type: k.Type, Key: k.Key})+"/"+url.PathEscape(k.Name), k.Body, decodeAck
+	} else {
+		body = encodeBatch(calls)
 	}
 	upload := uploadTime(len(body), cutOffs)
 	outcomes := make([]outcome, len(calls))
 	var advice advice
 	err := c.hail(n, upload, cutOffs)
 	if err == nil {
-		advice, err = c.exchange(ctx, n, http.MethodPost, "/v1/batch", body, upload, attempt, doubtAges(calls), func(answer []byte) error {
-			return decodeResults(answer, outcomes)
+		advice, err = c.exchange(ctx, n, http.MethodPost, path, body, upload, header, func(answer []byte) error {
+			return decode(answer, outcomes)
 		})
 	}
 	over.Store(true)
@@ -65,7 +77,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 			*o = outcome{err: err}
 		}
 		if o.err != nil {
-			o.cutOffs = cutOffs
+			o.cutOffs, o.company = cutOffs, len(calls)
 			o.uncertain = uncertain(o.err)
 			o.retryAfter = pauseAsked(o.err, advice.retryAfter)
 		}
@@ -130,6 +142,15 @@ func appendField(b []byte, prefix, value string) []byte {
 		}
 	}
 	return append(b, '"')
+}
+
+// decodeAck reads the answer to a single send.
+func decodeAck(answer []byte, outcomes []outcome) error {
+	ack := &outcomes[0].ack
+	if err := json.Unmarshal(answer, ack, syntaxOnly); err != nil || ack.Position == 0 {
+		return errors.New("it is no acknowledgement")
+	}
+	return nil
 }
 
 // decodeResults reads an [api.BatchResults] into outcomes, in a single pass.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
 	"reflect"
@@ -58,7 +59,7 @@ func adviceOf(h http.Header) advice {
 //
 // The node is told to answer in five sevenths of the attempt's time, with 503 if
 // need be. So silence means a paused or cut-off node, never just a slow shard.
-func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, attempt api.Attempt, doubts string, decode func([]byte) error) (advice, error) {
+func (c *Client) exchange(ctx context.Context, n *node, method, path string, body []byte, upload time.Duration, header http.Header, decode func([]byte) error) (advice, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := c.patience(n)
@@ -85,13 +86,7 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	}
 	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(1, (patience*5/7+upload).Milliseconds()), 10))
 	c.credentials.Load().Authorize(req)
-	if body != nil {
-		req.Header.Set("Content-Type", "application/json")
-		req.Header.Set(api.HeaderAttempt, attempt.String())
-	}
-	if doubts != "" {
-		req.Header.Set(api.HeaderDoubt, doubts)
-	}
+	maps.Copy(req.Header, header)
 	resp, err := c.roundTrip(n, req)
 	if errors.Is(err, errCrossed) {
 		by.Load().discard()
@@ -138,11 +133,28 @@ func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
 	return resp, nil
 }
 
+// proxyError is an answer that no node gave. It says nothing sure of what has become of the request.
+type proxyError struct {
+	error
+	status int
+}
+
+// proxyStatus is zero unless err is a proxyError.
+func proxyStatus(err error) int {
+	e, _ := errors.AsType[proxyError](err)
+	return e.status
+}
+
+// objects reports whether a proxy may have turned a request down for its size, or for one message in it.
+func objects(err error) bool {
+	return proxyStatus(err) == http.StatusRequestEntityTooLarge || proxyStatus(err) == http.StatusForbidden
+}
+
 // failureOf interprets an answer that is not 200.
 func (c *Client) failureOf(n *node, resp *http.Response, answer []byte) error {
 	switch problem := api.DecodeError(answer); {
 	case problem == nil || !problem.Genuine(resp.StatusCode):
-		return fmt.Errorf("%s answered %q, and not as a Keelhaul node would", n.url, resp.Status)
+		return proxyError{fmt.Errorf("%s answered %q, and not as a Keelhaul node would", n.url, resp.Status), resp.StatusCode}
 	case problem.Code == api.CodeWrongCluster:
 		return c.identity.turnedAway(n, problem)
 	default:
@@ -173,7 +185,7 @@ func (r watchedReader) Read(p []byte) (int, error) {
 
 // getJSON makes one attempt to fetch a document.
 func (c *Client) getJSON(ctx context.Context, n *node, path string, document any, extra time.Duration) (retryAfter time.Duration, err error) {
-	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, extra, api.Attempt{}, "", func(answer []byte) error {
+	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, extra, nil, func(answer []byte) error {
 		reflect.ValueOf(document).Elem().SetZero() // of whatever an earlier attempt left there
 		return api.DecodeAnswer(answer, document)
 	})

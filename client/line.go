@@ -36,6 +36,7 @@ type call struct {
 	forgotten       bool   // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
 	handlerFailures int
 	cutOffs         int // see [uploadTime]
+	company         int // the most calls that its batch may have, if a proxy has objected to one; or zero
 	attempts        int
 	left            time.Time // when its latest attempt did
 	doubtSince      time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
@@ -269,6 +270,7 @@ type outcome struct {
 	err        error
 	uncertain  bool // it may have been applied despite err
 	cutOffs    int  // of its batch, in a row
+	company    int  // the calls in that
 	retryAfter time.Duration
 	trip       time.Duration // see [sender.plainTrip]
 }
@@ -310,6 +312,10 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		}
 		if problem != nil && problem.ActorOnly {
 			o.retryAfter = stuckPause(l.failures)
+		} else if objects(o.err) {
+			if k.company = (o.company + 1) / 2; o.company == 1 {
+				o.retryAfter = stuckPause(l.failures)
+			}
 		}
 		c.rest(l, o.retryAfter)
 		if o.uncertain || problem == nil || problem.ActorOnly {

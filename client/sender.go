@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -79,17 +80,27 @@ func newSender() *sender { return &sender{window: window.New(firstWindow)} }
 type batch struct {
 	calls    []*call
 	bytes    int
+	most     int  // calls, if one of them has said; see call.company
+	shut     bool // a call could not join it
 	retry    bool
 	only     *line // if all the calls are of one
 	left     time.Time
 	inFlight int // in the window, with these
 }
 
-func (b *batch) full() bool { return len(b.calls) >= batchSends || b.bytes >= batchBytes }
+func (b *batch) full() bool {
+	return b.shut || len(b.calls) >= cmp.Or(b.most, batchSends) || b.bytes >= batchBytes
+}
 
 // add launches a line's calls until the batch has so many.
 func (b *batch) add(l *line, limit int) {
 	for k := l.sendable(); k != nil && len(b.calls) < limit && !b.full(); k = l.sendable() {
+		if k.company > 0 {
+			if b.shut = len(b.calls) >= k.company; b.shut {
+				return
+			}
+			b.most = min(cmp.Or(b.most, batchSends), k.company)
+		}
 		if len(b.calls) == 0 {
 			b.only = l
 		} else if b.only != l {
@@ -224,8 +235,11 @@ func (s *sender) linger(room int, now time.Time) (until time.Time) {
 func (s *sender) takeRetries(b *batch, limit int) {
 	for len(s.retries) > 0 && len(b.calls) < limit && !b.full() {
 		l := pop(&s.retries)
-		l.queued = false
+		before := len(b.calls)
 		b.add(l, limit) // if that leaves some, the answer queues it again
+		if l.queued = b.shut && len(b.calls) == before; l.queued {
+			s.retries = slices.Insert(s.retries, 0, l)
+		}
 	}
 }
 
