@@ -1,9 +1,6 @@
 package memcluster_test
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,7 +8,6 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
-	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/backup"
 	"github.com/keelhaul/keelhaul/internal/wake"
 	"github.com/keelhaul/keelhaul/test/memcluster"
@@ -29,31 +25,15 @@ func (s slowPages) RoundTrip(request *http.Request) (*http.Response, error) {
 
 func TestBugRestoreNeverCrossesASlowLink(t *testing.T) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
-		way := func(n *memcluster.Node) *backup.Cluster {
-			return &backup.Cluster{URLs: []string{n.URL}, HTTP: &http.Client{Transport: slowPages{c.HTTP.Transport}}}
-		}
-		c.Found(1, `"shards": 1`)
+		c.Found(3, `"shards": 1`)
 		(&books{Cluster: c, t: t}).send("shipment/1/payment", "paid", `{"cents": 5}`)
 		store, err := backup.OpenStore(t.TempDir())
 		c.Must(err)
-		_, err = backup.Take(t.Context(), way(c.Nodes[0]), store, backup.Options{})
-		c.Must(err)
-
-		fresh := c.Add()
-		fresh.Config.Join = nil
-		fresh.Start()
-		time.Sleep(time.Second)
-		found := func(_ context.Context, init api.Init) error {
-			body, _ := json.Marshal(init)
-			response, err := c.HTTP.Post(fresh.URL+"/v1/cluster/init", "application/json", bytes.NewReader(body))
-			if err == nil {
-				response.Body.Close()
-			}
-			return err
-		}
-		_, err = backup.Restore(t.Context(), store, backup.Target{Cluster: way(fresh), Shape: api.Init{Nodes: 1, Shards: 1}, Found: found}, backup.Options{})
-		c.Must(err)
-		if _, state := fresh.Get("/v1/actors/shipment/1"); !strings.Contains(state, `"paid_cents":5`) {
+		direct := c.HTTP.Transport
+		c.HTTP.Transport = slowPages{direct}
+		defer func() { c.HTTP.Transport = direct }()
+		c.ReplaceByBackup(store)
+		if _, state := c.Nodes[0].Get("/v1/actors/shipment/1"); !strings.Contains(state, `"paid_cents":5`) {
 			t.Errorf("the restored actor is %s", state)
 		}
 	})
