@@ -31,7 +31,8 @@ func (c *Client) Read(ctx context.Context, actorType, key string) (State, error)
 }
 
 // History yields an actor's turns, oldest first, from the given position or from
-// the oldest that is kept. It fetches pages as it goes, and ends at an error.
+// the oldest that is kept. It fetches pages as it goes, and ends at an error. That is
+// one with [CodeExpired] if a forced recovery has replaced the turns that it has yielded.
 func (c *Client) History(ctx context.Context, actorType, key string, from uint64) iter.Seq2[Turn, error] {
 	return func(yield func(Turn, error) bool) {
 		of, limit := ident.Actor{Type: actorType, Key: key}, api.MaxHistory
@@ -39,6 +40,7 @@ func (c *Client) History(ctx context.Context, actorType, key string, from uint64
 			yield(Turn{}, errBadKey())
 			return
 		}
+		var last Turn
 		for next := max(from, 1); ; limit = min(2*limit, api.MaxHistory) {
 			var page api.History
 			err := c.persist(ctx, of.Slice(), "reading "+of.String(), func(ctx context.Context, n *node, late bool) (time.Duration, error) {
@@ -52,6 +54,9 @@ func (c *Client) History(ctx context.Context, actorType, key string, from uint64
 				}
 				return retryAfter, err
 			})
+			if err == nil && len(page.Turns) > 0 && last.Position > 0 && page.Turns[0].Token != last.Token {
+				err = c.checkKept(ctx, of, last)
+			}
 			if err != nil {
 				yield(Turn{}, err)
 				return
@@ -63,10 +68,20 @@ func (c *Client) History(ctx context.Context, actorType, key string, from uint64
 				if !yield(turn, nil) {
 					return
 				}
-				next = uint64(turn.Position) + 1
+				next, last = uint64(turn.Position)+1, turn
 			}
 		}
 	}
+}
+
+// checkKept fails if a turn's position now belongs to another.
+func (c *Client) checkKept(ctx context.Context, of ident.Actor, turn Turn) error {
+	var now api.History
+	err := c.get(ctx, of, fmt.Sprintf("/history?from=%d&limit=1", turn.Position), &now)
+	if err == nil && len(now.Turns) > 0 && now.Turns[0].Position == turn.Position && now.Turns[0].Token != turn.Token {
+		return api.Errorf(api.CodeExpired, "a forced recovery has lost turn %d; begin again", turn.Position)
+	}
+	return err
 }
 
 // get fetches one of an actor's documents, trying until ctx ends.

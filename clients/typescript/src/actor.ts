@@ -1,5 +1,5 @@
 import type { Ack, ActorType, Snapshot, Turn } from "./documents.js";
-import { problemOf, retryable, Unknown } from "./errors.js";
+import { Problem, problemOf, retryable, Unknown } from "./errors.js";
 import { ackMembers } from "./exchange.js";
 import { sliceOf } from "./hash.js";
 import { parse, stringify } from "./json.js";
@@ -90,12 +90,21 @@ export class Actor<T extends ActorType = ActorType> {
 
   /** Yields the turns that are still kept, from a position on. The time-out is for each page. */
   async *history({ from = 1, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
-    for (;;) {
-      const page = this.#get(`/history?from=${from}`, ["turns"]);
-      const { turns } = await this.nodes.document<{ turns: Turn[] }>(page, this.#limit(options));
-      const last = turns.at(-1);
-      if (!last) return;
-      from = last.position + 1;
+    const page = async (query: string) => {
+      const request = this.#get(`/history?${query}`, ["turns"]);
+      return (await this.nodes.document<{ turns: Turn[] }>(request, this.#limit(options))).turns;
+    };
+    for (let last: Turn | undefined; ; ) {
+      const turns = await page(`from=${last ? last.position + 1 : from}`);
+      if (turns.length === 0) return;
+      if (last && turns[0]!.token !== last.token) {
+        // Another host has taken over, and perhaps after a forced recovery.
+        const [now] = await page(`from=${last.position}&limit=1`);
+        if (now?.position === last.position && now.token !== last.token) {
+          throw new Problem(410, "expired", `a forced recovery has lost turn ${last.position}; begin again`);
+        }
+      }
+      last = { ...turns.at(-1)! };
       yield* turns;
     }
   }

@@ -9,7 +9,7 @@ from typing import Any
 from urllib.parse import quote
 
 from ._documents import Ack, Snapshot, Turn, decode, parse
-from ._errors import Unknown, problem_of
+from ._errors import Problem, Unknown, problem_of
 from ._exchange import ACK, Request
 from ._hash import slice_of
 from ._limits import check_sizes
@@ -88,13 +88,22 @@ class Actor:
         return decode(Snapshot, read)
 
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
-        """Yield the turns that are still kept, from a position on. The time-out is for each page."""
-        while True:
-            page = self._document(f"/history?from={start}", ("turns",), timeout)
-            if not page["turns"]:
-                return
-            yield from (decode(Turn, turn) for turn in page["turns"])
-            start = page["turns"][-1]["position"] + 1
+        """Yield the turns that are still kept, from a position on. The time-out is for each page.
+
+        It ends with the Problem "expired" if a forced recovery has replaced the turns that it has yielded.
+        """
+
+        def page(query: str) -> list[Turn]:
+            return [decode(Turn, turn) for turn in self._document(f"/history?{query}", ("turns",), timeout)["turns"]]
+
+        last: Turn | None = None
+        while turns := page(f"from={last.position + 1 if last else start}"):
+            if last and turns[0].token != last.token:
+                for now in page(f"from={last.position}&limit=1"):
+                    if now.position == last.position and now.token != last.token:
+                        raise Problem(410, "expired", f"a forced recovery has lost turn {last.position}; begin again")
+            yield from turns
+            last = turns[-1]
 
     def watch(
         self, start: int | None = None, *, last_token: int | None = None, timeout: float | None = None
