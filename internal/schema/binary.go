@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"cmp"
 	"encoding"
 	"encoding/json"
 	"errors"
@@ -100,21 +99,26 @@ func DecodeState(data []byte, state any) error {
 		return Decode(stamp{originals: st.originals}.on(slices.Clip(form)), state)
 	}
 	v := reflect.ValueOf(state).Elem()
-	if err := checkForm(form, digests, b); err != nil {
+	if err := decodeForm(form, b); err != nil {
 		return err
 	}
-	if err := checkOccupied(v.Type(), st.occupied); err != nil {
+	asItsWriterSaw := func(in sight) bool { return checkFields(b, in, form, digests, st.occupied) == nil }
+	if err := checkFields(b, sightOf(v.Type()), form, digests, st.occupied); err != nil &&
+		!slices.ContainsFunc(formerSights(v.Type(), digests, st.occupied), asItsWriterSaw) {
 		return err
 	}
-	return cmp.Or(checkFilled(b, form, st.occupied), restoreOriginals(st.originals, v, true))
+	return restoreOriginals(st.originals, v, true)
 }
 
-// checkForm decodes a form, and holds the state to its digests.
-func checkForm(form, digests []byte, state Binary) error {
-	if err := decodeForm(form, state); err != nil {
+// checkFields holds a state that has been decoded to what its writer said of its fields.
+func checkFields(state Binary, in sight, form, digests, occupied []byte) error {
+	if err := checkDigests(state, in, form, digests); err != nil {
 		return err
 	}
-	return checkDigests(state, form, digests)
+	if err := checkOccupied(reflect.TypeOf(state).Elem(), in, occupied); err != nil {
+		return err
+	}
+	return checkFilled(state, in, form, occupied)
 }
 
 func decodeForm(data []byte, b Binary) error {

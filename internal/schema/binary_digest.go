@@ -48,9 +48,8 @@ type part struct {
 
 func checksum(data []byte) uint32 { return crc32.ChecksumIEEE(data) }
 
-// partsOf lists a struct's fields, with those of the structs that it embeds. The unexported
-// fields of other packages are left out, since a new version of a library may change them.
-func partsOf(v reflect.Value, pkg string) (parts []part) {
+// partsOf lists a struct's fields, with those of the structs that it embeds. It leaves out those that are not in sight.
+func partsOf(v reflect.Value, in sight) (parts []part) {
 	if v.Kind() != reflect.Struct || v.Type().ConvertibleTo(timeType) {
 		return []part{{value: v}}
 	}
@@ -58,11 +57,11 @@ func partsOf(v reflect.Value, pkg string) (parts []part) {
 		f := v.Type().Field(i)
 		tag, _, _ := strings.Cut(f.Tag.Get("json"), ",")
 		switch {
-		case f.Name == "_" || !f.IsExported() && f.PkgPath != pkg:
+		case !in.sees(f):
 		case tag == "-":
 			parts = append(parts, part{name: f.Name, ignored: true})
 		case f.Anonymous && tag == "" && f.Type.Kind() == reflect.Struct && !comparesItself(f.Type):
-			parts = append(parts, partsOf(exposed(v.Field(i)), pkg)...)
+			parts = append(parts, partsOf(exposed(v.Field(i)), in)...)
 		default:
 			parts = append(parts, part{cmp.Or(tag, f.Name), exposed(v.Field(i)), f.Type == droppedType, !f.IsExported()})
 		}
@@ -225,7 +224,7 @@ func vacancyEntry(depth int) []byte {
 
 // noteVacancies finds the columns that are to have [vacancyKey].
 func (c *column) noteVacancies(t reflect.Type, form []byte, index int) {
-	c.vacancy = !c.loose && c.dynamic && !c.bare && derivedIn([]*column{c}, t, form, index, true, 0) != nil
+	c.vacancy = !c.loose && c.dynamic && !c.bare && derivedIn([]*column{c}, t, sightOf(t), form, index, true, 0) != nil
 	for _, inner := range c.within {
 		if !c.loose && !c.vacancy {
 			inner.noteVacancies(t, form, index)
@@ -278,7 +277,7 @@ func keysOf(parts []part) []uint32 {
 
 // digester walks a value.
 type digester struct {
-	pkg    string // the state's
+	sight  sight
 	budget int
 	// unsure says that all of the field is [column.loose].
 	unsure bool
@@ -387,10 +386,10 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 			}
 		}
 	case kind == reflect.Struct:
-		c.opaque = c.opaque || hasOpaqueValue(v, d.pkg)
+		c.opaque = c.opaque || hasOpaqueValue(v, d.sight)
 		outer := d.open[v.Type()]
 		d.open[v.Type()] = cmp.Or(outer, c)
-		parts := partsOf(v, d.pkg)
+		parts := partsOf(v, d.sight)
 		for i, key := range keysOf(parts) {
 			d.field(parts[i], cmp.Or(outer, c).child(key, parts[i].name), mix(place, uint64(key)), depth+1)
 		}
@@ -435,10 +434,10 @@ func (d *digester) field(p part, c *column, place uint64, depth int) {
 // whole is one digest of all that is in the key of a map, which lies in a column.
 func (d *digester) whole(key reflect.Value, in *column, depth int) uint64 {
 	var c column
-	open, target := d.open, d.target
-	d.open, d.target = map[reflect.Type]*column{}, nil
+	open, target, outside := d.open, d.target, d.sight
+	d.open, d.target, d.sight = map[reflect.Type]*column{}, nil, d.sight.inKey()
 	d.walk(key, &c, 0, depth)
-	d.open, d.target, in.loose = open, target, in.loose || c.anyLoose() // the place of all that is under the key depends on it
+	d.open, d.target, d.sight, in.loose = open, target, outside, in.loose || c.anyLoose() // the place of all that is under the key depends on it
 	return c.total()
 }
 
@@ -461,11 +460,11 @@ func (d *digester) of(p part, key uint32) *column {
 // withDigests appends to a form the digests of the value that it was made from, and that it has been read back as.
 // A field that might be read as something else later, by the very same code, gets none. Those beside it still do.
 func withDigests(form []byte, was, is reflect.Value) []byte {
-	pkg, count, size := was.Type().PkgPath(), 0, len(form)
+	own, count, size := sightOf(was.Type()), 0, len(form)
 	if !comparesItself(was.Type()) {
-		parts, back := partsOf(was, pkg), partsOf(is, pkg)
+		parts, back := partsOf(was, own), partsOf(is, own)
 		for i, key := range keysOf(parts) {
-			d := digester{pkg: pkg, visited: map[unsafe.Pointer]bool{}}
+			d := digester{sight: own, visited: map[unsafe.Pointer]bool{}}
 			c := d.of(parts[i], key)
 			d.second = true
 			if c.loosenWhereUnlike(d.of(back[i], key)); d.unsure {
@@ -493,10 +492,10 @@ func cutDigests(data []byte) (form, digests []byte) {
 }
 
 // checkDigests reports a field that has not been read as it was stored.
-func checkDigests(state any, form, digests []byte) error {
+func checkDigests(state any, in sight, form, digests []byte) error {
 	v := reflect.ValueOf(state).Elem()
-	d := digester{pkg: v.Type().PkgPath()}
-	parts := partsOf(v, d.pkg)
+	d := digester{sight: in}
+	parts := partsOf(v, d.sight)
 	keys := keysOf(parts)
 	var (
 		index     int       // of the state's own field that is being checked
@@ -527,9 +526,9 @@ func checkDigests(state any, form, digests []byte) error {
 		vacancy := c != nil && (want == 0 || bytes.HasPrefix(digests[digestEntry:], vacancyEntry(depth)))
 		var toStored int64
 		if c != nil && c.integer {
-			toStored = (&digester{pkg: d.pkg, numbers: true}).of(parts[index], keys[index]).find(c.id).stepTo(want)
+			toStored = (&digester{sight: in, numbers: true}).of(parts[index], keys[index]).find(c.id).stepTo(want)
 		}
-		if derived := derivedIn(chain, v.Type(), form, index, vacancy, toStored); derived != nil {
+		if derived := derivedIn(chain, v.Type(), in, form, index, vacancy, toStored); derived != nil {
 			derived.ignored = true
 		} else if c != nil {
 			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", c.name, v.Type())
@@ -583,7 +582,7 @@ func errNoPlace(t reflect.Type) error {
 // derivedIn returns the last of a chain of fields that can be disturbed, if it has no part in the form. UnmarshalBinary
 // has then worked it out, perhaps from the clock, and nothing is misread. The chain begins at the state's field of the given index.
 // If vacancy is set, the last one may be nil where it takes an interface. If toStored is not 0, it is the last one's [column.stepTo] what was stored.
-func derivedIn(chain []*column, t reflect.Type, form []byte, index int, vacancy bool, toStored int64) *column {
+func derivedIn(chain []*column, t reflect.Type, in sight, form []byte, index int, vacancy bool, toStored int64) *column {
 	defer func() { _ = recover() }() // MarshalBinary has stumbled on the field, and so uses it
 columns:
 	for depth, c := range slices.Backward(chain) {
@@ -598,16 +597,16 @@ columns:
 			if unmarshalBinary(bytes.Clone(form), state.Interface()) != nil || unmarshalBinary(bytes.Clone(form), twin.Interface()) != nil {
 				return nil
 			}
-			d := digester{pkg: t.PkgPath(), visited: map[unsafe.Pointer]bool{}} // what the two share is global, and must not be changed
-			parts := partsOf(state.Elem(), d.pkg)
+			d := digester{sight: in, visited: map[unsafe.Pointer]bool{}} // what the two share is global, and must not be changed
+			parts := partsOf(state.Elem(), d.sight)
 			key := keysOf(parts)[index]
-			if d.of(partsOf(twin.Elem(), d.pkg)[index], key); d.budget == 0 && depth > 0 {
+			if d.of(partsOf(twin.Elem(), d.sight)[index], key); d.budget == 0 && depth > 0 {
 				continue columns // not all that they share has been seen
 			}
 			d.second, d.target, d.missed, d.step, d.vacancy = true, c, false, step, vacancy && depth == len(chain)-1
 			if d.of(parts[index], key); d.missed || d.disturbed+d.vacant == 0 {
 				continue columns
-			} else if !writtenAlike(state, twin, form, index, c, d.disturbed > 0) {
+			} else if !writtenAlike(state, twin, in, form, index, c, d.disturbed > 0) {
 				return nil
 			} else if !c.integer {
 				break
@@ -619,7 +618,7 @@ columns:
 }
 
 // writtenAlike reports whether a state that has been disturbed in a field is written as its twin is, which is as they were stored, or with more at the end.
-func writtenAlike(state, twin reflect.Value, form []byte, index int, c *column, disturbed bool) bool {
+func writtenAlike(state, twin reflect.Value, in sight, form []byte, index int, c *column, disturbed bool) bool {
 	again, err := marshalBinary(state.Interface())
 	if err != nil {
 		return false
@@ -642,9 +641,9 @@ func writtenAlike(state, twin reflect.Value, form []byte, index int, c *column, 
 	if unmarshalBinary(again, back.Interface()) != nil {
 		return false
 	}
-	d := digester{pkg: back.Type().Elem().PkgPath()}
-	key := keysOf(partsOf(back.Elem(), d.pkg))[index]
-	sum := func(of reflect.Value) uint64 { return d.of(partsOf(of.Elem(), d.pkg)[index], key).totalOf(c.id) }
+	d := digester{sight: in}
+	key := keysOf(partsOf(back.Elem(), d.sight))[index]
+	sum := func(of reflect.Value) uint64 { return d.of(partsOf(of.Elem(), d.sight)[index], key).totalOf(c.id) }
 	return sum(back) != sum(state)
 }
 

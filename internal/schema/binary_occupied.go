@@ -25,8 +25,8 @@ const (
 
 // occupiedIn returns that list for a state.
 func occupiedIn(state reflect.Value) (list []byte) {
-	d := digester{pkg: state.Type().PkgPath(), lax: comparesItself(state.Type())}
-	parts := partsOf(state, d.pkg)
+	d := digester{sight: sightOf(state.Type()), lax: comparesItself(state.Type())}
+	parts := partsOf(state, d.sight)
 	for i, key := range keysOf(parts) {
 		entries, _ := d.of(parts[i], key).occupied(key, 0, len(parts), false)
 		list = append(list, entries...)
@@ -54,10 +54,10 @@ func (c *column) occupied(key uint32, depth, siblings int, loose bool) (entries 
 }
 
 // hasOpaqueValue reports whether a struct holds something that [partsOf] leaves out.
-func hasOpaqueValue(v reflect.Value, pkg string) bool {
+func hasOpaqueValue(v reflect.Value, in sight) bool {
 	for i := range v.NumField() {
 		if !v.Field(i).CanInterface() && !vacant(v.Field(i)) {
-			if f := v.Type().Field(i); f.PkgPath != pkg && mayHoldData(f) {
+			if f := v.Type().Field(i); !in.sees(f) && mayHoldData(f) {
 				return true
 			}
 		}
@@ -66,7 +66,7 @@ func hasOpaqueValue(v reflect.Value, pkg string) bool {
 }
 
 // checkOccupied reports a listed field that a state's type lacks, or in which it has no nil.
-func checkOccupied(t reflect.Type, list []byte) error {
+func checkOccupied(t reflect.Type, in sight, list []byte) error {
 	if len(list)%digestEntry != 0 {
 		return errBadStamp
 	}
@@ -84,7 +84,7 @@ func checkOccupied(t reflect.Type, list []byte) error {
 		if outer.Kind() == reflect.Interface {
 			continue
 		}
-		parts := partsOf(reflect.New(outer).Elem(), t.PkgPath())
+		parts := partsOf(reflect.New(outer).Elem(), in)
 		siblings, exported := int(word%unexportedBit), word&unexportedBit == 0
 		switch i := slices.Index(keysOf(parts), key); {
 		case i < 0 && word&occupiedBit != 0 && (exported || len(parts) < siblings):
@@ -103,13 +103,13 @@ func checkOccupied(t reflect.Type, list []byte) error {
 
 // checkFilled reports an exported field that is listed as occupied, and that has been read as empty. gob does that to one whose name
 // has changed in Go and not in JSON. It is excused if the form is as long without it, since it must then be derived.
-func checkFilled(state Binary, form, list []byte) error {
+func checkFilled(state Binary, in sight, form, list []byte) error {
 	if len(list) == 0 {
 		return nil
 	}
 	v := reflect.ValueOf(state).Elem()
-	d := digester{pkg: v.Type().PkgPath()}
-	root, parts := &column{within: map[uint32]*column{}}, partsOf(v, d.pkg)
+	d := digester{sight: in}
+	root, parts := &column{within: map[uint32]*column{}}, partsOf(v, d.sight)
 	for i, key := range keysOf(parts) {
 		root.within[key] = d.of(parts[i], key)
 	}

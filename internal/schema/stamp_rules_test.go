@@ -290,7 +290,7 @@ func FuzzStamp(f *testing.F) {
 		for _, t := range types {
 			_, _ = Decode(data, reflect.New(t).Interface()), Covers(t, shape)
 		}
-		_, _ = Writers(data, types), checkOccupied(reflect.TypeFor[packed](), occupied)
+		_, _ = Writers(data, types), checkOccupied(reflect.TypeFor[packed](), sightOf(reflect.TypeFor[packed]()), occupied)
 	})
 }
 

@@ -110,7 +110,7 @@ var safeguards = []safeguard{
 	{
 		name: "schema: digests of a binary state",
 		file: "internal/schema/binary.go",
-		find: "return checkDigests(", put: "if BROKEN { return nil }\nreturn checkDigests(",
+		find: "if err := checkDigests(state, in, form, digests); err != nil {", put: "if err := checkDigests(state, in, form, digests); err != nil && !BROKEN {",
 		test:   "TestBugBinaryFormIsMisread",
 		unseen: soundValues,
 	},

@@ -1,0 +1,54 @@
+package schema
+
+import (
+	"encoding/binary"
+	"reflect"
+	"slices"
+)
+
+// sight says which unexported fields of a binary state have digests. A writer sees those of the state's own package.
+// It leaves out the others, since a new version of a library may change them.
+//
+// A type may have moved to another package since, or the state may have. Nothing stored names a package,
+// so a reader that finds a fault also tries the [formerSights], and accepts a state that is whole in any of them.
+type sight struct {
+	pkg    string          // the state's
+	all    bool            // it sees those of every package
+	stored map[uint32]bool // it also sees those whose names have these checksums
+	keys   *sight          // within the keys of maps, if that differs
+}
+
+func sightOf(state reflect.Type) sight { return sight{pkg: state.PkgPath()} }
+
+func (s sight) sees(f reflect.StructField) bool {
+	switch {
+	case f.Name == "_":
+		return false
+	case f.IsExported() || f.PkgPath == s.pkg || s.all:
+		return true
+	}
+	// An embedded struct has no entry of its own.
+	return s.stored != nil && (s.stored[checksum([]byte(f.Name))] || f.Anonymous && f.Type.Kind() == reflect.Struct)
+}
+
+func (s sight) inKey() sight {
+	if s.keys == nil {
+		return s
+	}
+	return *s.keys
+}
+
+// formerSights returns those that the writer of some lists of entries may have had. It saw the fields that it listed.
+// The fields of a map's key are not listed, and its type may have stayed, left the state's package, or entered it.
+func formerSights(state reflect.Type, lists ...[]byte) (sights []sight) {
+	own, stored := sightOf(state), map[uint32]bool{}
+	for _, list := range lists {
+		for entry := range slices.Chunk(list[:len(list)-len(list)%digestEntry], digestEntry) {
+			stored[binary.BigEndian.Uint32(entry[1:])] = true
+		}
+	}
+	for _, keys := range []sight{own, {all: true}, {}} {
+		sights = append(sights, sight{pkg: own.pkg, stored: stored, keys: &keys})
+	}
+	return sights
+}

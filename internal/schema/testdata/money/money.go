@@ -1,0 +1,49 @@
+// Package money has types with unexported fields, for the tests of binary states that hold another package's.
+package money
+
+import (
+	"encoding/json"
+	"fmt"
+)
+
+// Net is an amount.
+type Net struct{ cents int64 }
+
+// Renamed is a Net whose field has another name.
+type Renamed struct{ minor int64 }
+
+// Gross is a Net in a later release, whose form has gained a tax unless that is zero.
+type Gross struct{ cents, tax int64 }
+
+// Cached is a Net in another version of its library, with the same form.
+type Cached struct {
+	cents int64
+	shown string
+}
+
+func NewNet(cents int64) Net          { return Net{cents} }
+func NewGross(cents, tax int64) Gross { return Gross{cents, tax} }
+func NewCached(cents int64) Cached    { return Cached{cents, fmt.Sprint(cents)} }
+
+type wire struct {
+	Cents int64
+	Tax   int64 `json:",omitzero"`
+}
+
+func read(form []byte) (w wire) {
+	_ = json.Unmarshal(form, &w) // the tests give only what was written
+	return w
+}
+
+func (m Net) MarshalText() ([]byte, error)     { return json.Marshal(wire{Cents: m.cents}) }
+func (m Net) GobEncode() ([]byte, error)       { return m.MarshalText() }
+func (m Renamed) GobEncode() ([]byte, error)   { return Net{m.minor}.GobEncode() }
+func (m Cached) GobEncode() ([]byte, error)    { return Net{m.cents}.GobEncode() }
+func (m Gross) GobEncode() ([]byte, error)     { return json.Marshal(wire{m.cents, m.tax}) }
+func (m *Net) GobDecode(form []byte) error     { m.cents = read(form).Cents; return nil }
+func (m *Renamed) GobDecode(form []byte) error { m.minor = read(form).Cents; return nil }
+func (m *Cached) GobDecode(form []byte) error  { *m = NewCached(read(form).Cents); return nil }
+func (m *Gross) GobDecode(form []byte) error {
+	*m = Gross{read(form).Cents, read(form).Tax}
+	return nil
+}
