@@ -106,14 +106,17 @@ func (c *stateCodec[S]) typeAt(version uint32) reflect.Type {
 	return c.migrations[version-1].old
 }
 
-func (c *stateCodec[S]) store(state *S, old app.State, stamp bool) (app.State, error) {
+func (c *stateCodec[S]) store(state *S, old app.State, stamp stamping) (app.State, error) {
 	encode := schema.EncodeState
-	if stamp {
+	if stamp.shape {
 		encode = schema.EncodeStateStamped
 	}
 	data, err := encode(state)
 	if err != nil {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
+	}
+	if stamp.predecessors { // both came with cluster version 8
+		data = schema.WithHiddenFields(data, reflect.TypeFor[S]())
 	}
 	if old.Version == c.version() {
 		data = schema.Replacing(old.Data, data, reflect.TypeFor[S]())

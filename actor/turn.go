@@ -192,7 +192,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if t.ends {
 		out, err = t.ending(), t.judgeEnd(in.Renew)
 	} else {
-		out.State, err = k.state.store(&t.State, in.State, in.Stamp)
+		out.State, err = k.state.store(&t.State, in.State, t.stamp)
 	}
 	if err != nil {
 		return app.Output{}, err

@@ -107,6 +107,9 @@ func DecodeState(data []byte, state any) error {
 		!slices.ContainsFunc(formerSights(v.Type(), digests, st.occupied), asItsWriterSaw) {
 		return err
 	}
+	if err := checkHidden(b, form, st.hidden); err != nil {
+		return err
+	}
 	return restoreOriginals(st.originals, v, true)
 }
 

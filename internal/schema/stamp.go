@@ -20,17 +20,18 @@ type stamp struct {
 	formerZeros  []byte // see stamp_formerzeros.go
 	quotes       []byte // see stamp_quotes.go
 	predecessors []byte // from cluster version 8: see stamp_predecessors.go
+	hidden       []byte // from cluster version 8, only if the form is binary: see binary_hidden.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [7][]byte
+	var all [8][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.

@@ -1,0 +1,229 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/binary"
+	"maps"
+	"math"
+	"reflect"
+	"slices"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
+
+// A field is hidden if it is another package's and unexported, or lies behind a pointer to a struct with a lock. It has no digest,
+// and binary_occupied.go knows only of the whole that it lies in. A reader that has the whole, but lacks that field, would drop it unseen.
+// So from cluster version 8 the stamp lists the fields of each struct that has a hidden one, each after those that it lies in:
+//
+//	depth (1) | checksum of its name (4) | digest of the values within it, whatever their names (4)
+//
+// A new version of a library may change such fields, so they are not held to those digests. A reader may even lack one,
+// if it has the same values under a new name, or writes the form as it was. Otherwise it waits.
+
+// hiddenField is one field, in all the elements of the lists and maps that it lies in.
+type hiddenField struct {
+	sum     uint64 // of its values, and of those within it
+	within  map[uint32]*hiddenField
+	hidden  bool
+	ignored bool // see [part]
+}
+
+// WithHiddenFields returns what [EncodeStateStamped] has made of a type's state, with that list.
+func WithHiddenFields(data []byte, t reflect.Type) []byte {
+	if !has(t, binaryMarshaler) || !mayHideFields(t) {
+		return data
+	}
+	value, st := cutStamp(data)
+	form, _ := cutDigests(value)
+	st.hidden = hiddenFieldsOf(t, form).entries(0)
+	return st.on(slices.Clip(value))
+}
+
+// entries lists the fields within f.
+func (f *hiddenField) entries(depth int) (list []byte) {
+	if depth > math.MaxUint8 {
+		return nil
+	}
+	for _, key := range slices.Sorted(maps.Keys(f.within)) {
+		inner := f.within[key]
+		if rest := inner.entries(depth + 1); !inner.ignored && (inner.hidden || len(rest) > 0) {
+			list = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(list, byte(depth)), key), digestOfSum(inner.sum))
+			list = append(list, rest...)
+		}
+	}
+	return list
+}
+
+// checkHidden reports a listed field that a state would drop.
+func checkHidden(state Binary, form, list []byte) error {
+	if len(list)%digestEntry != 0 {
+		return errBadStamp
+	} else if len(list) == 0 {
+		return nil
+	}
+	t := reflect.TypeOf(state).Elem()
+	lacksValue, lacksZero := hiddenFieldsOf(t, form).lacks(list)
+	if lacksValue && !writesAgain(state, form) || lacksZero && mayDropZero(state, form) {
+		return errNoPlace(t)
+	}
+	return nil
+}
+
+// lacks takes the entries for what lies within f. It reports whether f lacks a field that had a value, and one that was zero.
+func (f *hiddenField) lacks(list []byte) (value, zero bool) {
+	if f.ignored || f.within == nil { // there is no struct here to compare with
+		return false, false
+	}
+	type entry struct {
+		key, digest uint32
+		within      []byte
+	}
+	var stored []entry
+	unlisted := maps.Clone(f.within)
+	for len(list) > 0 {
+		end := digestEntry
+		for end < len(list) && list[end] > list[0] {
+			end += digestEntry
+		}
+		e := entry{binary.BigEndian.Uint32(list[1:]), binary.BigEndian.Uint32(list[5:]), list[digestEntry:end]}
+		delete(unlisted, e.key)
+		stored, list = append(stored, e), list[end:]
+	}
+	for _, e := range stored {
+		own := f.within[e.key]
+		for _, key := range slices.Sorted(maps.Keys(unlisted)) {
+			if renamed := unlisted[key]; own == nil && e.digest != 0 && digestOfSum(renamed.sum) == e.digest {
+				own = renamed
+				delete(unlisted, key)
+			}
+		}
+		lacksValue, lacksZero := e.digest != 0, e.digest == 0
+		if own != nil {
+			lacksValue, lacksZero = own.lacks(e.within)
+		}
+		value, zero = value || lacksValue, zero || lacksZero
+	}
+	return value, zero
+}
+
+// writesAgain reports whether a state is written as a form, or with more at the end. One that ranges over a map has its bytes in any order.
+func writesAgain(state Binary, form []byte) bool {
+	again, err := marshalBinary(state)
+	return err == nil && (bytes.HasPrefix(again, form) || census(again) == census(form) || isSameGob(state, form))
+}
+
+// hiddenFieldsOf returns the fields of the state that a form is read as. The form is known to be readable.
+//
+// Hidden fields may lead to what other goroutines use, and to range over a map that one of them writes would end the process.
+// So it reads the form twice, and enters only what the two states do not share.
+func hiddenFieldsOf(t reflect.Type, form []byte) *hiddenField {
+	root, state, twin := new(hiddenField), reflect.New(t), reflect.New(t)
+	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
+		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, open: map[reflect.Type]*hiddenField{}}
+		w.walk(state.Elem(), twin.Elem(), root, false, 0)
+	}
+	return root
+}
+
+type twinWalk struct {
+	own    sight
+	budget int
+	seen   visits
+	open   map[reflect.Type]*hiddenField // as in [digester]
+}
+
+// walk takes two addressable values of one type. It notes the fields of the first within f, and returns the sum of its values.
+func (w *twinWalk) walk(v, twin reflect.Value, f *hiddenField, hidden bool, depth int) (sum uint64) {
+	if w.budget--; w.budget < 0 || depth > maxDigestDepth {
+		return 0
+	}
+	kind := v.Kind()
+	switch {
+	case kind == reflect.Struct && !isTime(v):
+		return w.walkStruct(v, twin, f, hidden, depth)
+	case vacant(v):
+	case kind == reflect.Interface:
+		if !twin.IsNil() && v.Elem().Type() == twin.Elem().Type() {
+			sum = w.walk(withAddress(v.Elem()), withAddress(twin.Elem()), f, hidden, depth+1)
+		}
+		return mix(sum, notNil)
+	case kind != reflect.Pointer && kind != reflect.Map && (kind != reflect.Slice && kind != reflect.Array || v.Type().Elem().Kind() == reflect.Uint8):
+		return (&digester{budget: 1}).whole(v, new(column), 0)
+	case kind != reflect.Array && (twin.IsNil() || v.UnsafePointer() == twin.UnsafePointer()),
+		kind != reflect.Array && kind != reflect.Slice && !w.seen.first(v.UnsafePointer(), v.Type()):
+		return notNil
+	case kind == reflect.Pointer:
+		return mix(w.walk(v.Elem(), twin.Elem(), f, hidden || guarded(v.Type()), depth+1), notNil)
+	case kind == reflect.Map:
+		for key, value := range v.Seq2() {
+			key := withAddress(key)
+			sum += mix(w.walk(key, key, f, hidden, depth+1), 0)
+			if other := twin.MapIndex(key); other.IsValid() {
+				sum += w.walk(withAddress(value), withAddress(other), f, hidden, depth+1)
+			}
+		}
+	default:
+		for i := range min(v.Len(), twin.Len()) {
+			sum += mix(w.walk(v.Index(i), twin.Index(i), f, hidden, depth+1), uint64(i))
+		}
+	}
+	return sum
+}
+
+func (w *twinWalk) walkStruct(v, twin reflect.Value, f *hiddenField, hidden bool, depth int) (sum uint64) {
+	if v.Type().PkgPath() == "sync" { // a lock holds no value
+		return 0
+	}
+	outer := w.open[v.Type()]
+	if outer != nil {
+		f = outer
+	} else if f.within == nil {
+		f.within = map[uint32]*hiddenField{}
+	}
+	w.open[v.Type()] = f
+	parts, others := partsOf(v, sight{all: true}), partsOf(twin, sight{all: true})
+	hidden = hidden || len(parts) != len(partsOf(v, w.own))
+	for i, key := range keysOf(parts) {
+		if f.within[key] == nil {
+			f.within[key] = &hiddenField{ignored: parts[i].ignored}
+		}
+		if inner := f.within[key]; !parts[i].ignored {
+			values := w.walk(parts[i].value, others[i].value, inner, hidden, depth+1)
+			inner.sum, inner.hidden, sum = inner.sum+values, inner.hidden || hidden, sum+values
+		}
+	}
+	w.open[v.Type()] = outer
+	return sum
+}
+
+var fieldHiders sync.Map // of bool, by reflect.Type
+
+// mayHideFields reports whether a state of some type may have a hidden field.
+func mayHideFields(state reflect.Type) bool {
+	hides, known := fieldHiders.Load(state)
+	if !known {
+		hides, _ = fieldHiders.LoadOrStore(state, hidesFields(state, sightOf(state), map[reflect.Type]bool{}))
+	}
+	return hides.(bool)
+}
+
+func hidesFields(t reflect.Type, own sight, seen map[reflect.Type]bool) bool {
+	if seen[t] || t.ConvertibleTo(timeType) {
+		return false
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Map:
+		return hidesFields(t.Key(), own, seen) || hidesFields(t.Elem(), own, seen)
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return guarded(t) || hidesFields(t.Elem(), own, seen)
+	case reflect.Struct:
+		for f := range t.Fields() {
+			if mayHoldData(f) && (!own.sees(f) || hidesFields(f.Type, own, seen)) {
+				return true
+			}
+		}
+	}
+	return t.Kind() == reflect.Interface
+}
