@@ -21,14 +21,21 @@ func Generate(seed uint64) Pair {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 	p := Pair{Seed: seed, Place: pick(g, "State", "State", "State", "Item", "Item", "Mail", "Timer", "Sequel", "Reply", "Request", "Result")}
 	g.gob = p.Place == "State" && g.IntN(3) == 0
-	if p.old = g.newStruct(0); g.gob {
+	from := edits
+	if seed >= firstBinary {
+		p.Place, g.gob, g.forms, from = "State", true, true, binaryEdits
+	}
+	if p.old = g.newStruct(0); g.forms {
+		p.old.inLibrary = g.IntN(8) == 0
+	} else if g.gob {
 		p.old.form = gob
 	}
+	p.old.settle()
 	p.new = p.old.clone()
 	declared := g.IntN(3) == 0
 	edited := map[*field]bool{}
 	for n := 1 + g.IntN(2); len(p.Edits) < n; {
-		e, in := pick(g, edits...), pick(g, p.new.structs()...)
+		e, in := pick(g, from...), pick(g, p.new.structs()...)
 		f := pick(g, in.fields...)
 		if edited[f] || f.typ.leaf == dropped || !e.apply(g, in, f) {
 			continue
@@ -44,6 +51,7 @@ func Generate(seed uint64) Pair {
 			break
 		}
 	}
+	p.new.settle()
 	// An edit may have gone with the field that it was in, and then there is nothing to convert.
 	p.upgrades = p.upgrades && (p.Place == "State" || renames(p.old, p.new))
 	// A type with a Dropped field fits its predecessor's JSON, so it cannot be converted back as well.

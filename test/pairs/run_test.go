@@ -3,6 +3,7 @@ package pairs
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,12 +31,19 @@ func run(t *testing.T, pairs []Pair) []play.Report {
 		return out
 	}
 	dir := t.TempDir()
-	source, imports, object, program := filepath.Join(dir, "main.go"), filepath.Join(dir, "importcfg"), filepath.Join(dir, "main.a"), filepath.Join(dir, "main")
-	check(os.WriteFile(source, []byte(Program(pairs)), 0o600))
+	imports, program := filepath.Join(dir, "importcfg"), filepath.Join(dir, "main")
 	packages := output("go", "list", "-export", "-deps", "-f", "{{if .Export}}packagefile {{.ImportPath}}={{.Export}}{{end}}", "./play", "encoding/gob")
-	check(os.WriteFile(imports, packages, 0o600))
-	// Compiling takes most of the time, so it is done without optimisation.
-	output("go", "tool", "compile", "-p", "main", "-N", "-l", "-dwarf=false", "-pack", "-importcfg", imports, "-o", object, source)
+	check(os.WriteFile(imports, fmt.Appendf(packages, "packagefile library=%s\n", filepath.Join(dir, "library.a")), 0o600))
+	compile := func(name, text string) (object string) {
+		source, object := filepath.Join(dir, name+".go"), filepath.Join(dir, name+".a")
+		check(os.WriteFile(source, []byte(text), 0o600))
+		// Compiling takes most of the time, so it is done without optimisation.
+		output("go", "tool", "compile", "-p", name, "-N", "-l", "-dwarf=false", "-pack", "-importcfg", imports, "-o", object, source)
+		return object
+	}
+	main, library := Program(pairs)
+	compile("library", library)
+	object := compile("main", main)
 	output("go", "tool", "link", "-s", "-w", "-importcfg", imports, "-o", program, object)
 
 	reports, lines := make([]play.Report, len(pairs)), json.NewDecoder(bytes.NewReader(output(program)))

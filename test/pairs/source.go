@@ -6,8 +6,8 @@ import (
 	"strings"
 )
 
-const header = `package main
-
+// header follows the name of either package, and the main one's import of the other.
+const header = `
 import (
 	"bytes"
 	"database/sql"
@@ -22,7 +22,7 @@ import (
 	"github.com/keelhaul/keelhaul/test/pairs/play"
 )
 
-var _ = []any{sql.NullString{}, json.Valid, big.NewInt, net.IP{}, netip.Addr{}, time.Now, actor.Internal}
+var _ = []any{sql.NullString{}, json.Valid, big.NewInt, net.IP{}, netip.Addr{}, time.Now, actor.Internal, play.Got}
 
 func toGob(v any) ([]byte, error) {
 	var b bytes.Buffer
@@ -33,20 +33,33 @@ func toGob(v any) ([]byte, error) {
 func fromGob(data []byte, v any) error { return gob.NewDecoder(bytes.NewReader(data)).Decode(v) }
 `
 
-// Program is the source of a program that plays some pairs.
-func Program(pairs []Pair) string {
-	var text, list strings.Builder
+// Program is the source of a program that plays some pairs: its main package, and the package "library".
+func Program(pairs []Pair) (main, library string) {
+	var (
+		s    source
+		list strings.Builder
+	)
 	for _, p := range pairs {
-		text.WriteString(p.Source())
+		s.pair(p)
 		fmt.Fprintf(&list, "pair%d, ", p.Seed)
 	}
-	return fmt.Sprintf("%s\n%s\nfunc main() { play.Main(%s) }\n", header, &text, &list)
+	return fmt.Sprintf("package main\nimport . \"library\"\n%s\n%s\nfunc main() { play.Main(%s) }\nvar _ Used\n", header, &s.main, &list),
+		fmt.Sprintf("package library\n%s\n%s\ntype Used int\n", header, &s.library)
 }
 
-// Source declares the pair's types, and a function that returns it as a [play.Pair].
+// Source shows the pair's declarations.
 func (p Pair) Source() string {
 	var s source
+	if s.pair(p); s.library.Len() > 0 {
+		s.printf("// In the library:\n%s", &s.library)
+	}
+	return s.main.String()
+}
+
+// pair declares a pair's types, and a function that returns it as a [play.Pair].
+func (s *source) pair(p Pair) {
 	old, new := s.declare(p.old, fmt.Sprint("Old", p.Seed)), s.declare(p.new, fmt.Sprint("New", p.Seed))
+	s.inLibrary = false
 	release := func(own, other string, converts bool) string {
 		switch p.Place {
 		case "Mail", "Timer":
@@ -62,15 +75,23 @@ func (p Pair) Source() string {
 		}
 		return fmt.Sprintf("play.%s[%s](%s)", p.Place, own, declaration)
 	}
-	appends := !slices.ContainsFunc(p.Edits, func(e string) bool { return e != "append" })
+	appends := !slices.ContainsFunc(p.Edits, func(e string) bool { return e != "append" && e != "move" })
 	s.printf("func pair%d() play.Pair { return play.Pair{Seed: %[1]d, Old: %s, New: %s, Upgrades: %v, RollsBack: %v, Appends: %v} }",
 		p.Seed, release(old, new, p.rollsBack), release(new, old, p.upgrades), p.upgrades, p.rollsBack, appends)
-	return s.String()
 }
 
-type source struct{ strings.Builder }
+type source struct {
+	main, library strings.Builder
+	inLibrary     bool // which of them is being written
+}
 
-func (s *source) printf(format string, args ...any) { fmt.Fprintf(s, format+"\n", args...) }
+func (s *source) printf(format string, args ...any) {
+	to := &s.main
+	if s.inLibrary {
+		to = &s.library
+	}
+	fmt.Fprintf(to, format+"\n", args...)
+}
 
 // declare writes out the structs in a type, and returns how to refer to it.
 func (s *source) declare(t *typ, name string) string {
@@ -84,7 +105,7 @@ func (s *source) declare(t *typ, name string) string {
 		typeName, goName := s.declare(f.typ, fmt.Sprint(name, "_", f.id)), f.goName
 		jsonTag, pairTag := f.tags()
 		wire = append(wire, fmt.Sprintf("\t%s %s `%s`\n", goName, typeName, jsonTag))
-		if t.form == hidden && f.typ.leaf != dropped {
+		if (t.form == hidden || t.form == packedHidden) && f.typ.leaf != dropped {
 			goName, jsonTag = unexported(goName), ""
 		}
 		selectors = append(selectors, goName)
@@ -94,7 +115,7 @@ func (s *source) declare(t *typ, name string) string {
 			own = append(own, line)
 		}
 	}
-	if embedded != nil {
+	if s.inLibrary = t.inLibrary; embedded != nil {
 		s.printf("type %sBase struct {\n%s}", name, strings.Join(embedded, ""))
 		own = append(own, "\t"+name+"Base\n")
 	}
@@ -107,6 +128,8 @@ func (s *source) declare(t *typ, name string) string {
 			from = append(from, "j."+f.goName)
 		}
 		s.printf("func (v *%s) UnmarshalJSON(data []byte) error { var j %[1]sJSON; err := json.Unmarshal(data, &j); *v = %[1]s{%s}; return err }", name, strings.Join(from, ", "))
+	} else if t.form == packed || t.form == packedHidden {
+		s.packedMethods(name, selectors)
 	} else if t.form != plain {
 		s.methods(t.form, name)
 	}

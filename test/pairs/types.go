@@ -3,6 +3,7 @@
 //
 //	go test ./test/pairs -v -timeout 0 -pairs 20000 -first 1000   # many
 //	go test ./test/pairs -v -pairs 1 -first 417                   # one again
+//	go test ./test/pairs -v -pairs 900 -first 1000000              # binary states with handwritten forms, in two packages
 package pairs
 
 import (
@@ -20,18 +21,22 @@ type typ struct {
 	elem   *typ
 	fields []*field
 	form   form
+	// inLibrary says that a struct is declared in a second package.
+	inLibrary bool
 }
 
 // form is how a struct is stored.
 type form int
 
 const (
-	plain   form = iota
-	aliased      // by JSON methods that change nothing
-	derived      // by JSON methods that add a member for readers
-	clocked      // the same, with a member from the clock
-	hidden       // by JSON methods, from unexported fields
-	gob          // by a binary form; only for a whole state
+	plain        form = iota
+	aliased           // by JSON methods that change nothing
+	derived           // by JSON methods that add a member for readers
+	clocked           // the same, with a member from the clock
+	hidden            // by JSON methods, from unexported fields
+	gob               // by gob; only in a binary state
+	packed            // by a handwritten binary form
+	packedHidden      // the same, from unexported fields
 )
 
 type field struct {
@@ -78,7 +83,8 @@ func (t *typ) structs() (all []*typ) {
 // generator draws the types of one pair.
 type generator struct {
 	*rand.Rand
-	gob    bool
+	gob    bool // the state is binary
+	forms  bool // so are the structs in it: see [firstBinary]
 	lastID int
 }
 
@@ -86,7 +92,9 @@ func pick[T any](g *generator, from ...T) T { return from[g.IntN(len(from))] }
 
 func (g *generator) newStruct(depth int) *typ {
 	t := &typ{}
-	if !g.gob {
+	if g.forms {
+		g.newBinaryForm(t)
+	} else if !g.gob {
 		t.form = pick(g, plain, plain, plain, plain, plain, aliased, derived, clocked, hidden)
 	}
 	for range 2 + g.IntN(3) {
@@ -97,7 +105,7 @@ func (g *generator) newStruct(depth int) *typ {
 
 func (g *generator) newField(depth int) *field {
 	f := &field{omit: pick(g, "", "", "omitempty", "omitzero"), typ: g.newLeaf()}
-	if depth < 2 && g.IntN(5) == 0 {
+	if depth < 2 && (g.IntN(5) == 0 || g.forms && g.IntN(5) == 0) {
 		f.typ = g.newStruct(depth + 1)
 	}
 	holder := pick(g, "", "", "", "", "*", "*", "[]", "map[string]")

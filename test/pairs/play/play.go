@@ -18,7 +18,7 @@ type Pair struct {
 	Old, New Release
 	// Upgrades and RollsBack say that New declares how to read Old's values, and Old New's.
 	Upgrades, RollsBack bool
-	// Appends says that New has only gained fields at the end, which is all that a binary form may do undeclared.
+	// Appends says that New has only gained fields at the end, or moved types, which is all that a binary form may do undeclared.
 	Appends bool
 }
 

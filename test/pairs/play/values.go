@@ -67,7 +67,7 @@ func hasField(v reflect.Value, match func(field) bool) bool {
 
 // kindOf is Invalid for a leaf, whatever that is made of.
 func kindOf(t reflect.Type) reflect.Kind {
-	if samplesOf[t] != nil || t.Kind() == reflect.Struct && t.PkgPath() != "main" {
+	if samplesOf[t] != nil || t.Kind() == reflect.Struct && t.PkgPath() != "main" && t.PkgPath() != "library" {
 		return reflect.Invalid
 	}
 	return t.Kind()
