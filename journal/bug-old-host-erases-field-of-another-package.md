@@ -3,7 +3,7 @@
 **Who found it.** One of our testers.
 
 **How it showed.** A gob state held a `Money` from another of the program's packages. A release gave that an unexported tax, and acknowledged 180 of it. An old host took an unrelated turn, and the tax was 0.
-So it was with any field behind a pointer to a struct with a lock.
+So it was with any field behind a pointer to a struct with a lock, and with one that is tagged `json:"-"` and yet is in the form.
 
 **The cause.** Such fields have no digests, and the stamp said only that the whole `Money` was not empty, which stayed true.
 
@@ -12,8 +12,10 @@ or writes the form as it was. So a new version of a library may still rename a f
 
 **Rejected.** Giving ordinary digests to all packages of the main module. That would leave out libraries and other modules, and refuse renames that work today.
 
-**Tests.** `TestBugOldHostErasesFieldOfAnotherPackage` and `TestOldHostKeepsAFieldBesideALock`.
+The generator of pairs then showed that a handwritten form could pass for a gob, and so for one that was written again. A gob must now begin with the description of a type.
+
+**Tests.** `TestBugOldHostErasesFieldOfAnotherPackage`, `TestOldHostKeepsAFieldThatReadersAreNotShown`, `TestHandwrittenFormIsNoGob` and `TestOldHostKeepsAFieldBesideALock`.
 
 **Cost.** A state that may have such fields (a `big.Int` and an interface count, a `time.Time` does not) is decoded twice more at each save, and at each read if it has any. Each field takes 9 bytes. Not measured.
 
-**What is left.** A state that was last saved below cluster version 8 has no list, and a build of version 7 reads none: upgrade Keelhaul first, and the program afterwards.
+**What is left.** An encrypted form is judged by its length, so padding may hide a field. A state that was last saved below cluster version 8 has no list, and a build of version 7 reads none: upgrade Keelhaul first, and the program afterwards.

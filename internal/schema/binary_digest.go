@@ -59,7 +59,7 @@ func partsOf(v reflect.Value, in sight) (parts []part) {
 		switch {
 		case !in.sees(f):
 		case tag == "-":
-			parts = append(parts, part{name: f.Name, ignored: true})
+			parts = append(parts, part{name: f.Name, value: exposed(v.Field(i)), ignored: true})
 		case f.Anonymous && tag == "" && f.Type.Kind() == reflect.Struct && !comparesItself(f.Type):
 			parts = append(parts, partsOf(exposed(v.Field(i)), in)...)
 		default:

@@ -1,5 +1,7 @@
 package schema
 
+import "bytes"
+
 // maxGobHeader is how many bytes of its own, such as a version, a form may have before a gob.
 const maxGobHeader = 8
 
@@ -24,7 +26,7 @@ func valuesOfGob(stream []byte) (size int) {
 			return 0
 		}
 		number, body := gobNumber(rest[:length])
-		if negative := number&1 == 1; !negative && first {
+		if negative := number&1 == 1; first && !describesType(number, body) {
 			return 0
 		} else if !negative {
 			size += len(body)
@@ -32,6 +34,12 @@ func valuesOfGob(stream []byte) (size int) {
 		stream = rest[length:]
 	}
 	return size
+}
+
+// describesType tells a description from the bytes of a handwritten form. A program's types are numbered from 64.
+// Each is described by one of seven kinds of struct, whose first field is a struct too, and a struct ends with 0.
+func describesType(number uint64, body []byte) bool {
+	return number&1 == 1 && number>>1 >= 63 && len(body) > 4 && 1 <= body[0] && body[0] <= 7 && body[1] == 1 && bytes.HasSuffix(body, []byte{0, 0})
 }
 
 // gobNumber reads a byte below 128, or the negated count of the bytes that follow. It returns 0 for anything else.

@@ -12,7 +12,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
-// A field is hidden if it is another package's and unexported, or lies behind a pointer to a struct with a lock. It has no digest,
+// A field is hidden if it is another package's and unexported, is tagged "-", or lies behind a pointer to a struct with a lock. It has no digest,
 // and binary_occupied.go knows only of the whole that it lies in. A reader that has the whole, but lacks that field, would drop it unseen.
 // So from cluster version 8 the stamp lists the fields of each struct that has a hidden one, each after those that it lies in:
 //
@@ -26,7 +26,7 @@ type hiddenField struct {
 	sum     uint64 // of its values, and of those within it
 	within  map[uint32]*hiddenField
 	hidden  bool
-	ignored bool // see [part]
+	dropped bool
 }
 
 // WithHiddenFields returns what [EncodeStateStamped] has made of a type's state, with that list.
@@ -47,7 +47,7 @@ func (f *hiddenField) entries(depth int) (list []byte) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(f.within)) {
 		inner := f.within[key]
-		if rest := inner.entries(depth + 1); !inner.ignored && (inner.hidden || len(rest) > 0) {
+		if rest := inner.entries(depth + 1); !inner.dropped && (inner.hidden || len(rest) > 0) {
 			list = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(list, byte(depth)), key), digestOfSum(inner.sum))
 			list = append(list, rest...)
 		}
@@ -72,7 +72,7 @@ func checkHidden(state Binary, form, list []byte) error {
 
 // lacks takes the entries for what lies within f. It reports whether f lacks a field that had a value, and one that was zero.
 func (f *hiddenField) lacks(list []byte) (value, zero bool) {
-	if f.ignored || f.within == nil { // there is no struct here to compare with
+	if f.dropped || f.within == nil { // there is no struct here to compare with
 		return false, false
 	}
 	type entry struct {
@@ -110,7 +110,14 @@ func (f *hiddenField) lacks(list []byte) (value, zero bool) {
 // writesAgain reports whether a state is written as a form, or with more at the end. One that ranges over a map has its bytes in any order.
 func writesAgain(state Binary, form []byte) bool {
 	again, err := marshalBinary(state)
-	return err == nil && (bytes.HasPrefix(again, form) || census(again) == census(form) || isSameGob(state, form))
+	if err != nil {
+		return false
+	} else if bytes.HasPrefix(again, form) || census(again) == census(form) || isSameGob(state, form) {
+		return true
+	}
+	// One that is never the same twice, as when it is encrypted, has only its length to go by.
+	third, err := marshalBinary(state)
+	return err == nil && census(third) != census(again) && len(again) == len(form)
 }
 
 // hiddenFieldsOf returns the fields of the state that a form is read as. The form is known to be readable.
@@ -186,9 +193,10 @@ func (w *twinWalk) walkStruct(v, twin reflect.Value, f *hiddenField, hidden bool
 	hidden = hidden || len(parts) != len(partsOf(v, w.own))
 	for i, key := range keysOf(parts) {
 		if f.within[key] == nil {
-			f.within[key] = &hiddenField{ignored: parts[i].ignored}
+			f.within[key] = &hiddenField{dropped: parts[i].value.Type() == droppedType}
 		}
-		if inner := f.within[key]; !parts[i].ignored {
+		if inner := f.within[key]; !inner.dropped {
+			hidden := hidden || parts[i].ignored
 			values := w.walk(parts[i].value, others[i].value, inner, hidden, depth+1)
 			inner.sum, inner.hidden, sum = inner.sum+values, inner.hidden || hidden, sum+values
 		}
@@ -220,7 +228,7 @@ func hidesFields(t reflect.Type, own sight, seen map[reflect.Type]bool) bool {
 		return guarded(t) || hidesFields(t.Elem(), own, seen)
 	case reflect.Struct:
 		for f := range t.Fields() {
-			if mayHoldData(f) && (!own.sees(f) || hidesFields(f.Type, own, seen)) {
+			if mayHoldData(f) && (!own.sees(f) || f.Tag.Get("json") == "-" || hidesFields(f.Type, own, seen)) {
 				return true
 			}
 		}

@@ -36,3 +36,22 @@ func TestOldHostKeepsAFieldBesideALock(t *testing.T) {
 	wantFate(t, fits, gobbed[of[*after]]{of[*after]{&after{Cents: 900}}}, new(gobbed[of[*before]]))
 	wantFate(t, fits, gobbed[of[*before]]{of[*before]{&before{Cents: 900}}}, new(gobbed[of[*after]]))
 }
+
+func TestOldHostKeepsAFieldThatReadersAreNotShown(t *testing.T) {
+	type (
+		before struct{ Cents int }
+		after  struct {
+			Cents int
+			PIN   string `json:"-"`
+		}
+	)
+	wantFate(t, added, gobbed[after]{after{900, "1234"}}, new(gobbed[before]))
+	wantFate(t, fits, gobbed[after]{after{Cents: 900}}, new(gobbed[before]))
+	wantFate(t, fits, gobbed[before]{before{900}}, new(gobbed[after]))
+}
+
+func TestHandwrittenFormIsNoGob(t *testing.T) {
+	if size := gobValueBytes([]byte("\x03\x01\x00\x07\x04paid")); size != 0 {
+		t.Errorf("two fields with their lengths pass for a gob with %d bytes of values", size)
+	}
+}
