@@ -27,7 +27,7 @@ func TestConvertFromTheWritersTypeSettlesATie(t *testing.T) {
 			d := &depot{t: t, stamp: stamp}
 			want := func(fee string) {
 				t.Helper()
-				if got, err := get[feeInvoice](d, earlier...); got != (feeInvoice{"812", fee}) {
+				if got, err := get[feeInvoice](d, earlier...); err != nil || got != (feeInvoice{"812", fee}) {
 					t.Errorf("with a stamp %v: got %v, %v, and want the fee %q", stamp, got, err, fee)
 				}
 			}
