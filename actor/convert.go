@@ -233,7 +233,7 @@ func errAmbiguous(one, other reflect.Type, fromClient bool) error {
 }
 
 // stamping is what the cluster's version allows: see [app.Input].
-type stamping struct{ shape, predecessors bool }
+type stamping struct{ shape, full bool }
 
 // encode is [schema.Encode] for a value that will be read by these conversions. It fails if they would not give it back.
 // That must not depend on its stamp, which a later release may match no better than it does an earlier form.
@@ -243,11 +243,14 @@ func (cs conversions) encode(value any, stamp stamping) ([]byte, error) {
 		encode = schema.EncodeStamped
 	}
 	data, err := encode(value)
+	if err == nil && stamp.full {
+		data = schema.WithZeroNames(data, value)
+	}
 	if err != nil || len(cs) == 0 {
 		return data, err
 	}
 	t := app.TypeOf(value)
-	if _, err = cs.read(app.Unstamped(data), reflect.New(t).Interface(), false); stamp.predecessors {
+	if _, err = cs.read(app.Unstamped(data), reflect.New(t).Interface(), false); stamp.full {
 		data = schema.WithPredecessors(data, cs.forms(t)[1:])
 	}
 	return data, err

@@ -115,8 +115,8 @@ func (c *stateCodec[S]) store(state *S, old app.State, stamp stamping) (app.Stat
 	if err != nil {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}
-	if stamp.predecessors { // both came with cluster version 8
-		data = schema.WithHiddenFields(data, reflect.TypeFor[S]())
+	if stamp.full {
+		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), reflect.TypeFor[S]())
 	}
 	if old.Version == c.version() {
 		data = schema.Replacing(old.Data, data, reflect.TypeFor[S]())

@@ -4,7 +4,7 @@
 Many bugs had that one cause, and each earlier fix had added a guess.
 
 **The choice.** From cluster version 7 each stored value is followed, in the same bytes, by a stamp. The JSON does not change, and `app.Unmarked`
-cuts the stamp off, so no key, id or trace does either. It has up to seven parts.
+cuts the stamp off, so no key, id or trace does either. It has up to nine parts.
 
 | Part | Holds | Code in `internal/schema` |
 | --- | --- | --- |
@@ -15,6 +15,7 @@ cuts the stamp off, so no key, id or trace does either. It has up to seven parts
 | former zeros | Which omitted nils only stand for an earlier release's omitted zero. | `stamp_formerzeros.go` |
 | quotes | Whether a string that is quoted twice was held with its quotes, where a marshaler may hide the option `,string`. | `stamp_quotes.go` |
 | predecessors | From version 8: the forms that the writer converted from. | `stamp_predecessors.go` |
+| zero names | From version 8: what an omitted enum's zero is called. | `stamp_zeronames.go` |
 
 A collection's length has a stamp too: how many of its items have each shape, for `End`.
 

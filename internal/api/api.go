@@ -133,8 +133,8 @@ func (s *Send) AfterIDs() []string {
 	return append([]string{s.After}, s.MoreAfter...)
 }
 
-// Predecessors is AfterIDs, with their requests.
-func (s *Send) Predecessors() (all []Predecessor) {
+// FullStamps is AfterIDs, with their requests.
+func (s *Send) FullStamps() (all []Predecessor) {
 	for i, id := range s.AfterIDs() {
 		if all = append(all, Predecessor{ID: id}); i < len(s.AfterRequests) {
 			all[i].Request = s.AfterRequests[i]

@@ -75,8 +75,8 @@ type Input struct {
 	HoldMarks bool
 	// Stamp says that it is high enough for what the turn stores to be [Stamped].
 	Stamp bool
-	// Predecessors says that those stamps may name the forms that a type is converted from, and a binary state's hidden fields.
-	Predecessors bool
+	// FullStamps says that those stamps may have the parts that cluster version 8 has added.
+	FullStamps bool
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool

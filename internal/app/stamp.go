@@ -54,7 +54,7 @@ func CutStamp(data []byte) (value []byte, parts [][]byte) {
 		if n <= 0 || size > uint64(len(rest)-n) {
 			return data, nil // it only ends like a stamp
 		}
-		parts, rest = append(parts, rest[n:n+int(size)]), rest[n+int(size):]
+		parts, rest = append(parts, slices.Clip(rest[n:n+int(size)])), rest[n+int(size):]
 	}
 	return value, parts
 }

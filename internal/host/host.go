@@ -327,6 +327,6 @@ func (h *Host) Send(s *api.Send, request uint64, deadline time.Time, done func(a
 	}
 	sh.accept(s.Actor(), admission.Client, &job{
 		message: s.Message, body: s.Body, trace: s.Trace, sentIn: s.Attempt,
-		id: s.ID, after: s.Predecessors(), afterRefusal: s.AfterRefusal, oldDoubt: s.OldDoubt, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
+		id: s.ID, after: s.FullStamps(), afterRefusal: s.AfterRefusal, oldDoubt: s.OldDoubt, request: request, deadline: deadline, client: h.clients.Of(s.Caller), token: s.Caller.Token, done: done,
 	})
 }

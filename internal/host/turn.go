@@ -112,7 +112,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 	in := app.Input{
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand,
-		HoldMarks: sh.holdsMarks(), Stamp: sh.stampsValues(), Predecessors: sh.ClusterVersion() >= journal.PredecessorsVersion,
+		HoldMarks: sh.holdsMarks(), Stamp: sh.stampsValues(), FullStamps: sh.ClusterVersion() >= journal.FullStampsVersion,
 	}
 	var last *encoder
 	if !j.run.placed {

@@ -88,8 +88,8 @@ const (
 	// waiversVersion has a shard note which kinds of message have had ForgetID.
 	waiversVersion = 8
 
-	// PredecessorsVersion has a value's stamp name the forms that its writer converted from, and a binary state's hidden fields.
-	PredecessorsVersion = 8
+	// FullStampsVersion has a value's stamp name the forms that its writer converted from, the zeros of its omitted enums, and a binary state's hidden fields.
+	FullStampsVersion = 8
 
 	// Version is the newest cluster version that this program speaks.
 	Version = 8

@@ -21,17 +21,18 @@ type stamp struct {
 	quotes       []byte // see stamp_quotes.go
 	predecessors []byte // from cluster version 8: see stamp_predecessors.go
 	hidden       []byte // from cluster version 8, only if the form is binary: see binary_hidden.go
+	zeroNames    []byte // from cluster version 8: see stamp_zeronames.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [8][]byte
+	var all [9][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.
@@ -70,7 +71,7 @@ func EncodeStamped(value any) ([]byte, error) {
 // WithoutShape returns a stored value without that part of its stamp, for a turn that has no room for it.
 func WithoutShape(data []byte) []byte {
 	value, st := cutStamp(data)
-	st.shape, st.unset, st.formerZeros, st.quotes, st.predecessors = nil, nil, nil, nil, nil
+	st.shape, st.unset, st.formerZeros, st.quotes, st.predecessors, st.zeroNames = nil, nil, nil, nil, nil, nil
 	return st.on(value)
 }
 
@@ -88,6 +89,9 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 	reshaped := writer != nil && writer != reader.shape
 	if reshaped {
 		err = cmp.Or(checkRules(data, st.formerZeros, writer, reader.shape), checkUnset(st, writer, reader.shape))
+	}
+	if err == nil && writer != nil {
+		err = checkZeroNames(st.zeroNames, writer, reader.shape)
 	}
 	if _, waits := err.(*UnknownField); err != nil && !waits {
 		return err

@@ -29,7 +29,7 @@ import (
 // against the Go fields, or against what the reader writes again:
 //
 //	1  [checkUnset], [witness.mayHideField]    4  [witness.mayEraseZero]
-//	2  [witness.nullMayCount]                  5  [witness.fillsIn]
+//	2  [witness.nullMayCount]                  5  [witness.fillsIn], [checkZeroNames]
 //	3  [checkUnset]                            6  [described.checkRetypedStrings], [described.checkQuotes]
 type rules struct {
 	root        reflect.Type

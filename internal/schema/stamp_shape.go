@@ -63,9 +63,10 @@ type slot struct {
 	goName     string
 	tag        reflect.StructTag
 	index      []int
-	embedded   bool // through a pointer
-	optional   bool // see stamp_optional.go
-	zeroIsNull bool // likewise
+	embedded   bool          // through a pointer
+	optional   bool          // see stamp_optional.go
+	zeroIsNull bool          // likewise
+	zeroName   func() string // nil unless it is an enum: see stamp_zeronames.go
 }
 
 // described is the shape of one of this program's types, with its stored form.
@@ -197,6 +198,9 @@ func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, index 
 			field.shape = begun.of(within)
 			if field.own && field.kind == kindStruct && (field.omits || t.shown && t.hidden < maxHidden) {
 				field.tryZero()
+			}
+			if field.own && field.kind == kindNumber {
+				field.zeroName = sync.OnceValue(field.nameOfZero)
 			}
 			s.fields = append(s.fields, field)
 		}
