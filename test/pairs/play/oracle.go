@@ -192,7 +192,7 @@ func promisedFields(wrote, reader fields) bool {
 	})
 }
 
-// becomesZero reports whether a struct is not empty, and yet holds nothing but pointers to zero where a reader has no pointers.
+// becomesZero reports whether a struct is not empty, and yet holds nothing but pointers to zero where a reader has no pointers, and what that has dropped.
 func becomesZero(wrote reflect.Value, reader reflect.Type) bool {
 	if kindOf(wrote.Type()) != reflect.Struct || kindOf(reader) != reflect.Struct || empty(wrote) {
 		return false
@@ -202,7 +202,7 @@ func becomesZero(wrote reflect.Value, reader reflect.Type) bool {
 			return false
 		}
 		r, ok := fieldsOf(reflect.New(reader).Elem()).find(w.id)
-		return !ok || !(optional(w.value) && !optional(r.value) && empty(reflect.Indirect(w.value)) || becomesZero(w.value, r.value.Type()))
+		return !ok || !(r.dropped() || optional(w.value) && !optional(r.value) && empty(reflect.Indirect(w.value)) || becomesZero(w.value, r.value.Type()))
 	})
 }
 
