@@ -73,7 +73,7 @@ func (s Service[Q, R]) Provide(try func(ctx context.Context, key string, request
 	}
 	p.service.Try = func(ctx context.Context, key string, body []byte) (app.Result, error) {
 		var request Q
-		if err := conversions(earlier).decode(body, &request, "the stored request", "Provide"); err != nil {
+		if err := conversions(earlier).decodeUnchecked(body, &request); err != nil {
 			return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, err)
 		}
 		return resultOf(try(ctx, key, request))

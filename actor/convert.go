@@ -84,6 +84,25 @@ func (cs conversions) decode(data []byte, into any, what, where string) error {
 	}
 }
 
+// decodeUnchecked is [conversions.decode] for a call's request. Its writer does not know the provider's conversions, and so
+// has not made sure that none could take it: see [conversions.encode]. So if the present type fits, and the stamp is of
+// neither, an earlier form's fewer gaps are no proof, and the two must agree.
+func (cs conversions) decodeUnchecked(data []byte, into any) error {
+	err := cs.decode(data, into, "the stored request", "Provide")
+	if err != nil || len(cs) == 0 || len(schema.ShapeIn(data)) == 0 {
+		return err
+	}
+	t := reflect.TypeOf(into).Elem()
+	readings, _ := cs.readings(data, t, false)
+	if len(readings) < 2 || readings[0].conversion != nil || schema.Equal(into, readings[0].value) {
+		return nil
+	}
+	if c := likeliest(readings, data)[0].conversion; c != nil && !schema.HasShapeOf(data, c.from) {
+		return fmt.Errorf("cannot convert the stored request to %v: %w", t, errAmbiguous(t, c.from, false))
+	}
+	return nil
+}
+
 // judge is [conversions.decode] for a value that is only to be replaced. One that fits an earlier form need not convert.
 func (cs conversions) judge(data []byte, t reflect.Type, what, where string) error {
 	if len(cs) == 0 {
