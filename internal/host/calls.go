@@ -23,9 +23,12 @@ const failurePause = 100 * time.Millisecond
 type service struct {
 	*app.Service // nil if the program lacks it
 	slots        chan struct{}
+	nextParked   chan struct{} // held by the one parked call that may wait for a slot
 }
 
-func newService(s *app.Service) service { return service{s, make(chan struct{}, s.Concurrency)} }
+func newService(s *app.Service) service {
+	return service{s, make(chan struct{}, s.Concurrency), make(chan struct{}, 1)}
+}
 
 // service finds one by name. The calls of one that the program lacks fail, and so wait
 // for a program that has it.
@@ -33,7 +36,7 @@ func (h *Host) service(name string) service {
 	if s, ok := h.services[name]; ok {
 		return s
 	}
-	return service{slots: make(chan struct{}, 1)}
+	return service{slots: make(chan struct{}, 1), nextParked: make(chan struct{}, 1)}
 }
 
 // calls makes a shard's calls to the outside.
@@ -205,26 +208,4 @@ func (a *activation) reschedule(j *job, call *pb.Timer, found *attempt) error {
 		sh.calls.expect(journal.AgendaOf(call), a.actor.Slice(), call.DueMs)
 		sh.answer(j, api.Ack{}, nil)
 	})
-}
-
-// retryCall makes an attempt at a call that is parked. The actor waits for it, so that
-// an operator hears the outcome, and the call stays parked until it has a result.
-func (a *activation) retryCall(j *job) error {
-	sh := a.shard
-	call, err := a.journal.Timer(j.timer)
-	if err != nil {
-		return err
-	}
-	s := sh.service(call.Service)
-	select {
-	case s.slots <- struct{}{}:
-		defer func() { <-s.slots }()
-	case <-time.After(sh.TurnTimeout):
-		return api.Errorf(api.CodeOverloaded, "the service %s has as many attempts under way as it may; retry shortly", call.Service)
-	}
-	found := sh.try(s, a.actor, j.timer, call, true)
-	if found.err != nil {
-		return j.providerFailed(found.err)
-	}
-	return a.reschedule(j, call, found)
 }

@@ -54,7 +54,7 @@ type job struct {
 	result   *pb.Result // a sequel's
 	service  string     // that it came from
 
-	attempt *attempt  // at the call that timer holds; this job takes no turn
+	attempt *attempt  // at the call that timer holds, or that order names; this job takes no turn
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
 

@@ -52,6 +52,7 @@ type parking struct {
 	retrying sync.Map      // of ident.Actor
 	places   chan struct{} // one for each of those
 	retriers sync.WaitGroup
+	attempts sync.Map // of parkedCall, to a channel that is closed when its attempt is over
 
 	mu       sync.Mutex
 	suspects map[suspect]strikes
@@ -195,8 +196,13 @@ func (a *activation) screenOrder(j *job) (owed bool, err error) {
 		}
 	}
 	switch call := j.service != "" && j.result == nil; {
+	case call && j.attempt != nil:
+		return false, a.noteRetry(j)
+	case call && a.shard.awaitRetry(j):
+		return false, nil
 	case call && !j.order.skip:
-		return false, a.retryCall(j)
+		a.shard.retryCall(j)
+		return false, nil
 	case call: // its sequel is skipped, which never had an answer
 		j.result = &pb.Result{Ending: uint32(app.TimedOut)}
 	case !j.order.skip:
