@@ -16,4 +16,4 @@ The old scan also dropped the field by which it was to [retry an answer before i
 
 **Cost.** A retry reads each parked message once more.
 
-**What is left.** 64 slow actors in one shard hold up the rest. That is open, as `many_slow_actors_hold_parked_retries`, and `TestBugManySlowActorsHoldParkedRetries` is an expected failure. The limit bounds the memory of the retries.
+**What was left.** 64 slow actors in one shard held up the rest. That was [mended later](bug-many-slow-actors-hold-parked-retries.md).

@@ -112,13 +112,15 @@ type Host struct {
 	requests atomic.Uint64            // for any shard
 	nLanes   atomic.Int64             // actors that have timers firing
 	relay    *relay
-	workers  workers
-	hung     hung
-	plodders plodders
-	spared   atomic.Int64 // the unsaved bytes that no caller answers for: see [Host.CommitDelay]
-	untold   untold
-	heat     heat
-	progress sync.Map // of *progress, by ident.Shard
+
+	nRetryingTurns, nRetryingCalls atomic.Int64 // actors; see [retries]
+	workers                        workers
+	hung                           hung
+	plodders                       plodders
+	spared                         atomic.Int64 // the unsaved bytes that no caller answers for: see [Host.CommitDelay]
+	untold                         untold
+	heat                           heat
+	progress                       sync.Map // of *progress, by ident.Shard
 
 	mu     sync.Mutex
 	closed bool

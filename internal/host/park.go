@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -39,8 +38,6 @@ const (
 	retryParkedEvery = 5 * time.Minute
 	countParkedEvery = 5 * time.Second
 	parkedPage       = 64
-	// maxRetrying is how many of a shard's actors retry theirs at a time.
-	maxRetrying = 64
 )
 
 // parking is a shard's failing and parked messages.
@@ -49,9 +46,6 @@ type parking struct {
 	wake  chan struct{}
 	count atomic.Int64 // a few seconds old, for the gauge
 
-	retrying sync.Map      // of ident.Actor
-	places   chan struct{} // one for each of those
-	retriers sync.WaitGroup
 	attempts sync.Map // of parkedCall, to a channel that is closed when its attempt is over
 
 	mu       sync.Mutex
@@ -217,18 +211,24 @@ func errNotParked(a ident.Actor, id string) error {
 	return api.Errorf(api.CodeNotFound, "%s has no parked message %.40q; if it had, its history shows what became of it", a, id)
 }
 
-// run retries the parked messages and keeps count of them. With none, and none
+// run keeps count of the parked messages, and has them retried. With none, and none
 // failing, it sleeps.
 func (p *parking) run() {
-	defer p.retriers.Wait()
+	turns := &retries{shard: p.shard, onNode: &p.nRetryingTurns}
+	calls := &retries{shard: p.shard, onNode: &p.nRetryingCalls, ofCalls: true}
+	defer turns.running.Wait()
+	defer calls.running.Wait()
 	ended := p.session.Context().Done()
 	for retryAt := time.Now(); ; {
-		retry := !time.Now().Before(retryAt)
-		if retry {
-			retryAt = time.Now().Add(retryParkedEvery)
-		}
-		if p.survey(retry) != nil {
+		var count int64
+		if p.eachParked(func(journal.Listed) bool { count++; return true }) != nil {
 			return
+		}
+		p.count.Store(count)
+		if !time.Now().Before(retryAt) {
+			retryAt = time.Now().Add(retryParkedEvery)
+			turns.beginPass()
+			calls.beginPass()
 		}
 		if !p.forgive() && p.count.Load() == 0 {
 			select {
@@ -245,76 +245,22 @@ func (p *parking) run() {
 	}
 }
 
-// survey counts the parked messages, and if told to, has each actor that has some retry them.
-// It waits for no one actor, since that may take as long as it likes.
-func (p *parking) survey(retry bool) error {
-	count, slices := 0, p.session.Range()
-	var last ident.Actor // an actor's rows are side by side
+// eachParked visits the parked messages until visit returns false. An actor's are side by side.
+func (sh *shard) eachParked(visit func(journal.Listed) bool) error {
+	slices := sh.session.Range()
 	for at := journal.CursorAt(slices.Start); at.Slice() < slices.End; {
-		page, next, err := p.session.Scan(journal.ParkedList, at, parkedPage)
+		page, next, err := sh.session.Scan(journal.ParkedList, at, parkedPage)
 		if err != nil {
 			return err
 		}
-		at, count = next, count+len(page)
 		for _, item := range page {
-			if retry && item.Actor != last && !p.startRetrying(item.Actor) {
-				return journal.ErrEnded
+			if !visit(item) {
+				return nil
 			}
-			last = item.Actor
 		}
+		at = next
 	}
-	p.count.Store(int64(count))
 	return nil
-}
-
-// startRetrying does nothing for an actor that is still at it. It reports false if the session ends first.
-func (p *parking) startRetrying(actor ident.Actor) bool {
-	if _, begun := p.retrying.LoadOrStore(actor, nil); begun {
-		return true
-	}
-	select {
-	case p.places <- struct{}{}:
-	case <-p.session.Context().Done():
-		return false
-	}
-	p.retriers.Go(func() {
-		p.retry(actor)
-		p.retrying.Delete(actor)
-		<-p.places
-	})
-	return true
-}
-
-// retry gives an actor its parked messages one at a time. Each may overrun, and its sound messages must not wait for them all.
-func (p *parking) retry(actor ident.Actor) {
-	tried := make(chan struct{}, 1)
-	for from, more := "", true; more; more = from != "" {
-		var page []*pb.Stuck
-		page, from, _ = p.session.ParkedOf(actor, from, parkedPage) // an error ends the session
-		for _, id := range idsToRetry(page) {
-			p.accept(actor, admission.Promised, &job{order: &order{id: id}, done: func(api.Ack, error) { tried <- struct{}{} }})
-			select {
-			case <-tried:
-			case <-p.session.Context().Done():
-				return
-			}
-		}
-	}
-}
-
-// idsToRetry puts answers first, since an earlier release may have parked a time-out beside its answer.
-func idsToRetry(page []*pb.Stuck) []string {
-	var answers, others []string
-	for _, stuck := range page {
-		switch r := stuck.Record; {
-		case stuck.Doubtful:
-		case r.From != "" && r.Result != nil:
-			answers = append(answers, idOf(stuck))
-		default:
-			others = append(others, idOf(stuck))
-		}
-	}
-	return append(answers, others...)
 }
 
 func idOf(p *pb.Stuck) string { return journal.IDOf(p) }

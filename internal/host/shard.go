@@ -44,7 +44,7 @@ func newShard(h *Host, session *journal.Session) *shard {
 	sh := &shard{Host: h, session: session, appends: h.progressOf(session.Shard()), actors: map[ident.Actor]*activation{}}
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
 	sh.calls = &calls{shard: sh, callers: map[journal.Agenda]*caller{}}
-	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), places: make(chan struct{}, maxRetrying), suspects: map[suspect]strikes{}}
+	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), suspects: map[suspect]strikes{}}
 	return sh
 }
 

@@ -90,7 +90,7 @@ func (a *Actor) Parked(id string) (*pb.Stuck, error) {
 // with that name, and returns the name at which the next page does, or "" if there is none.
 func (s *Session) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.Stuck, next string, err error) {
 	own := ownerOf(a).all(kindParked)
-	err = walk(s.DB, own, func(it *disk.Iterator) error {
+	readPage := func(it *disk.Iterator) error {
 		for ok := it.SeekGE(slices.Concat(own.Start, []byte(from))); ok; ok = it.Next() {
 			if len(page) == limit {
 				next = string(it.Key()[len(own.Start):])
@@ -108,7 +108,8 @@ func (s *Session) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.St
 			page = append(page, p)
 		}
 		return nil
-	})
+	}
+	err = s.bounded(func() error { return walk(s.DB, own, readPage) })
 	return page, next, s.checked(err)
 }
 

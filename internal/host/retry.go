@@ -1,0 +1,129 @@
+package host
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/wake"
+)
+
+const (
+	// retrierCost is the goroutine of an actor that is retrying, and its page of ids.
+	retrierCost = goroutineCost + parkedPage*64
+	// retrierWeight counts its job and worker too, and twice over. That keeps
+	// each kind of retries to a quarter of the memory, however long they take.
+	retrierWeight = 2 * (retrierCost + jobOverhead + goroutineCost)
+)
+
+// retries tries a shard's parked messages again. Each actor goes through its own, at its own pace. As
+// with timers, only the node's memory and time limit how many do so at once, so none waits for a slow one.
+//
+// Parked calls are retried apart from the rest, since any number of them may wait for one slow service.
+type retries struct {
+	*shard
+	ofCalls bool
+	onNode  *atomic.Int64 // how many actors are at this kind of retries, in all shards
+
+	passing atomic.Bool
+	actors  sync.Map // of ident.Actor: those that are at it
+	running sync.WaitGroup
+}
+
+// beginPass does nothing while the last pass has yet to reach all actors.
+func (r *retries) beginPass() {
+	if r.passing.CompareAndSwap(false, true) {
+		r.running.Go(func() {
+			defer r.passing.Store(false)
+			r.pass()
+		})
+	}
+}
+
+// pass sets each actor that has parked messages to retry them, unless it is still at it.
+func (r *retries) pass() {
+	var last ident.Actor
+	ctx, pace := r.session.Context(), admission.Puller{Queue: r.Queue}
+	_ = r.eachParked(func(item journal.Listed) bool { // an error ends the session
+		if item.Actor == last || r.ofCalls && item.Record.Service == "" {
+			return true
+		}
+		last = item.Actor
+		if _, begun := r.actors.Load(item.Actor); begun {
+			return true
+		}
+		if !r.Memory.Await(ctx, r.hasRoom) || !pace.Next(ctx) {
+			return false
+		}
+		r.start(item.Actor)
+		return true
+	})
+}
+
+func (r *retries) hasRoom() bool {
+	return r.Memory.Fits(admission.Promised, int(r.onNode.Load())*retrierWeight, retrierCost)
+}
+
+func (r *retries) start(actor ident.Actor) {
+	r.actors.Store(actor, nil)
+	r.onNode.Add(1)
+	r.Memory.Force(retrierCost)
+	r.running.Go(func() {
+		r.retry(actor)
+		r.actors.Delete(actor)
+		r.onNode.Add(-1)
+		r.Memory.Release(retrierCost)
+	})
+}
+
+// retry gives an actor its parked messages one at a time. Each may overrun, and its sound messages must not wait for them all.
+func (r *retries) retry(actor ident.Actor) {
+	for from, more := "", true; more; more = from != "" {
+		var page []*pb.Stuck
+		page, from, _ = r.session.ParkedOf(actor, from, parkedPage) // an error ends the session
+		for _, id := range idsToRetry(page, r.ofCalls) {
+			if !r.retryOne(actor, id) {
+				return
+			}
+		}
+	}
+}
+
+// retryOne reports false if the session ends first. To be refused for memory is no try.
+func (r *retries) retryOne(actor ident.Actor, id string) bool {
+	ctx, tried := r.session.Context(), make(chan error, 1)
+	for {
+		r.accept(actor, admission.Promised, &job{order: &order{id: id}, done: func(_ api.Ack, err error) { tried <- err }})
+		select {
+		case err := <-tried:
+			if !errors.Is(err, admission.ErrMemory) {
+				return true
+			}
+		case <-ctx.Done():
+			return false
+		}
+		if !wake.After(ctx, retryFailed) {
+			return false
+		}
+	}
+}
+
+// idsToRetry picks the calls, or all the rest. It puts answers first, since an earlier release may have parked a time-out beside its answer.
+func idsToRetry(page []*pb.Stuck, calls bool) []string {
+	var answers, others []string
+	for _, stuck := range page {
+		switch r := stuck.Record; {
+		case stuck.Doubtful, calls != (r.Service != "" && r.Result == nil):
+		case r.From != "" && r.Result != nil:
+			answers = append(answers, idOf(stuck))
+		default:
+			others = append(others, idOf(stuck))
+		}
+	}
+	return append(answers, others...)
+}
