@@ -1,6 +1,6 @@
 # One job at the front made a queue's turns overrun again
 
-`urgent_job_makes_a_queue_overrun`. Fixed. What is left is open, as `scan_pays_between_many_items`.
+`urgent_job_makes_a_queue_overrun`. Fixed.
 
 **Who found it.** One of our testers.
 
@@ -14,4 +14,4 @@
 
 **Cost.** An actor that scans keeps up to 32 gaps, not 8. A scan opens an iterator after each gap, and reads a counter for each row.
 
-**What is left.** The first scan after an activation pays, as does the first after an item is put into a gap. With more than 32 such gaps, every scan pays for the rest: `TestBugScanPaysBetweenManyItems`, an expected failure.
+**What is left.** The first scan after an activation pays, as does the first after an item is put into a gap. With more than 32 such gaps, every scan paid for the rest, which was [mended later](bug-scan-pays-between-many-items.md).

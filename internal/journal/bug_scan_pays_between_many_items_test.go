@@ -1,10 +1,15 @@
-//go:build openbugs
-
 package journal_test
 
-import "testing"
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
 
-// Jobs that stay in a queue part its deleted ones into more runs than an activation remembers.
+	"github.com/keelhaul/keelhaul/internal/app"
+)
+
+// Jobs that stay in a queue part its deleted ones into many runs.
 func TestBugScanPaysBetweenManyItems(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		const stay, apart = 40, 300
@@ -23,6 +28,36 @@ func TestBugScanPaysBetweenManyItems(t *testing.T) {
 		for i := range stay - 1 {
 			if db.covers(job(i*apart + 1)) {
 				t.Fatal("the third scan still steps over deleted items")
+			}
+		}
+	})
+}
+
+func TestScansMissNothingAmongManyGaps(t *testing.T) {
+	inWorld(t, 1, func(t *testing.T, w world) {
+		const runs, apart = 50, 300
+		s, _ := w.host(w.Nodes[0], week)
+		a, model, random := w.activate(s, box), map[string]bool{}, rand.New(rand.NewPCG(1, 2))
+		for i := range runs {
+			w.setJobs(a, i*apart, (i+1)*apart, []byte("1"))
+			w.setJobs(a, i*apart+1, (i+1)*apart, nil)
+			model[job(i*apart)] = true
+		}
+		name := func() string { // at or beside the edge of a gap
+			return job(max(random.IntN(runs)*apart+random.IntN(3)-1, 0)) + []string{"", "\x00"}[random.IntN(2)]
+		}
+		for range 500 {
+			row := &app.Row{Name: name()}
+			if delete(model, row.Name); random.IntN(2) == 0 {
+				row.Value, model[row.Name] = []byte("1"), true
+			}
+			if saved := w.begin(a, changing(row)); random.IntN(4) == 0 {
+				w.Must(<-saved)
+			}
+			from, to, limit := name(), name(), 1+random.IntN(100)
+			want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(n string) bool { return n < from || n >= to })
+			if got := w.scan(a, from, to, limit); !slices.Equal(got, want[:min(limit, len(want))]) {
+				t.Fatalf("from %q to %q, a scan has found %q of %q", from, to, got, want)
 			}
 		}
 	})

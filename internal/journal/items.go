@@ -53,22 +53,24 @@ func (a *Actor) Scan(from, to string, visit func(app.Row) bool) error {
 	if u.gaps == nil {
 		u.gaps = new(gaps)
 	}
-	known := u.gaps.clone()
+	turns := u.gaps.turns
 	u.mu.Unlock()
 	var (
 		after      = from // no row lies between this and the next that is visited
 		costlyUpTo string // to get this far takes many steps, or a gap that is known
-		found      []gap
+		found      []finding
 		rows, more = a.items(&costlyUpTo), true
 	)
 	reach := func(name string) {
-		if after == from || after < costlyUpTo {
-			found = append(found, gap{after, name})
+		if costly := after < costlyUpTo; costly || after == from {
+			found = append(found, finding{gap{after, name}, costly})
 		}
 		after = name + "\x00"
 	}
 	for at := from; more && at < to; {
-		start, end := known.stretch(at, to)
+		u.mu.Lock()
+		start, end := u.gaps.stretch(at, to)
+		u.mu.Unlock()
 		if start > at {
 			costlyUpTo = start
 		}
@@ -87,7 +89,7 @@ func (a *Actor) Scan(from, to string, visit func(app.Row) bool) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for _, g := range found {
-		u.gaps.add(g, known.turns)
+		u.gaps.add(g, turns)
 	}
 	return nil
 }
