@@ -91,7 +91,7 @@ func resultOf[R any](reply R, err error) (app.Result, error) {
 		return app.Result{}, fmt.Errorf("%w: %w", app.ErrMisfit, fmt.Errorf("cannot encode the reply %T: %w", reply, err))
 	}
 	if size := app.Counted(result.Data); size > api.MaxBodyBytes {
-		return app.Result{}, fmt.Errorf("the result is %d bytes, over the limit of %d: return less of it", size, api.MaxBodyBytes)
+		return app.Result{}, fmt.Errorf("%w: the result is %d bytes, over the limit of %d: return less of it", app.ErrMisfit, size, api.MaxBodyBytes)
 	}
 	return result, nil
 }

@@ -90,8 +90,8 @@ type Service struct {
 // AnsweredMs is when the time-out of a question is due once its answer has come: in the year 9999.
 const AnsweredMs = 253402214400_000
 
-// ErrMisfit marks an attempt that failed on the types of its request or reply. A node
-// tries it again like any other, but only a new release will help.
+// ErrMisfit marks an attempt that failed on the types of its request or reply, or on the reply's size.
+// A node tries it again like any other, but only a new release will help.
 var ErrMisfit = errors.New("the program must be mended")
 
 // The wait after a failed attempt doubles from the first of these to the last.
