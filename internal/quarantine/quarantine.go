@@ -144,6 +144,7 @@ type Quarantine struct {
 	inquests inquests
 	inFull   map[uint64]int                 // by provider, the rehearsals under way that may reach its service
 	apart    map[sandbox.Code]*sandbox.Pool // for a few providers, and for code that has shared a crash which no call explains
+	groups   []*sandbox.Pool                // those of the second kind, the oldest first; see [Quarantine.divide]
 	fickle   bool                           // this program's sandboxes end by themselves, so such a crash says nothing
 
 	providersApart int // how many have been set apart on suspicion alone

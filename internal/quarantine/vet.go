@@ -193,14 +193,12 @@ func (q *Quarantine) postponeProbation(code uint64) {
 }
 
 // strayCrash deals with a sandbox's crash that none of its calls repeats. If only one piece of code ran
-// there, that is proof against it. Otherwise each is rehearsed apart from now on, so that the next crash is.
+// there, that is proof against it. Otherwise they are rehearsed apart from now on, so that a later crash is.
 func (q *Quarantine) strayCrash(pool *sandbox.Pool, ran []sandbox.Code, age time.Duration) {
 	q.mu.Lock()
 	fickle := q.fickle
-	for _, code := range ran {
-		if len(ran) > 1 && !fickle && q.life.Err() == nil && q.apart[code] == nil {
-			q.apart[code] = q.newPool()
-		}
+	if len(ran) > 1 && !fickle && q.life.Err() == nil {
+		q.divide(pool, ran)
 	}
 	q.mu.Unlock()
 	if fickle || len(ran) > 1 {
