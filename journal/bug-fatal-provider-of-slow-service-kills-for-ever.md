@@ -1,6 +1,6 @@
 # A provider that died of a slow answer killed nodes for ever
 
-`fatal_provider_of_slow_service_kills_for_ever`. Fixed. It came with [rehearsals](bug-sandbox-refusal-is-final.md), and was in no release.
+`fatal_provider_of_slow_service_kills_for_ever`. Fixed in part, and still open. It came with [rehearsals](bug-sandbox-refusal-is-final.md), and was in no release.
 
 **Who found it.** One of our testers.
 
@@ -21,3 +21,6 @@ By then the others had killed the node, and the sandbox with it.
 **What is left.** A call must still die twice before any rehearsal reaches the service, and every node that has a call under way by then dies of it. So such a provider can kill each node two or three times: the case above now has 6 or 7 deaths, all in its first 22 s, where 379c13b had 4. That is the price of [keeping sandboxes from services](bug-rehearsal-reaches-a-service.md) after kills.
 
 A fatal provider that comes after those two, and shares its sandbox with another, is not named by the first crash. If its service is slow it may go on killing, as it did before this fix.
+
+The script at first failed only on seven deaths or more, and so passed whenever there were six, as in three runs of three. It now fails on more deaths than there are nodes.
+Fewer would take a full rehearsal after a call's first death. A node cannot tell `log.Fatal` from a kill, so every kill would then send a sandbox's request to the service, which may be wrong. We do not risk that to save a restart.

@@ -41,7 +41,8 @@ def fatal_answers(bin):
         for i in range(240):
             c.must(f"account/a{i}", "pay", "1", {"AfterMs": 3000 + 500 * i})
         deaths, share = watch(c, 120, "account", "look")
-        return len(deaths) > 6, f"{len(deaths)} deaths in 120 s, at {deaths}; {share:.0%} of unrelated sends were answered"
+        # Each node may have a request under way before the first answer comes. None should die twice.
+        return len(deaths) > len(NODES), f"{len(deaths)} deaths in 120 s, at {deaths}; {share:.0%} of unrelated sends were answered"
 
 
 main(__file__, {"pay": ["main.go"]}, fatal_answers)
