@@ -9,8 +9,8 @@
 **The cause.** The actor's worker made the attempt, first in a sandbox and then in the node, and each waited for the provider's time-out.
 
 **The fix.** The attempt is made beside the actor, which gets only what it found (`internal/host/parked_call.go`). A skip or a second retry waits for an attempt that is under way, so that none reaches the service after a skip.
-A retry that finds the service's slots taken now waits for one, in turn with the other calls. It used to give up for 5 minutes.
+A retry that finds the service's slots taken now waits for one, in turn with the other calls. It used to give up for 5 minutes. A skip calls that wait off.
 
-**Tests.** `TestBugRetryOfParkedCallStopsItsActor`, and `TestNoAttemptFollowsTheSkipOfAParkedCall`.
+**Tests.** `TestBugRetryOfParkedCallStopsItsActor`, `TestNoAttemptFollowsTheSkipOfAParkedCall` and `TestParkedCallsThatWaitForSlotsHoldUpNoSkip`.
 
-**Cost.** A retry passes through the mailbox twice. An operator's skip still waits for a silent service, and for a slot if the attempt does. No format has changed.
+**Cost.** A retry passes through the mailbox twice. An operator's skip still waits for an attempt that has reached a silent service. No format has changed.

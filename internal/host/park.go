@@ -46,7 +46,7 @@ type parking struct {
 	wake  chan struct{}
 	count atomic.Int64 // a few seconds old, for the gauge
 
-	attempts sync.Map // of parkedCall, to a channel that is closed when its attempt is over
+	attempts sync.Map // of parkedCall, to its callRetry
 
 	mu       sync.Mutex
 	suspects map[suspect]strikes

@@ -1,6 +1,8 @@
 package host
 
 import (
+	"context"
+
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/api"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -18,78 +20,92 @@ type parkedCall struct {
 	id    string
 }
 
+// callRetry is an attempt at a parked call, from its wait for a slot until its order is answered.
+type callRetry struct {
+	over        chan struct{}
+	stopWaiting context.CancelFunc // has no effect once it has a slot
+}
+
+var errCalledOff = api.Errorf(api.CodeUnavailable, "the call was not tried, since it was about to be skipped or cancelled; see whether it is still parked")
+
 // retryCall begins an attempt at the parked call that an order names. The caller must be the actor's worker.
 func (sh *shard) retryCall(j *job) {
-	which, over := parkedCall{j.to.actor, j.order.id}, make(chan struct{})
-	sh.parking.attempts.Store(which, over)
+	waiting, stopWaiting := context.WithCancel(sh.session.Context())
+	which, retry := parkedCall{j.to.actor, j.order.id}, callRetry{make(chan struct{}), stopWaiting}
+	sh.parking.attempts.Store(which, retry)
 	done := j.done
 	j.done = func(ack api.Ack, err error) {
 		sh.parking.attempts.Delete(which)
-		close(over)
+		stopWaiting()
+		close(retry.over)
 		done(ack, err)
 	}
-	sh.resubmitAfter(j, func() *attempt { return sh.tryParked(j) })
+	sh.resubmitAfter(j, func() (*attempt, error) { return sh.tryParked(waiting, j) })
 }
 
-// awaitRetry reports whether an attempt at the order's call is under way, and if so puts the order off until its end.
+// awaitRetry reports whether the order's call is being retried, and if so puts the order off until that is over.
+// A skip calls off a retry that has no slot yet, since behind a silent service that may take minutes.
 func (sh *shard) awaitRetry(j *job) bool {
-	over, underWay := sh.parking.attempts.Load(parkedCall{j.to.actor, j.order.id})
-	if underWay {
-		sh.resubmitAfter(j, func() *attempt {
-			select {
-			case <-over.(chan struct{}):
-			case <-sh.session.Context().Done():
-			}
-			return nil
-		})
+	found, underWay := sh.parking.attempts.Load(parkedCall{j.to.actor, j.order.id})
+	if !underWay {
+		return false
 	}
-	return underWay
+	retry := found.(callRetry)
+	if j.order.skip {
+		retry.stopWaiting()
+	}
+	sh.resubmitAfter(j, func() (*attempt, error) {
+		<-retry.over
+		return nil, nil
+	})
+	return true
 }
 
-// resubmitAfter frees the worker, and puts an order in the mailbox again once wait has returned.
+// resubmitAfter frees the worker, and puts an order in the mailbox again once wait has returned, unless that fails.
 // The job keeps its admission until then, which bounds how many wait.
-func (sh *shard) resubmitAfter(j *job, wait func() *attempt) {
+func (sh *shard) resubmitAfter(j *job, wait func() (*attempt, error)) {
 	j.work.Release()
 	j.parked, j.body = nil, nil
 	sh.Memory.Force(goroutineCost)
 	// Nobody waits for this goroutine, since a provider may be slow to heed the session's end.
 	go func() {
-		again := &job{order: j.order, attempt: wait(), done: j.done}
+		found, err := wait()
 		sh.Memory.Release(goroutineCost)
 		if sh.session.Context().Err() != nil {
-			sh.answer(j, api.Ack{}, ErrNotHost)
-			return
+			err = ErrNotHost
+		} else if err == nil {
+			again := &job{order: j.order, attempt: found, done: j.done}
+			j.done = func(api.Ack, error) { sh.accept(j.to.actor, admission.Promised, again) }
 		}
-		j.done = func(api.Ack, error) { sh.accept(j.to.actor, admission.Promised, again) }
-		sh.answer(j, api.Ack{}, nil)
+		sh.answer(j, api.Ack{}, err)
 	}()
 }
 
-// tryParked makes the attempt once the service has a slot free. It returns nil if the call or the session has ended by then.
-// Parked calls wait for slots one at a time, so that the service's other calls do not queue behind them all.
-func (sh *shard) tryParked(j *job) *attempt {
+// tryParked makes the attempt once the service has a slot free. Parked calls wait for
+// slots one at a time, so that the service's other calls do not queue behind them all.
+func (sh *shard) tryParked(waiting context.Context, j *job) (*attempt, error) {
 	s := sh.service(j.service)
-	if !sh.acquire(s.nextParked) {
-		return nil
+	if !acquire(waiting, s.nextParked) {
+		return nil, errCalledOff
 	}
-	acquired := sh.acquire(s.slots)
+	acquired := acquire(waiting, s.slots)
 	if <-s.nextParked; !acquired {
-		return nil
+		return nil, errCalledOff
 	}
 	defer func() { <-s.slots }()
 	call, _ := sh.session.Timer(j.to.actor, j.timer) // an error ends the session
 	if call == nil || call.SetAt != j.number {
-		return nil
+		return nil, errCalledOff
 	}
-	return sh.try(s, j.to.actor, j.timer, call, true)
+	return sh.try(s, j.to.actor, j.timer, call, true), nil
 }
 
-// acquire takes a place in a semaphore, unless the session ends first.
-func (sh *shard) acquire(semaphore chan<- struct{}) bool {
+// acquire takes a place in a semaphore, unless ctx ends first.
+func acquire(ctx context.Context, semaphore chan<- struct{}) bool {
 	select {
 	case semaphore <- struct{}{}:
 		return true
-	case <-sh.session.Context().Done():
+	case <-ctx.Done():
 		return false
 	}
 }

@@ -2,6 +2,7 @@ package poison_test
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,9 +13,9 @@ import (
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
-// withSilentService parks a call of box/a, and goes on once its retry has reached a service that never answers.
+// withSilentService parks a call of each of these boxes, and goes on once a retry has reached a service that never answers.
 // The story is given the number of requests that the service has had.
-func withSilentService(t *testing.T, story func(t *testing.T, w world, requests *atomic.Int32)) {
+func withSilentService(t *testing.T, keys string, story func(t *testing.T, w world, requests *atomic.Int32)) {
 	memcluster.Run(t, types, func(t *testing.T, c *memcluster.Cluster) {
 		var requests atomic.Int32
 		services, err := actor.Services(Outside.Provide(func(ctx context.Context, _ string, _ Bug) (string, error) {
@@ -24,13 +25,17 @@ func withSilentService(t *testing.T, story func(t *testing.T, w world, requests 
 			requests.Add(1)
 			<-ctx.Done()
 			return "", ctx.Err()
-		}, actor.Limits{Timeout: time.Second}))
+		}, actor.Limits{Concurrency: 1, Timeout: time.Second}))
 		c.Must(err)
 		c.Add().Config.Services = services
 		c.Mortal = true
 		c.Found(1, `"replicas": 1`, `"shards": 1`)
 		w := world{c, t}
-		w.supervising(20*time.Second, func() { w.send("a", "1", Later{By: "call"}) })
+		w.supervising(time.Minute, func() {
+			for _, key := range keys {
+				w.send(string(key), "1", Later{By: "call"})
+			}
+		})
 		for end := time.Now().Add(10 * time.Minute); requests.Load() == 0; time.Sleep(100 * time.Millisecond) {
 			if time.Now().After(end) {
 				t.Fatal("the call is not tried again")
@@ -41,7 +46,7 @@ func withSilentService(t *testing.T, story func(t *testing.T, w world, requests 
 }
 
 func TestBugRetryOfParkedCallStopsItsActor(t *testing.T) {
-	withSilentService(t, func(t *testing.T, w world, _ *atomic.Int32) {
+	withSilentService(t, "a", func(t *testing.T, w world, _ *atomic.Int32) {
 		began := time.Now()
 		w.want(200, "")(w.send("a", "2", Do{}))
 		if waited := time.Since(began); waited > time.Second {
@@ -55,13 +60,28 @@ func TestBugRetryOfParkedCallStopsItsActor(t *testing.T) {
 }
 
 func TestNoAttemptFollowsTheSkipOfAParkedCall(t *testing.T) {
-	withSilentService(t, func(t *testing.T, w world, requests *atomic.Int32) {
+	withSilentService(t, "a", func(t *testing.T, w world, requests *atomic.Int32) {
 		m := w.parked()[0]
 		w.want(200, `"position":2`)(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
 		before := requests.Load()
 		time.Sleep(time.Minute)
 		if after := requests.Load(); after != before || len(w.parked()) > 0 {
 			t.Errorf("%d requests came after the skip, and these are parked: %+v", after-before, w.parked())
+		}
+	})
+}
+
+func TestParkedCallsThatWaitForSlotsHoldUpNoSkip(t *testing.T) {
+	withSilentService(t, "abcdefghij", func(t *testing.T, w world, _ *atomic.Int32) {
+		parked, began := w.parked(), time.Now()
+		var skips sync.WaitGroup
+		for _, m := range parked {
+			skips.Go(func() {
+				w.want(200, `"position":2`)(w.post("/v1/parked/skip", "", api.Unpark{Actor: m.Actor, ID: m.ID}))
+			})
+		}
+		if skips.Wait(); len(parked) != 10 || time.Since(began) > 4*time.Second {
+			t.Errorf("to skip %d calls has taken %v, which is more than one attempt", len(parked), time.Since(began))
 		}
 	})
 }
