@@ -11,3 +11,6 @@
 **Test.** `TestBugRenamedFieldsAreRefused`, in `test/pairs`.
 
 **Cost.** Where it would have refused, the reader gives the struct's unmarshaler two small objects for each such pointer: an empty one, and one with only that member.
+
+**A second pair** (273977) removed one of two unexported fields and renamed the other. The struct then passed for a mere wrapper of that field, and the removed nil was paired with what lies within it.
+A struct is no wrapper if the other release's has a field of that shape.

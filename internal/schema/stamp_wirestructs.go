@@ -109,8 +109,13 @@ func shapedLike(f *slot, among []*slot) []*slot {
 
 // bareBeside is [shape.bare], unless the other release's struct shows that the only field is one like any other, and is no wrapper's.
 func (s *shape) bareBeside(other *shape) *shape {
-	if s, other = s.pointee(), other.pointee(); len(s.fields) == 1 && other.bare() == other && other.counterpart(s.fields[0].name) != nil {
-		return s
+	if s, other = s.pointee(), other.pointee(); len(s.fields) == 1 && other.bare() == other {
+		only := s.fields[0]
+		wraps := slices.ContainsFunc(other.fields, func(f *slot) bool { return only.counterpart(f.name) != nil }) // as one of a recursive type may
+		renamed := other.own && !wraps && len(shapedLike(only, other.fields)) > 0
+		if renamed || other.counterpart(only.name) != nil {
+			return s
+		}
 	}
 	return s.bare()
 }
