@@ -28,17 +28,22 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With that mended, and a tester's finds | 16,200 from 140,000 to 165,999 | 840,000 | 1 (1) | 4 (2) | 160,744 |
 | With [the omitted text](bug-omitted-text-becomes-year-one.md) mended | 170,000 to 178,999 | 464,000 | 4 (1) | 0 | 91,272 |
 | With that pair mended | 180,000 to 194,999 | 778,000 | 5 (1) | 1 (1) | 148,364 |
+| Version 7 as released | 200,000 to 217,999 | 933,000 | 9 (1) | 12 (3) | 176,788 |
+| With those four mended, and the three that were open | 15,000 from 220,000 to 238,999 | 778,000 | 2 (1) | 0 | 148,144 |
+| With that mended, which one of those fixes had caused | 240,000 to 248,999 | 466,000 | 0 | 1 (1) | 88,347 |
+| With the testers' finds mended | 27,000 from 250,000 to 278,999 | 1,385,000 | 0 | 10 (2) | 263,034 |
+| With the stamps of version 8 | 9,000 from 280,000 to 294,499 | 467,000 | 0 | 2 (1) | 88,242 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
 **What it found.** With stamps, every fault was in a type with JSON methods or in gob, and none in a plain struct:
 [a marshaler's second struct](bug-wire-struct-hides-a-retype.md), [a struct that reads as zero](bug-zero-struct-is-refused.md), [an omitted struct](bug-omitted-struct-erases-explicit-zero.md),
 [an empty one](bug-null-is-read-as-empty-struct.md) and [a rename in gob](bug-gob-rename-reads-nil-as-zero.md). No fault is excused now: any fails the test.
-Each of the last ten rows has new seeds, and each still found something, in the end in about one pair of 5,000. So expect more from a long run. All that they found is mended, or was the oracle's mistake (72349 and 119141), but for
-[one silent loss](bug-traded-pointers-pass-for-a-rename.md) and two false refusals ([one](bug-wire-struct-hides-a-retype.md), and [the other](bug-clock-member-doubts-another-field.md)).
-The oracle is also wrong about 163087 and 185998, and has not been mended: in each, `omitzero` would lose a pointer to the zero time, so the refusal is right.
+Each row from the fifth has new seeds, and each still found something, in the end in about one pair of 10,000. So expect more from a long run.
+All that they found is mended, or was the oracle's mistake (72349, 119141 and 264267).
+The oracle is also wrong about 163087, 185998 and 293123, and has not been mended: in each, `omitzero` would lose a pointer to the zero time, so the refusal is right.
 
-**Cost.** CI plays 300 pairs, and some 45 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
+**Cost.** CI plays 300 pairs, and some 50 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 
 **What it does not cover.** It runs handlers through the registry as a host does, and not on real nodes. Every value has a stamp.
 There are no handwritten binary forms, arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.
