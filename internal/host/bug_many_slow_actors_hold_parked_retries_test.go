@@ -13,15 +13,15 @@ func TestBugManySlowActorsHoldParkedRetries(t *testing.T) {
 			w.run(fmt.Sprint(i), "set", errand{Timers: 1, Query: note{Line: "fired", Panic: true}})
 		}
 		for i := range slow {
-			w.run(fmt.Sprint("slow", i), "set", errand{Timers: 20, Query: note{Panic: true, Hang: time.Second}})
+			w.run(fmt.Sprint("slow", i), "set", errand{Timers: 4, Query: note{Panic: true, Hang: time.Second}})
 		}
-		time.Sleep(4 * time.Minute)
-		if parked := w.node.Metric("keelhaul_host_parked"); parked != quick+20*slow {
+		time.Sleep(time.Minute)
+		if parked := w.node.Metric("keelhaul_host_parked"); parked != quick+4*slow {
 			t.Fatalf("only %v are parked", parked)
 		}
 		w.mended = true
 		w.moveTo(w.Nodes[1])
-		time.Sleep(15 * time.Second)
+		time.Sleep(2 * time.Second)
 		waiting := 0
 		for i := range quick {
 			state, err := w.read(fmt.Sprint(i))
@@ -30,7 +30,7 @@ func TestBugManySlowActorsHoldParkedRetries(t *testing.T) {
 			}
 		}
 		if waiting > 0 {
-			t.Errorf("15 s after the fix, %d quick actors still wait for the slow ones", waiting)
+			t.Errorf("2 s after the fix, %d quick actors still wait for the slow ones", waiting)
 		}
 		time.Sleep(time.Minute) // the slow handlers return
 	})
