@@ -885,6 +885,27 @@ var safeguards = []safeguard{
 		unseen: onlyTrueVouches,
 	},
 	{
+		name: "forks: no acknowledgement counts for an entry that the leader has not",
+		file: "internal/replication/givenup.go",
+		find: "|| term == w.LogTerm {", put: "|| term == w.LogTerm || BROKEN && !vouchedBetween(w.LogTerm, w.Term) {",
+		test:   "TestForkedLogCommitsNothing",
+		unseen: onlyTrueVouches,
+	},
+	{
+		name: "forks: a majority overrules a log that has forked",
+		file: "internal/replication/givenup.go",
+		find: "own.Overrules = committed", put: "own.Overrules = !BROKEN && committed",
+		test:   "TestBugForkedLogIsAcknowledged",
+		unseen: onlyTrueVouches,
+	},
+	{
+		name: "forks: an upper half begins in its shard's term",
+		file: "internal/replication/givenup.go",
+		find: "if !l.g.store.partsHistories() {", put: "if BROKEN || !l.g.store.partsHistories() {",
+		test:   "TestBugSplitAfterAVouchForks",
+		unseen: onlyTrueVouches,
+	},
+	{
 		name: "given up: a vouch leaps the boots",
 		file: "internal/disk/boot.go",
 		find: "d.beginBoot(step, place)", put: "if BROKEN { d.TrustUnproven() } else { d.beginBoot(step, place) }",
