@@ -69,6 +69,9 @@ const (
 	// BallotsVersion has a replica say that an election waits for its disk.
 	BallotsVersion = 8
 
+	// PendingVersion has the receiver of a snapshot say that it is still at work.
+	PendingVersion = 8
+
 	// HistoriesVersion keeps what a vouch has given up apart in more places: a split's upper half goes on
 	// from its shard's term, a majority overrules a log that has forked, and the table records its last leap.
 	HistoriesVersion = 8

@@ -127,7 +127,7 @@ func begin(cfg Config) (*life, error) {
 		Gone:         l.gone,
 		Listed:       l.listed,
 		Roster:       l.roster,
-		TellsMoments: l.tellsMoments, TellsBallots: l.tellsBallots, PartsHistories: l.partsHistories,
+		TellsMoments: l.tellsMoments, TellsBallots: l.tellsBallots, TellsPending: l.tellsPending, PartsHistories: l.partsHistories,
 		MayPost:   func(peer ident.Node) bool { return l.quarantine.Warned(l.transport, peer) },
 		Directory: directory.Machine{}, Actors: journal.Machine{Cuts: l.backups.cuts}, Advisor: l, OnLead: l.lead, Queue: l.queue,
 		Leased: l.leased, LeaseAge: l.members.LeaseAge, LeaseEnding: l.members.LeaseEnding,
@@ -243,6 +243,11 @@ func (l *life) tellsMoments() bool {
 func (l *life) tellsBallots() bool {
 	t := l.directory.Table()
 	return t != nil && t.ClusterVersion >= journal.BallotsVersion
+}
+
+func (l *life) tellsPending() bool {
+	t := l.directory.Table()
+	return t != nil && t.ClusterVersion >= journal.PendingVersion
 }
 
 func (l *life) partsHistories() bool {

@@ -19,3 +19,16 @@ func TestLogIsNotKeptLongForAReplicaThatFallsSilent(t *testing.T) {
 		t.Error("after a long copy the log must be kept while the replica answers, and no longer")
 	}
 }
+
+func TestOnlyAReplicaThatKeepsPaceKeepsTheLog(t *testing.T) {
+	steady, slower := beginCatchUp(0, 0), beginCatchUp(0, 0)
+	const end = 20 * catchUpTime
+	for now := tick(1); now < end; now++ {
+		last := 1000 + 10*uint64(now)
+		steady.notePace(last-500, last, now)
+		slower.notePace(last-500-2*uint64(now), last, now)
+	}
+	if steady.until < end || slower.until >= end/2 {
+		t.Errorf("the log is kept until %d for one that keeps pace, and until %d for one that falls behind", steady.until, slower.until)
+	}
+}

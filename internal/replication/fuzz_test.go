@@ -44,7 +44,9 @@ func (t *tape) Write(p []byte) (int, error) { return t.Buffer.Write(p) }
 func (t *tape) SetDeadline(time.Time) error { return nil }
 
 func FuzzSnapshot(f *testing.F) {
-	open := func(t *tape) *stream { return &stream{context.Background(), t, newMemory(64 << 20)} }
+	open := func(t *tape) *stream {
+		return &stream{ctx: context.Background(), conn: t, memory: newMemory(64 << 20), writing: make(chan struct{}, 1)}
+	}
 	var seed tape
 	_ = open(&seed).write(&pb.Chunk{Keys: [][]byte{[]byte("b"), []byte("c")}, Values: [][]byte{{1}, {2}}})
 	f.Add(seed.Bytes())

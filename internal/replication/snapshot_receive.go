@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -63,13 +64,40 @@ func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
 	st, closeStream := s.newStream(conn)
 	defer closeStream()
 	verdict := new(pb.Verdict)
-	switch err := s.takeSnapshot(st, from); {
+	stop := s.sayPending(st)
+	err := s.takeSnapshot(st, from)
+	stop()
+	switch {
 	case errors.Is(err, errNeedless):
 		verdict.Needless = true
 	case err != nil:
 		verdict.Refusal = err.Error()
 	}
 	_ = st.write(verdict) // a sender that misses it offers again
+}
+
+// sayPending keeps a snapshot's sender waiting, and so keeping its log, while this node is what it waits for.
+// A slow disk may take any time, and would take as long again over another snapshot. One that hangs ends its node.
+// While this node waits for the sender it says nothing, so a link that loses the chunks still times out.
+func (s *Store) sayPending(st *stream) (stop func()) {
+	stopped := make(chan struct{})
+	var saying sync.WaitGroup
+	saying.Go(func() {
+		for {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(streamTimeout / 10):
+			}
+			if !st.awaiting.Load() && (s.TellsPending == nil || s.TellsPending()) {
+				_ = st.write(&pb.Verdict{Pending: true}) // the next read finds a broken stream
+			}
+		}
+	})
+	return func() {
+		close(stopped)
+		saying.Wait()
+	}
 }
 
 func (s *Store) takeSnapshot(st *stream, from ident.Node) error {

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 	"github.com/keelhaul/keelhaul/internal/transport"
@@ -85,9 +84,18 @@ func (g *group) sendSnapshot(to ident.Node) error {
 	}
 	st, closeStream := s.newStream(conn)
 	defer closeStream()
-	if needless, err := ask(st, &pb.Offer{Desc: rows.desc.proto(), Applied: rows.applied}); err != nil || needless {
+	if err := st.write(&pb.Offer{Desc: rows.desc.proto(), Applied: rows.applied}); err != nil {
 		return err
 	}
+	if needless, err := awaitVerdict(st); err != nil || needless {
+		return err
+	}
+	// The receiver may be slow to take the chunks, too, so it is heard meanwhile.
+	verdict := make(chan error, 1)
+	s.tasks.Go(func() {
+		_, err := awaitVerdict(st)
+		verdict <- err
+	})
 
 	chunk, size := new(pb.Chunk), 0
 	var sendErr error
@@ -113,18 +121,20 @@ func (g *group) sendSnapshot(to ident.Node) error {
 		return err
 	}
 	chunk.Last = true
-	_, err = ask(st, chunk)
-	return err
+	if err := st.write(chunk); err != nil {
+		return err
+	}
+	return <-verdict
 }
 
-// ask sends m and waits for the receiver's verdict.
-func ask(st *stream, m codec.Message) (needless bool, err error) {
-	var v pb.Verdict
-	if err := st.write(m); err != nil {
-		return false, err
-	}
-	if err := st.read(&v, nil); err != nil {
-		return false, err
+// awaitVerdict waits for as long as the receiver says that it is at work.
+func awaitVerdict(st *stream) (needless bool, err error) {
+	v := &pb.Verdict{Pending: true}
+	for v.Pending {
+		v = new(pb.Verdict)
+		if err := st.read(v, nil); err != nil {
+			return false, err
+		}
 	}
 	if v.Refusal != "" {
 		return false, fmt.Errorf("%w: %s", errSnapshotRefused, v.Refusal)

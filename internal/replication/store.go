@@ -39,6 +39,8 @@ type Config struct {
 	TellsMoments func() bool
 	// TellsBallots, unless nil, reports whether every member knows of ballot.go. It must not block.
 	TellsBallots func() bool
+	// TellsPending, unless nil, reports whether every member knows of a snapshot's pending verdict. It must not block.
+	TellsPending func() bool
 	// PartsHistories, unless nil, reports whether every member knows of a split's first term, and of
 	// appends that overrule: see givenup.go. It must not block.
 	PartsHistories func() bool

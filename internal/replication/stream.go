@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
@@ -26,20 +27,26 @@ type stream struct {
 	ctx    context.Context
 	conn   net.Conn
 	memory *memory
+
+	writing  chan struct{} // held for the whole of a frame
+	awaiting atomic.Bool   // a read waits for the other end
 }
 
 func (s *Store) newStream(conn net.Conn) (st *stream, closeStream func()) {
 	stop := context.AfterFunc(s.ctx, func() { conn.Close() })
-	return &stream{s.ctx, conn, s.memory}, func() {
+	return &stream{ctx: s.ctx, conn: conn, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
 		stop()
 		conn.Close()
 	}
 }
 
+// renewDeadline holds for both directions, so a write that is blocked goes on waiting while messages are read.
 func (st *stream) renewDeadline() error { return st.conn.SetDeadline(time.Now().Add(streamTimeout)) }
 
 func (st *stream) write(m codec.Message) error {
 	data := codec.Encode(m)
+	st.writing <- struct{}{}
+	defer func() { <-st.writing }()
 	if err := st.renewDeadline(); err != nil {
 		return err
 	}
@@ -49,13 +56,20 @@ func (st *stream) write(m codec.Message) error {
 	return err
 }
 
-// read decodes the next message. If use is set it is then called, while the message's memory is set aside.
-func (st *stream) read(m codec.Message, use func() error) error {
-	var head [8]byte
+func (st *stream) fill(b []byte) error {
 	if err := st.renewDeadline(); err != nil {
 		return err
 	}
-	if _, err := io.ReadFull(st.conn, head[:]); err != nil {
+	st.awaiting.Store(true)
+	defer st.awaiting.Store(false)
+	_, err := io.ReadFull(st.conn, b)
+	return err
+}
+
+// read decodes the next message. If use is set it is then called, while the message's memory is set aside.
+func (st *stream) read(m codec.Message, use func() error) error {
+	var head [8]byte
+	if err := st.fill(head[:]); err != nil {
 		return err
 	}
 	size := binary.BigEndian.Uint32(head[:])
@@ -69,11 +83,8 @@ func (st *stream) read(m codec.Message, use func() error) error {
 		}
 		defer release()
 	}
-	if err := st.renewDeadline(); err != nil {
-		return err
-	}
 	data := make([]byte, size)
-	if _, err := io.ReadFull(st.conn, data); err != nil {
+	if err := st.fill(data); err != nil {
 		return err
 	}
 	if crc32.Checksum(data, castagnoli) != binary.BigEndian.Uint32(head[4:]) {

@@ -19,10 +19,11 @@ const truncateAt = 32 << 10
 const catchUpTime tick = 100
 
 // catchUp is a replica's way from a snapshot to the end of the log. Only a new least lag
-// prolongs it, so a replica that is slower than the writes cannot make the log grow for ever.
+// or keeping pace prolongs it, so a replica that is slower than the writes cannot make the log grow for ever.
 type catchUp struct {
 	began, grace, until tick
 	lag                 uint64 // the least so far, in entries
+	goal                uint64 // where the log ended when the replica reached the goal before
 }
 
 func beginCatchUp(now, copyTook tick) catchUp {
@@ -37,7 +38,16 @@ func (p *peer) catchingUp(now tick) bool {
 
 func (c *catchUp) note(lag uint64, now tick) {
 	if now < c.until && lag < c.lag {
-		c.until, c.lag = now+c.grace, lag
+		c.until, c.lag = max(c.until, now+c.grace), lag
+	}
+}
+
+// notePace is for a replica that lacks more than the log's limit. One with a slow disk may trail by a constant
+// time, and another snapshot would leave it no closer. The time for each goal bounds the log. It is
+// more than the grace, since an acknowledgement may fall just short of the goal, and the next is a sync away.
+func (c *catchUp) notePace(match, last uint64, now tick) {
+	if now < c.until && match >= c.goal {
+		c.until, c.goal = now+c.grace+catchUpTime, last
 	}
 }
 
@@ -59,7 +69,11 @@ func (g *group) truncate(maxBytes int) {
 		g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
 			floor = min(floor, pr.Match)
 			if p := g.peers[id]; p != nil {
-				p.catchUp.note(g.entries.last-min(pr.Match, g.entries.last), g.store.now())
+				match, now := min(pr.Match, g.entries.last), g.store.now()
+				p.catchUp.note(g.entries.last-match, now)
+				if g.entries.bytes-g.entries.bytesUpTo(match) > maxBytes {
+					p.catchUp.notePace(match, g.entries.last, now)
+				}
 			}
 		})
 		g.floor = floor
@@ -70,8 +84,8 @@ func (g *group) truncate(maxBytes int) {
 	// ours. It reads the log from there on when it campaigns.
 	applied := g.raft.BasicStatus().Applied
 	index := min(applied, g.floor)
-	if g.entries.bytes > maxBytes && !g.copying() {
-		index = applied
+	if g.entries.bytes > maxBytes {
+		index = max(index, min(applied, g.spareOfCopies()))
 	}
 	purge := g.applied.Purge > g.entries.truncated() // see [Tx.Purge]
 	if g.entries.bytesUpTo(index) < min(truncateAt, maxBytes/4+1) && !(purge && index >= g.applied.Purge) {
@@ -84,13 +98,15 @@ func (g *group) truncate(maxBytes int) {
 	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term}, purge: purge})
 }
 
-// copying reports whether a snapshot is under way or being caught up from. It is
-// useless without the log that follows it: the replica would only need another.
-func (g *group) copying() bool {
-	for _, p := range g.peers {
+// spareOfCopies is the last entry that no replica needs whose snapshot is under way or being caught
+// up from. A snapshot is useless without the log that follows it: the replica would only need another.
+func (g *group) spareOfCopies() uint64 {
+	spare := g.entries.last
+	for id, p := range g.peers {
 		if p.copying || p.catchingUp(g.store.now()) {
-			return true
+			pr, _ := g.progress(id)
+			spare = min(spare, pr.Match)
 		}
 	}
-	return false
+	return spare
 }

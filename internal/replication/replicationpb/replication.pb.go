@@ -1579,6 +1579,7 @@ type Verdict struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Refusal       string                 `protobuf:"bytes,1,opt,name=refusal,proto3" json:"refusal,omitempty"`    // empty for yes
 	Needless      bool                   `protobuf:"varint,2,opt,name=needless,proto3" json:"needless,omitempty"` // the receiver already has everything offered
+	Pending       bool                   `protobuf:"varint,3,opt,name=pending,proto3" json:"pending,omitempty"`   // no verdict yet: the receiver is still at work. From cluster version 8
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1623,6 +1624,13 @@ func (x *Verdict) GetRefusal() string {
 func (x *Verdict) GetNeedless() bool {
 	if x != nil {
 		return x.Needless
+	}
+	return false
+}
+
+func (x *Verdict) GetPending() bool {
+	if x != nil {
+		return x.Pending
 	}
 	return false
 }
@@ -2026,10 +2034,11 @@ const file_internal_replication_replicationpb_replication_proto_rawDesc = "" +
 	"\x05bytes\x18\x06 \x01(\rR\x05bytes\"s\n" +
 	"\x05Offer\x124\n" +
 	"\x04desc\x18\x01 \x01(\v2 .keelhaul.replication.DescriptorR\x04desc\x124\n" +
-	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\"?\n" +
+	"\aapplied\x18\x02 \x01(\v2\x1a.keelhaul.replication.MarkR\aapplied\"Y\n" +
 	"\aVerdict\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1a\n" +
-	"\bneedless\x18\x02 \x01(\bR\bneedless\"G\n" +
+	"\bneedless\x18\x02 \x01(\bR\bneedless\x12\x18\n" +
+	"\apending\x18\x03 \x01(\bR\apending\"G\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12\x12\n" +
