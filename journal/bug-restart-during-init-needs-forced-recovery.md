@@ -1,25 +1,23 @@
-# A new cluster never served if most founders restarted during `init`
+# A new cluster never serves if most founders restart during `init`
 
-`restart_during_init_needs_forced_recovery`. It broke P8 and P34. There was no data yet to lose.
+`restart_during_init_needs_forced_recovery`. **Open.** It breaks P8 and P34. There is no data yet to lose.
 
 **Who found it.** One of our testers.
 
-**How it showed.** Two of three nodes were killed after `init` had reserved them, and before they had saved the table. They started again, and no send got through. A second `init` got 409.
+**How it shows.** Two of three nodes are killed after `init` has reserved them, and before they have saved the table. They start again, and no send gets through. A second `init` gets 409.
 
-**The cause.** A disk draws a new identity at each start until it has enrolled. The table named identities that were gone, and one voter of three cannot admit their successors.
-Nor could it give them up, since nothing told them from founders that had served, and whose volumes then failed to mount.
+**The cause.** A disk draws a new identity at each start until it has enrolled. The table names identities that are gone, and one voter of three cannot admit their successors.
 
-**The fix.** A store now saves the identity under which it is reserved. If it has another after a restart, that proves that the first never enrolled. The first member that runs asks for those proofs, and makes
-the forced recovery by itself (`internal/directory/unenrolled.go`). It does so only if there is one for every member and voter that does not run, and no shard in the plan has an entry.
+**What was changed.** `init` said that the missing nodes would join when they could. It now also says what to do if they have restarted.
 
-**Fixes that were not built.**
+**Tried, and undone.** Each store noted the identity under which it was reserved. If it later had another, that was to prove that the first had never voted, and the cluster then recovered by itself.
+The tester's script held. But the proof is true only of a store, and not of a copy of it: [an old folder then emptied shards](bug-old-folder-of-a-founder-empties-its-shards.md). And it did not help if all three founders restarted.
 
-- *Take the saved identity up again.* A copy of the folder from then would later start as a member that has forgotten its votes. See [the attempts at the like bug](bug-second-node-dies-as-it-joins.md#what-is-left).
-- *Have the first node enrol last,* and found afresh if no other has. That only moves the window to another pair of nodes.
+**Other fixes that were weighed.**
 
-**Test.** `TestBugRestartDuringInitNeedsForcedRecovery`, for five sizes, and `TestFoundersWithEmptyFoldersAreNotGivenUp`. The tester's script now ends with a send that gets through.
+- *Save the identity with the reservation.* A copy of the folder from then would later start as a member that has forgotten its votes. See [the attempts at the like bug](bug-second-node-dies-as-it-joins.md#what-is-left).
+- *Recover without an operator,* as that bug's fix does. But here the other founders are a majority, and may have served before their volumes failed to mount. The first node can rule that out only if it has given none of them the table,
+  which leaves half of the window. And the shards would count as recovered for good.
+- *Found in two steps,* so that no node serves until a majority has enrolled and the first node has said so. Until then it could found afresh. This is the one to try. It needs a way for an enrolled disk to leave a cluster that never began.
 
-**Cost.** One more sync on each node during `init`, a new kind of row that earlier releases never read, and a new request, which they refuse. After such a start the cluster counts as recovered, with
-[what that brings](bug-recovered-table-reuses-a-number.md), and some shards have fewer replicas until the restarted nodes have been given theirs.
-
-**What is left.** An operator is still needed if a founder also lost its folder or runs an earlier release, and during a restore, which is begun again on empty folders.
+**Meanwhile.** Empty the data folders and begin again, or run `keelhaul recover`.

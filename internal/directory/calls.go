@@ -76,8 +76,6 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		a.Kept, err = d.keeps(mapped(r.Keeps.GetReports(), decodeReport))
 	case *pb.Request_Sum:
 		a.Sums = d.sums(r.Sum.GetEntries())
-	case *pb.Request_Unenrolled:
-		a.Unenrolled, err = d.unenrolled()
 	case *pb.Request_Promise:
 		err = d.savePromises(r.Promise)
 	case *pb.Request_Survey:

@@ -105,7 +105,6 @@ func (r *rumour) take(have uint64) ident.Node {
 func (d *Directory) follow() {
 	d.join()
 	for pause(d.ctx, d.Env.Pulse.Until(askInterval), d.rumour.wake, nil) {
-		d.giveUpUnenrolledFounders()
 		peer := d.rumour.take(d.Table().Version)
 		if peer == 0 && !d.members.InMajority() {
 			d.giveUpLostSecond()

@@ -55,7 +55,7 @@ func (d *Directory) reserve(ctx context.Context, c ident.Cluster) error {
 			return api.Errorf(api.CodeConflict, "another init has reserved %s", d.Self.Name)
 		}
 		d.reservation = reservation{c, time.Now()}
-		return d.noteReserved()
+		return nil
 	})
 }
 
@@ -213,8 +213,8 @@ func (d *Directory) awaitFounders(ctx context.Context, t *placement.Table) error
 			return nil
 		}
 		if !pause(ctx, enrolPoll, nil, nil) {
-			return api.Errorf(api.CodeUnavailable, "the cluster is founded, but %s did not confirm; they will join it when they can. If they run and it does not serve, "+
-				"empty every data folder and begin again, or run `keelhaul recover`", nameList(t, missing))
+			return api.Errorf(api.CodeUnavailable, "the cluster is founded, but %s did not confirm; they will join it when they can, unless most nodes restarted just now: "+
+				"then empty every data folder and begin again, or run `keelhaul recover`", nameList(t, missing))
 		}
 	}
 }

@@ -83,7 +83,6 @@ const (
 	replicated shelf = disk.KindDirectory // the Raft group's state, on its few replicas
 	copied     shelf = disk.KindTableCopy // each node's own copy
 	promises   shelf = disk.KindPromise   // only a few rows: see promises.go
-	reserved   shelf = disk.KindReserved  // only a few members: see unenrolled.go
 )
 
 func (s shelf) span() replication.Span {

@@ -745,7 +745,6 @@ type Request struct {
 	//	*Request_Count
 	//	*Request_Keeps
 	//	*Request_Sum
-	//	*Request_Unenrolled
 	//	*Request_Promise
 	//	*Request_Admit
 	//	*Request_Report
@@ -870,15 +869,6 @@ func (x *Request) GetSum() *Entries {
 		}
 	}
 	return nil
-}
-
-func (x *Request) GetUnenrolled() bool {
-	if x != nil {
-		if x, ok := x.Kind.(*Request_Unenrolled); ok {
-			return x.Unenrolled
-		}
-	}
-	return false
 }
 
 func (x *Request) GetPromise() *Update {
@@ -1009,10 +999,6 @@ type Request_Sum struct {
 	Sum *Entries `protobuf:"bytes,21,opt,name=sum,proto3,oneof"` // hash these entries of your logs
 }
 
-type Request_Unenrolled struct {
-	Unenrolled bool `protobuf:"varint,28,opt,name=unenrolled,proto3,oneof"` // list the identities that your store had when it was reserved, and lost before it enrolled
-}
-
 type Request_Promise struct {
 	Promise *Update `protobuf:"bytes,27,opt,name=promise,proto3,oneof"` // save these rows; only for a node whose survey had the field promises
 }
@@ -1057,8 +1043,6 @@ func (*Request_Count) isRequest_Kind() {}
 func (*Request_Keeps) isRequest_Kind() {}
 
 func (*Request_Sum) isRequest_Kind() {}
-
-func (*Request_Unenrolled) isRequest_Kind() {}
 
 func (*Request_Promise) isRequest_Kind() {}
 
@@ -1293,7 +1277,6 @@ type Answer struct {
 	Counters      *Counters              `protobuf:"bytes,6,opt,name=counters,proto3" json:"counters,omitempty"`                               // for count
 	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                              // for keeps: the shards
 	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                             // for sum: zero for an entry that it lacks
-	Unenrolled    []uint64               `protobuf:"fixed64,29,rep,packed,name=unenrolled,proto3" json:"unenrolled,omitempty"`                 // for unenrolled
 	Unread        bool                   `protobuf:"varint,28,opt,name=unread,proto3" json:"unread,omitempty"`                                 // for survey: it has set aside a store that may have more replicas than could be listed
 	Promises      *Update                `protobuf:"bytes,27,opt,name=promises,proto3" json:"promises,omitempty"`                              // for survey: the rows that promise has had it save; absent if it does not know that request
 	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`              // if set, update has only some members' rows, and the rest begin here
@@ -1384,13 +1367,6 @@ func (x *Answer) GetKept() []uint32 {
 func (x *Answer) GetSums() []uint64 {
 	if x != nil {
 		return x.Sums
-	}
-	return nil
-}
-
-func (x *Answer) GetUnenrolled() []uint64 {
-	if x != nil {
-		return x.Unenrolled
 	}
 	return nil
 }
@@ -1945,7 +1921,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\x87\x06\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xe5\x05\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1954,10 +1930,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06survey\x18\x05 \x01(\bH\x00R\x06survey\x12\x16\n" +
 	"\x05count\x18\v \x01(\bH\x00R\x05count\x123\n" +
 	"\x05keeps\x18\x14 \x01(\v2\x1b.keelhaul.directory.ReportsH\x00R\x05keeps\x12/\n" +
-	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x12 \n" +
-	"\n" +
-	"unenrolled\x18\x1c \x01(\bH\x00R\n" +
-	"unenrolled\x126\n" +
+	"\x03sum\x18\x15 \x01(\v2\x1b.keelhaul.directory.EntriesH\x00R\x03sum\x126\n" +
 	"\apromise\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\apromise\x122\n" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
@@ -1982,7 +1955,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xeb\x03\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xcb\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
@@ -1991,10 +1964,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bholdings\x18\x05 \x03(\v2\x1b.keelhaul.directory.HoldingR\bholdings\x128\n" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
 	"\x04kept\x18\x14 \x03(\rR\x04kept\x12\x12\n" +
-	"\x04sums\x18\x15 \x03(\x06R\x04sums\x12\x1e\n" +
-	"\n" +
-	"unenrolled\x18\x1d \x03(\x06R\n" +
-	"unenrolled\x12\x16\n" +
+	"\x04sums\x18\x15 \x03(\x06R\x04sums\x12\x16\n" +
 	"\x06unread\x18\x1c \x01(\bR\x06unread\x126\n" +
 	"\bpromises\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateR\bpromises\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
@@ -2122,7 +2092,6 @@ func file_internal_directory_directorypb_directory_proto_init() {
 		(*Request_Count)(nil),
 		(*Request_Keeps)(nil),
 		(*Request_Sum)(nil),
-		(*Request_Unenrolled)(nil),
 		(*Request_Promise)(nil),
 		(*Request_Admit)(nil),
 		(*Request_Report)(nil),
