@@ -167,7 +167,7 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 		inv.replicas = append(inv.replicas, keptReplica{r, store})
 		inv.damaged = inv.damaged || r.Cut || len(r.Unreadable) > 0
 	}
-	if all, err := replication.ListReplicas(remains.Rows()); err != nil || len(all) > len(replicas) {
+	if all, err := replication.ListReplicas(remains.Rows()); err != nil || len(all) > len(replicas) || remains.Cut != nil { // some may have come after the cut
 		inv.noteUnread(store)
 	}
 	return err
