@@ -8,7 +8,7 @@
 
 **The cause.** Each request had 10 s in all, and was then begun again. The pages of a backup had the same limit.
 
-**The fix.** When a page has used up its time and the node still answers a small request, all pages get twice as long, up to five minutes.
+**The fix.** When a page has used up its time and the node still answers a small request, pages get twice as long, up to five minutes. A backup [first tries the other replicas](bug-backup-stays-on-one-bad-link.md).
 
 **Test.** `TestBugRestoreNeverCrossesASlowLink`.
 

@@ -49,8 +49,9 @@ type Cluster struct {
 	next   atomic.Int64 // which of the URLs anyNode asks; each failure moves it on
 	// heeding has the addresses whose nodes have ever named the cluster, and so turn away what is meant for another.
 	// The value says whether the latest answer did.
-	heeding   sync.Map
-	rowsExtra atomic.Int64 // the time that a request with rows gets beyond requestTimeout
+	heeding sync.Map
+	// doublings is how often the time for loading a page has had to be doubled.
+	doublings atomic.Int32
 }
 
 // post makes one request. A refusal is an [*api.Error].
@@ -58,21 +59,16 @@ func (c *Cluster) post(ctx context.Context, url string, in, out any) error {
 	return c.request(ctx, requestTimeout, http.MethodPost, url, in, out)
 }
 
-// postRows is post for a page of rows, to a node or from it. If the page runs out of time though
-// the node is there, the link may be slow. So this and all later pages get twice as long.
-func (c *Cluster) postRows(ctx context.Context, url string, in, out any) error {
+// postRows is post for a page of rows, to a node or from it. It reports whether the page has
+// run out of time though the node is there, as on a slow link, and could be given longer.
+func (c *Cluster) postRows(ctx context.Context, doublings int, url string, in, out any) (slow bool, err error) {
 	base, _, _ := strings.Cut(url, "/v1/")
-	for {
-		extra, began := time.Duration(c.rowsExtra.Load()), time.Now()
-		limit := requestTimeout + extra
-		err := c.request(ctx, limit, http.MethodPost, url, in, out)
-		if err == nil || time.Since(began) < limit*9/10 || limit == maxRowsTimeout {
-			return err
-		} else if c.request(ctx, requestTimeout, http.MethodGet, base+"/v1/cluster?brief=true", nil, new(api.Standing)) != nil {
-			return err
-		}
-		c.rowsExtra.CompareAndSwap(int64(extra), int64(min(2*limit, maxRowsTimeout)-requestTimeout))
+	limit, began := min(requestTimeout<<min(doublings, 10), maxRowsTimeout), time.Now()
+	err = c.request(ctx, limit, http.MethodPost, url, in, out)
+	if err == nil || time.Since(began) < limit*9/10 || limit == maxRowsTimeout {
+		return false, err
 	}
+	return c.request(ctx, requestTimeout, http.MethodGet, base+"/v1/cluster?brief=true", nil, new(api.Standing)) == nil, err
 }
 
 // request makes one request, of this cluster only. A node of the first release serves whichever

@@ -182,6 +182,13 @@ func leading(rows api.Rows, r ident.Range) api.Rows {
 
 func (l loader) load(ctx context.Context, url string, at ident.Slice, rows api.Rows) (end ident.Slice, err error) {
 	var loaded api.Loaded
-	err = l.postRows(ctx, fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d", url, l.backup, at, l.ageMs), rows, &loaded)
-	return loaded.End, err
+	url = fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d", url, l.backup, at, l.ageMs)
+	for { // since only the host will do
+		doublings := l.doublings.Load()
+		slow, err := l.postRows(ctx, int(doublings), url, rows, &loaded)
+		if !slow {
+			return loaded.End, err
+		}
+		l.doublings.CompareAndSwap(doublings, doublings+1)
+	}
 }

@@ -113,11 +113,17 @@ func (k *copier) copy(ctx context.Context, s *Shard, holder int) error {
 	request := api.CutPage{Epoch: k.epoch, Cut: s.Cut}
 	var part api.Rows
 	var rows int64
+	slowPages := 0
 	for more := true; more; {
 		var page api.Rows
 		if err := retry(ctx, func() (err error) {
-			if page, err = k.fetch(ctx, request, holder); err != nil {
-				holder++
+			for slow := true; slow; {
+				if page, slow, err = k.fetch(ctx, request, holder, slowPages); err != nil {
+					holder++
+				}
+				if slow {
+					slowPages++
+				}
 			}
 			return err
 		}); err != nil {
@@ -142,18 +148,19 @@ func (k *copier) copy(ctx context.Context, s *Shard, holder int) error {
 }
 
 // fetch reads one page, and then waits for as long as the limit on that node's rate requires.
-func (k *copier) fetch(ctx context.Context, request api.CutPage, holder int) (page api.Rows, err error) {
+// Its time doubles whenever as many pages have been slow as there are holders, since only one's link may be bad.
+func (k *copier) fetch(ctx context.Context, request api.CutPage, holder, slowPages int) (page api.Rows, slow bool, err error) {
 	urls := k.of(request.Cut)
 	if len(urls) == 0 {
-		return nil, errors.New("every node that took the cut is out of reach, or has restarted; take the backup again")
+		return nil, false, errors.New("every node that took the cut is out of reach, or has restarted; take the backup again")
 	}
 	url := urls[holder%len(urls)]
-	if err := k.cluster.postRows(ctx, url+"/v1/backup/rows", request, &page); err != nil {
-		return nil, err
+	if slow, err := k.cluster.postRows(ctx, slowPages/len(urls), url+"/v1/backup/rows", request, &page); err != nil {
+		return nil, slow, err
 	}
 	pace, _ := k.paces.LoadOrStore(url, rate.NewLimiter(rate.Limit(k.nodeRate), limits.PageFull))
 	for owed := len(page); owed > 0 && err == nil; owed -= limits.PageFull {
 		err = pace.(*rate.Limiter).WaitN(ctx, min(owed, limits.PageFull))
 	}
-	return page, err
+	return page, false, err
 }
