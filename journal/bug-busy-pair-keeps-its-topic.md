@@ -13,5 +13,5 @@ The relay holds that piece until the other is delivered, and meanwhile names the
 
 **Tests.** `TestBugBusyPairKeepsItsTopic`, `TestMailUnderANewTopicWaitsForTheOld`.
 
-**Cost.** Cluster version 8. A change delays the new mail by one back-off, which is about 50 ms, or up to 3 s if the old mail was late. A pair changes in this way at most once a second, and not in a turn with over 4,096 messages and timers.
+**Cost.** Cluster version 8. A change delays the new mail by one back-off, which is about 50 ms, or up to 3 s if the old mail was late. A pair changes in this way at most once a second, [only when its last change is complete](bug-topic-changes-keep-mail-late.md), and not in a turn with over 4,096 messages and timers.
 Mail still waits for its own pair's earlier mail, as order demands.

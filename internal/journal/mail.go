@@ -98,7 +98,16 @@ func (d *Draft) chooseTopic(count *pb.Count, to string, topic Topic, first *pb.M
 		if count.StrayedMs = cmp.Or(count.StrayedMs, now); now-count.StrayedMs < maxStrayMs {
 			return nil
 		}
+		// Each change makes the mail wait. If a backlog had many, the pair would never catch up.
+		if count.LeftTopic != 0 {
+			if unfinished, err := a.s.inOutbox(a.owner, Topic(count.LeftTopic), to, count.LeftNumber); unfinished || err != nil {
+				return err
+			}
+		}
 		first.AfterTopic, first.AfterNumber = count.Topic, count.Last
+	}
+	if old != topic {
+		count.LeftTopic, count.LeftNumber = first.AfterTopic, first.AfterNumber
 	}
 	count.Topic, count.StrayedMs = uint32(topic), 0
 	return nil

@@ -1450,8 +1450,11 @@ type Count struct {
 	BeforeRecovery []byte `protobuf:"bytes,6,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
 	Rewound        bool   `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"`                      // at the receiver: numbers of this block have been used for two pieces
 	StrayedMs      int64  `protobuf:"varint,8,opt,name=strayed_ms,json=strayedMs,proto3" json:"strayed_ms,omitempty"` // at the sender: the shard's age since which all mail has been of other kinds than its topic, or 0
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// At the sender: the last piece under the topic before, if it was undelivered when the topic changed.
+	LeftTopic     uint32 `protobuf:"fixed32,9,opt,name=left_topic,json=leftTopic,proto3" json:"left_topic,omitempty"`
+	LeftNumber    uint64 `protobuf:"varint,10,opt,name=left_number,json=leftNumber,proto3" json:"left_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Count) Reset() {
@@ -1536,6 +1539,20 @@ func (x *Count) GetRewound() bool {
 func (x *Count) GetStrayedMs() int64 {
 	if x != nil {
 		return x.StrayedMs
+	}
+	return 0
+}
+
+func (x *Count) GetLeftTopic() uint32 {
+	if x != nil {
+		return x.LeftTopic
+	}
+	return 0
+}
+
+func (x *Count) GetLeftNumber() uint64 {
+	if x != nil {
+		return x.LeftNumber
 	}
 	return 0
 }
@@ -2357,7 +2374,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
 	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
-	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\xd9\x01\n" +
+	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\x99\x02\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
@@ -2367,7 +2384,12 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
 	"\arewound\x18\a \x01(\bR\arewound\x12\x1d\n" +
 	"\n" +
-	"strayed_ms\x18\b \x01(\x03R\tstrayedMs\"\x9f\x02\n" +
+	"strayed_ms\x18\b \x01(\x03R\tstrayedMs\x12\x1d\n" +
+	"\n" +
+	"left_topic\x18\t \x01(\aR\tleftTopic\x12\x1f\n" +
+	"\vleft_number\x18\n" +
+	" \x01(\x04R\n" +
+	"leftNumber\"\x9f\x02\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +

@@ -1217,6 +1217,17 @@ func (m *Count) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeftNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftNumber))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.LeftTopic != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.LeftTopic))
+		i--
+		dAtA[i] = 0x4d
+	}
 	if m.StrayedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrayedMs))
 		i--
@@ -2389,6 +2400,12 @@ func (m *Count) SizeVT() (n int) {
 	}
 	if m.StrayedMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StrayedMs))
+	}
+	if m.LeftTopic != 0 {
+		n += 5
+	}
+	if m.LeftNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5986,6 +6003,35 @@ func (m *Count) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrayedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftTopic", wireType)
+			}
+			m.LeftTopic = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeftTopic = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftNumber", wireType)
+			}
+			m.LeftNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11038,6 +11084,35 @@ func (m *Count) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StrayedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftTopic", wireType)
+			}
+			m.LeftTopic = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LeftTopic = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeftNumber", wireType)
+			}
+			m.LeftNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeftNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
