@@ -23,6 +23,9 @@ import (
 // anyRecoveries is the count of a request that names none. Its position is one of the history as that now is.
 const anyRecoveries = math.MaxUint32
 
+// countedIDsVersion is the cluster version from which an event's id may have that count.
+const countedIDsVersion = 8
+
 func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
 	if g.Recoveries == nil {
 		return 0
@@ -33,28 +36,29 @@ func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
 // recoveriesBefore is how many recoveries came before the turn with that token.
 func recoveriesBefore(t ident.Token) uint32 { return uint32(t / api.TokensPerRecovery) }
 
-// isEventSource reports whether a request is like a browser's, which sends back the last event's id and nothing else.
-func isEventSource(r *http.Request) bool {
-	return strings.Contains(r.Header.Get("Accept"), "text/event-stream")
+// isEventSource reports whether a request is like a browser's, which sends back the last event's id and nothing else. None counts as
+// one while the cluster may have nodes of earlier releases, which refuse an id with a count, and give ids without.
+func (g *Gateway) isEventSource(r *http.Request) bool {
+	return (g.ClusterVersion == nil || g.ClusterVersion() >= countedIDsVersion) && strings.Contains(r.Header.Get("Accept"), "text/event-stream")
 }
 
 // eventID is for an event that leaves the watcher after that position. Other clients read it as a number.
 func (w *watcher) eventID(last ident.Position) string {
-	if w.recoveries == 0 || !isEventSource(w.x.r) {
+	if w.recoveries == 0 || !w.isEventSource(w.x.r) {
 		return fmt.Sprint(last)
 	}
 	return fmt.Sprintf("%d-%d", last, w.recoveries)
 }
 
 // recoveriesOf returns the count as of which a request's position is meant.
-func recoveriesOf(r *http.Request) (uint32, *api.Error) {
+func (g *Gateway) recoveriesOf(r *http.Request) (uint32, *api.Error) {
 	text, bad := optionalHeader(r.Header, api.HeaderRecoveries)
 	if bad != nil {
 		return 0, bad
 	}
 	if id := r.Header.Get(api.HeaderLastEvent); id == "" {
 		text = cmp.Or(text, r.URL.Query().Get("recoveries"))
-	} else if _, count, ok := strings.Cut(id, "-"); ok || isEventSource(r) {
+	} else if _, count, ok := strings.Cut(id, "-"); ok || g.isEventSource(r) {
 		text = cmp.Or(count, text, "0")
 	}
 	if text == "" {
@@ -106,7 +110,7 @@ func (w *watcher) locate(ctx context.Context) (err error) {
 	switch {
 	case w.token != 0 && token != 0 && w.token != token:
 		return w.errRewound()
-	case w.token == 0 && last > 0 && w.recoveries < recoveries:
+	case (w.token == 0 || token == 0) && last > 0 && max(w.recoveries, recoveriesBefore(w.token)) < recoveries: // with no two tokens to compare
 		return w.errMayBeRewound()
 	}
 	w.token, w.recoveries = cmp.Or(token, w.token), recoveries

@@ -61,7 +61,7 @@ func (g *Gateway) watch(x *exchange) error {
 	if bad != nil {
 		return bad
 	}
-	recoveries, bad := recoveriesOf(x.r)
+	recoveries, bad := g.recoveriesOf(x.r)
 	if bad != nil {
 		return bad
 	}
