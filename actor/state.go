@@ -116,7 +116,7 @@ func (c *stateCodec[S]) store(state *S, old app.State, stamp stamping) (app.Stat
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}
 	if stamp.full {
-		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), reflect.TypeFor[S]())
+		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state)
 	}
 	if old.Version == c.version() {
 		data = schema.Replacing(old.Data, data, reflect.TypeFor[S]())

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"encoding/json"
 	"errors"
@@ -107,7 +108,7 @@ func DecodeState(data []byte, state any) error {
 		!slices.ContainsFunc(formerSights(v.Type(), digests, st.occupied), asItsWriterSaw) {
 		return err
 	}
-	if err := checkHidden(b, form, st.hidden); err != nil {
+	if err := cmp.Or(checkHidden(b, form, st.hidden), checkProgramDigests(b, form, st.program)); err != nil {
 		return err
 	}
 	return restoreOriginals(st.originals, v, true)

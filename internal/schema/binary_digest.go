@@ -34,6 +34,8 @@ const (
 	// vacancyKey is the writer's word that the form is the same if the field is nil. A reader that finds it nil
 	// cannot try that if it takes an interface, for want of a value to put there. Earlier builds take this for an empty field.
 	vacancyKey = math.MaxUint32
+	// wasNil is no digest, since it is even. In those of binary_program.go, a pointer that is nil somewhere has an entry with it before its own.
+	wasNil = 2
 	// notNil is the digest of a pointer itself.
 	notNil = math.MaxUint32 + 1
 )
@@ -101,6 +103,7 @@ type column struct {
 	unexported bool
 	opaque     bool // it holds something that its digest leaves out: see [hasOpaqueValue]
 	hasNil     bool // it is a pointer, and is nil somewhere
+	nullable   bool
 
 	integer bool
 	// If it is an integer, these are where it was found, and what it was there. They are kept only if [digester.numbers] is set.
@@ -191,16 +194,19 @@ func (c *column) stepTo(digest uint32) int64 {
 }
 
 // entries appends the stored form of a column, and of those within it.
-func (c *column) entries(to []byte, key uint32, depth int) []byte {
+func (c *column) entries(to []byte, key uint32, depth int, nils bool) []byte {
 	if c.ignored || c.loose || depth > math.MaxUint8 {
 		return to
+	}
+	if nils && c.hasNil {
+		to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), wasNil)
 	}
 	to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), c.digest())
 	if c.vacancy && depth < math.MaxUint8 {
 		to = append(to, vacancyEntry(depth)...)
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.within)) {
-		to = c.within[key].entries(to, key, depth+1)
+		to = c.within[key].entries(to, key, depth+1, nils)
 	}
 	return to
 }
@@ -223,11 +229,11 @@ func vacancyEntry(depth int) []byte {
 }
 
 // noteVacancies finds the columns that are to have [vacancyKey].
-func (c *column) noteVacancies(t reflect.Type, form []byte, index int) {
-	c.vacancy = !c.loose && c.dynamic && !c.bare && derivedIn([]*column{c}, t, sightOf(t), form, index, true, 0) != nil
+func (c *column) noteVacancies(t reflect.Type, in sight, form []byte, index int) {
+	c.vacancy = !c.loose && c.dynamic && !c.bare && derivedIn([]*column{c}, t, in, form, index, true, 0) != nil
 	for _, inner := range c.within {
 		if !c.loose && !c.vacancy {
-			inner.noteVacancies(t, form, index)
+			inner.noteVacancies(t, in, form, index)
 		}
 	}
 }
@@ -410,6 +416,7 @@ func (d *digester) field(p part, c *column, place uint64, depth int) {
 	case d.target == nil || d.target.id != c.id:
 		bare := d.bare
 		d.walk(p.value, c, place, depth)
+		c.nullable = nullable(p.value.Type())
 		c.hasNil = c.hasNil || p.value.Kind() == reflect.Pointer && p.value.IsNil()
 		c.dynamic = c.dynamic || takesInterface(p.value.Type()) && !vacant(p.value)
 		c.bare, c.integer = c.bare || d.bare > bare, p.value.CanInt() || p.value.CanUint()
@@ -458,26 +465,30 @@ func (d *digester) of(p part, key uint32) *column {
 }
 
 // withDigests appends to a form the digests of the value that it was made from, and that it has been read back as.
-// A field that might be read as something else later, by the very same code, gets none. Those beside it still do.
 func withDigests(form []byte, was, is reflect.Value) []byte {
-	own, count, size := sightOf(was.Type()), 0, len(form)
-	if !comparesItself(was.Type()) {
-		parts, back := partsOf(was, own), partsOf(is, own)
-		for i, key := range keysOf(parts) {
-			d := digester{sight: own, visited: map[unsafe.Pointer]bool{}}
-			c := d.of(parts[i], key)
-			d.second = true
-			if c.loosenWhereUnlike(d.of(back[i], key)); d.unsure {
-				continue
-			}
-			c.noteVacancies(was.Type(), form[:size], i)
-			entries := c.entries(nil, key, 0)
-			if more := len(entries) / digestEntry; count+more <= math.MaxUint16 {
-				form, count = append(form, entries...), count+more
-			}
+	digests := digestsOf(form, was, is, sightOf(was.Type()))
+	return append(binary.BigEndian.AppendUint16(append(form, digests...), uint16(len(digests)/digestEntry)), digestMagic...)
+}
+
+// digestsOf gives none to a field that might be read as something else later, by the very same code. Those beside it still get theirs.
+func digestsOf(form []byte, was, is reflect.Value, in sight) (digests []byte) {
+	if comparesItself(was.Type()) {
+		return nil
+	}
+	parts, back := partsOf(was, in), partsOf(is, in)
+	for i, key := range keysOf(parts) {
+		d := digester{sight: in, visited: map[unsafe.Pointer]bool{}}
+		c := d.of(parts[i], key)
+		d.second = true
+		if c.loosenWhereUnlike(d.of(back[i], key)); d.unsure {
+			continue
+		}
+		c.noteVacancies(was.Type(), in, form, i)
+		if more := c.entries(digests, key, 0, in.program); len(more)/digestEntry <= math.MaxUint16 {
+			digests = more
 		}
 	}
-	return append(binary.BigEndian.AppendUint16(form, uint16(count)), digestMagic...)
+	return digests
 }
 
 // cutDigests undoes [withDigests]. State that was stored before there were digests has none.
@@ -517,6 +528,8 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		}
 		if c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
 			continue
+		} else if in.program && (c == nil || want == wasNil && c.nullable) {
+			continue
 		} else if c == nil && want == 0 {
 			lacksZero = lacksZero || key != vacancyKey && len(chain) == depth && (depth == 0 || chain[depth-1].within != nil)
 			continue
@@ -530,6 +543,8 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		}
 		if derived := derivedIn(chain, v.Type(), in, form, index, vacancy, toStored); derived != nil {
 			derived.ignored = true
+		} else if want == wasNil && c != nil {
+			return &UnknownField{Name: c.name, In: v.Type(), because: fmt.Sprintf(readsNilAsZero, c.name)}
 		} else if c != nil {
 			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", c.name, v.Type())
 		} else {

@@ -29,14 +29,16 @@ type hiddenField struct {
 	dropped bool
 }
 
-// WithHiddenFields returns what [EncodeStateStamped] has made of a type's state, with that list.
-func WithHiddenFields(data []byte, t reflect.Type) []byte {
-	if !has(t, binaryMarshaler) || !mayHideFields(t) {
+// WithHiddenFields returns what [EncodeStateStamped] has made of a state, with that list, and with the digests of binary_program.go.
+func WithHiddenFields(data []byte, state any) []byte {
+	t := reflect.TypeOf(state).Elem()
+	if _, binary := state.(Binary); !binary || !mayHideFields(t) && !layoutOf(t).needsDigests {
 		return data
 	}
 	value, st := cutStamp(data)
 	form, _ := cutDigests(value)
-	st.hidden = hiddenFieldsOf(t, form).entries(0)
+	root, back := hiddenFieldsOf(t, form)
+	st.hidden, st.program = root.entries(0), programDigests(form, reflect.ValueOf(state).Elem(), back)
 	return st.on(slices.Clip(value))
 }
 
@@ -63,7 +65,8 @@ func checkHidden(state Binary, form, list []byte) error {
 		return nil
 	}
 	t := reflect.TypeOf(state).Elem()
-	lacksValue, lacksZero := hiddenFieldsOf(t, form).lacks(list)
+	root, _ := hiddenFieldsOf(t, form)
+	lacksValue, lacksZero := root.lacks(list)
 	if lacksValue && !writesAgain(state, form) || lacksZero && mayDropZero(state, form) {
 		return errNoPlace(t)
 	}
@@ -120,17 +123,17 @@ func writesAgain(state Binary, form []byte) bool {
 	return err == nil && census(third) != census(again) && len(again) == len(form)
 }
 
-// hiddenFieldsOf returns the fields of the state that a form is read as. The form is known to be readable.
+// hiddenFieldsOf returns the fields of the state that a form is read as, and that state. The form is known to be readable.
 //
 // Hidden fields may lead to what other goroutines use, and to range over a map that one of them writes would end the process.
 // So it reads the form twice, and enters only what the two states do not share.
-func hiddenFieldsOf(t reflect.Type, form []byte) *hiddenField {
+func hiddenFieldsOf(t reflect.Type, form []byte) (*hiddenField, reflect.Value) {
 	root, state, twin := new(hiddenField), reflect.New(t), reflect.New(t)
 	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
 		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, open: map[reflect.Type]*hiddenField{}}
 		w.walk(state.Elem(), twin.Elem(), root, false, 0)
 	}
-	return root
+	return root, state.Elem()
 }
 
 type twinWalk struct {

@@ -12,10 +12,11 @@ import (
 // A type may have moved to another package since, or the state may have. Nothing stored names a package,
 // so a reader that finds a fault also tries the [formerSights], and accepts a state that is whole in any of them.
 type sight struct {
-	pkg    string          // the state's
-	all    bool            // it sees those of every package
-	stored map[uint32]bool // it also sees those whose names have these checksums
-	keys   *sight          // within the keys of maps, if that differs
+	pkg     string          // the state's
+	all     bool            // it sees those of every package
+	program bool            // it sees those of the program's packages, for the digests of binary_program.go
+	stored  map[uint32]bool // it also sees those whose names have these checksums
+	keys    *sight          // within the keys of maps, if that differs
 }
 
 func sightOf(state reflect.Type) sight { return sight{pkg: state.PkgPath()} }
@@ -24,7 +25,7 @@ func (s sight) sees(f reflect.StructField) bool {
 	switch {
 	case f.Name == "_":
 		return false
-	case f.IsExported() || f.PkgPath == s.pkg || s.all:
+	case f.IsExported() || f.PkgPath == s.pkg || s.all || s.program && inProgram(f.PkgPath):
 		return true
 	}
 	// An embedded struct has no entry of its own.

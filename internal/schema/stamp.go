@@ -22,17 +22,18 @@ type stamp struct {
 	predecessors []byte // from cluster version 8: see stamp_predecessors.go
 	hidden       []byte // from cluster version 8, only if the form is binary: see binary_hidden.go
 	zeroNames    []byte // from cluster version 8: see stamp_zeronames.go
+	program      []byte // from cluster version 8, only if the form is binary: see binary_program.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [9][]byte
+	var all [10][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.

@@ -8,6 +8,9 @@ import (
 // firstBinary is the first of the seeds that stand for a binary state whose structs have forms of their own, and lie in either of two packages.
 const firstBinary = 1_000_000
 
+// byteStrings are the leaves that are just their bytes in a handwritten form. One is read as another unchanged, which the oracle may take for a loss.
+var byteStrings = []string{"string", "[]byte", "json.RawMessage", "json.Number", "net.IP"}
+
 // newBinaryForm draws the form of a struct in such a state.
 func (g *generator) newBinaryForm(t *typ) {
 	t.form = pick(g, gob, packed, packed, packedHidden, packedHidden)

@@ -173,6 +173,9 @@ func retype(g *generator, _ *typ, f *field) bool {
 	if !g.canStore(to.leaf) || f.typ.holder == "*" && !to.mayBePointedTo() || to.leaf == optional && f.typ.elem != nil {
 		return false
 	}
+	if g.forms && slices.Contains(byteStrings, t.leaf) && slices.Contains(byteStrings, to.leaf) {
+		return false
+	}
 	*t = *to
 	return true
 }

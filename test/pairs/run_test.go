@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"testing"
 
@@ -33,16 +34,17 @@ func run(t *testing.T, pairs []Pair) []play.Report {
 	dir := t.TempDir()
 	imports, program := filepath.Join(dir, "importcfg"), filepath.Join(dir, "main")
 	packages := output("go", "list", "-export", "-deps", "-f", "{{if .Export}}packagefile {{.ImportPath}}={{.Export}}{{end}}", "./play", "encoding/gob")
-	check(os.WriteFile(imports, fmt.Appendf(packages, "packagefile library=%s\n", filepath.Join(dir, "library.a")), 0o600))
-	compile := func(name, text string) (object string) {
+	check(os.WriteFile(imports, fmt.Appendf(packages, "packagefile %s=%s\n", play.Library, filepath.Join(dir, "library.a")), 0o600))
+	compile := func(pkg, text string) (object string) {
+		name := path.Base(pkg)
 		source, object := filepath.Join(dir, name+".go"), filepath.Join(dir, name+".a")
 		check(os.WriteFile(source, []byte(text), 0o600))
 		// Compiling takes most of the time, so it is done without optimisation.
-		output("go", "tool", "compile", "-p", name, "-N", "-l", "-dwarf=false", "-pack", "-importcfg", imports, "-o", object, source)
+		output("go", "tool", "compile", "-p", pkg, "-N", "-l", "-dwarf=false", "-pack", "-importcfg", imports, "-o", object, source)
 		return object
 	}
 	main, library := Program(pairs)
-	compile("library", library)
+	compile(play.Library, library)
 	object := compile("main", main)
 	output("go", "tool", "link", "-s", "-w", "-importcfg", imports, "-o", program, object)
 

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/keelhaul/keelhaul/test/pairs/play"
 )
 
 // header follows the name of either package, and the main one's import of the other.
@@ -33,7 +35,7 @@ func toGob(v any) ([]byte, error) {
 func fromGob(data []byte, v any) error { return gob.NewDecoder(bytes.NewReader(data)).Decode(v) }
 `
 
-// Program is the source of a program that plays some pairs: its main package, and the package "library".
+// Program is the source of a program that plays some pairs: its main package, and [play.Library].
 func Program(pairs []Pair) (main, library string) {
 	var (
 		s    source
@@ -43,7 +45,7 @@ func Program(pairs []Pair) (main, library string) {
 		s.pair(p)
 		fmt.Fprintf(&list, "pair%d, ", p.Seed)
 	}
-	return fmt.Sprintf("package main\nimport . \"library\"\n%s\n%s\nfunc main() { play.Main(%s) }\nvar _ Used\n", header, &s.main, &list),
+	return fmt.Sprintf("package main\nimport . %q\n%s\n%s\nfunc main() { play.Main(%s) }\nvar _ Used\n", play.Library, header, &s.main, &list),
 		fmt.Sprintf("package library\n%s\n%s\ntype Used int\n", header, &s.library)
 }
 

@@ -65,9 +65,12 @@ func hasField(v reflect.Value, match func(field) bool) bool {
 	return false
 }
 
+// Library is the path of a generated program's second package.
+const Library = "example.com/library"
+
 // kindOf is Invalid for a leaf, whatever that is made of.
 func kindOf(t reflect.Type) reflect.Kind {
-	if samplesOf[t] != nil || t.Kind() == reflect.Struct && t.PkgPath() != "main" && t.PkgPath() != "library" {
+	if samplesOf[t] != nil || t.Kind() == reflect.Struct && t.PkgPath() != "main" && t.PkgPath() != Library {
 		return reflect.Invalid
 	}
 	return t.Kind()
