@@ -43,7 +43,11 @@ Each row from the fifth has new seeds, and each still found something, in the en
 All that they found is mended, or was the oracle's mistake (72349, 119141 and 264267).
 The oracle is also wrong about 163087, 185998 and 293123, and has not been mended: in each, `omitzero` would lose a pointer to the zero time, so the refusal is right.
 
+**Binary states.** From 1,000,000 on, a seed stands for a state whose structs each have a form of their own, by gob or by hand, with exported or unexported fields, in either of two packages.
+A release may also move a type between those. It retypes nothing among `string`, `[]byte` and their kin, which are the same bytes in such a form.
+Of the first 600, 55 had a silent loss, most through [fields without a digest](bug-changed-form-of-another-package-is-misread.md). About one in a hundred [still has](bug-inserted-field-reads-other-bytes.md), so CI plays only some that once failed.
+
 **Cost.** CI plays 300 pairs, and some 50 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 
 **What it does not cover.** It runs handlers through the registry as a host does, and not on real nodes. Every value has a stamp.
-There are no handwritten binary forms, arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.
+There are no arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.

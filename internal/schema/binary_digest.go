@@ -213,7 +213,7 @@ func (c *column) entries(to []byte, key uint32, depth int, nils bool) []byte {
 
 // loosenWhereUnlike takes the same column of the value that was read back.
 func (c *column) loosenWhereUnlike(back *column) {
-	if c.loose = c.loose || back == nil || back.loose || back.sum != c.sum; !c.loose {
+	if c.loose = c.loose || back == nil || back.ignored || back.loose || back.sum != c.sum; !c.loose {
 		for key, inner := range c.within {
 			inner.loosenWhereUnlike(back.within[key])
 		}
@@ -338,7 +338,17 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		}
 		return
 	}
+	if d.sight.program && digestedByText(v.Type()) {
+		if d.add(c, place, digestOfText(v)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
+			c.pointees += mix(place, notNil)
+		}
+		return
+	}
 	kind, before, shared, lax := v.Kind(), d.nonzero, d.shared, d.lax
+	if (kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map) && d.sight.shared[v.UnsafePointer()] {
+		c.ignored = true
+		return
+	}
 	d.lax = lax || comparesItself(v.Type())
 	if (kind == reflect.Slice || kind == reflect.Map) && v.Len() > 0 || kind == reflect.Pointer && !v.IsNil() && v.Type().Elem().Size() > 0 {
 		d.visit(v)

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
@@ -37,8 +38,8 @@ func WithHiddenFields(data []byte, state any) []byte {
 	}
 	value, st := cutStamp(data)
 	form, _ := cutDigests(value)
-	root, back := hiddenFieldsOf(t, form)
-	st.hidden, st.program = root.entries(0), programDigests(form, reflect.ValueOf(state).Elem(), back)
+	r := readTwice(t, form)
+	st.hidden, st.program = r.fields.entries(0), programDigests(form, reflect.ValueOf(state).Elem(), r)
 	return st.on(slices.Clip(value))
 }
 
@@ -65,8 +66,7 @@ func checkHidden(state Binary, form, list []byte) error {
 		return nil
 	}
 	t := reflect.TypeOf(state).Elem()
-	root, _ := hiddenFieldsOf(t, form)
-	lacksValue, lacksZero := root.lacks(list)
+	lacksValue, lacksZero := readTwice(t, form).fields.lacks(list)
 	if lacksValue && !writesAgain(state, form) || lacksZero && mayDropZero(state, form) {
 		return errNoPlace(t)
 	}
@@ -123,23 +123,32 @@ func writesAgain(state Binary, form []byte) bool {
 	return err == nil && census(third) != census(again) && len(again) == len(form)
 }
 
-// hiddenFieldsOf returns the fields of the state that a form is read as, and that state. The form is known to be readable.
+// reading is what a form is read as.
 //
 // Hidden fields may lead to what other goroutines use, and to range over a map that one of them writes would end the process.
-// So it reads the form twice, and enters only what the two states do not share.
-func hiddenFieldsOf(t reflect.Type, form []byte) (*hiddenField, reflect.Value) {
-	root, state, twin := new(hiddenField), reflect.New(t), reflect.New(t)
+// So the form is read twice, and nothing that the two states share is entered.
+type reading struct {
+	state  reflect.Value
+	fields *hiddenField
+	shared map[unsafe.Pointer]bool
+}
+
+// readTwice takes a form that is known to be readable.
+func readTwice(t reflect.Type, form []byte) reading {
+	state, twin := reflect.New(t), reflect.New(t)
+	r := reading{state.Elem(), new(hiddenField), map[unsafe.Pointer]bool{}}
 	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
-		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, open: map[reflect.Type]*hiddenField{}}
-		w.walk(state.Elem(), twin.Elem(), root, false, 0)
+		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, shared: r.shared, open: map[reflect.Type]*hiddenField{}}
+		w.walk(state.Elem(), twin.Elem(), r.fields, false, 0)
 	}
-	return root, state.Elem()
+	return r
 }
 
 type twinWalk struct {
 	own    sight
 	budget int
 	seen   visits
+	shared map[unsafe.Pointer]bool
 	open   map[reflect.Type]*hiddenField // as in [digester]
 }
 
@@ -160,8 +169,10 @@ func (w *twinWalk) walk(v, twin reflect.Value, f *hiddenField, hidden bool, dept
 		return mix(sum, notNil)
 	case kind != reflect.Pointer && kind != reflect.Map && (kind != reflect.Slice && kind != reflect.Array || v.Type().Elem().Kind() == reflect.Uint8):
 		return (&digester{budget: 1}).whole(v, new(column), 0)
-	case kind != reflect.Array && (twin.IsNil() || v.UnsafePointer() == twin.UnsafePointer()),
-		kind != reflect.Array && kind != reflect.Slice && !w.seen.first(v.UnsafePointer(), v.Type()):
+	case kind != reflect.Array && (twin.IsNil() || v.UnsafePointer() == twin.UnsafePointer()):
+		w.shared[v.UnsafePointer()] = true
+		return notNil
+	case kind != reflect.Array && kind != reflect.Slice && !w.seen.first(v.UnsafePointer(), v.Type()):
 		return notNil
 	case kind == reflect.Pointer:
 		return mix(w.walk(v.Elem(), twin.Elem(), f, hidden || guarded(v.Type()), depth+1), notNil)

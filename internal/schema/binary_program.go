@@ -2,15 +2,18 @@ package schema
 
 import (
 	"bytes"
+	"encoding"
 	"encoding/binary"
 	"reflect"
 	"runtime/debug"
 	"strings"
 	"sync"
+	"unsafe"
 )
 
-// The digests that follow a form leave out the unexported fields of the program's other packages, and do not tell an unexported
-// nil from a zero. Earlier builds hold a state to every one of those digests, so they cannot gain more.
+// The digests that follow a form leave out the unexported fields of the program's other packages, and the values of libraries' types,
+// and do not tell an unexported nil from a zero.
+// Earlier builds hold a state to every one of those digests, so they cannot gain more.
 // From cluster version 8 the stamp of a state that has such fields holds a second set, made in the sight of the whole program:
 //
 //	layout (4) | entries, as in binary_digest.go
@@ -19,12 +22,12 @@ import (
 // A reader may lack one of these fields, which binary_hidden.go then judges.
 
 // programDigests returns that part of the stamp, or nil.
-func programDigests(form []byte, was, is reflect.Value) []byte {
+func programDigests(form []byte, was reflect.Value, is reading) []byte {
 	l := layoutOf(was.Type())
 	if !l.needsDigests {
 		return nil
 	}
-	return append(l.stored(), digestsOf(form, was, is, programSight(was.Type()))...)
+	return append(l.stored(), digestsOf(form, was, is.state, programSight(was.Type(), is.shared))...)
 }
 
 // checkProgramDigests reports a field that has not been read as it was stored.
@@ -36,18 +39,18 @@ func checkProgramDigests(state Binary, form, part []byte) error {
 	} else if len(part)%digestEntry != len(own) {
 		return errBadStamp
 	}
-	return checkDigests(state, programSight(t), form, part[len(own):])
+	return checkDigests(state, programSight(t, readTwice(t, form).shared), form, part[len(own):])
 }
 
 // programSight sees no unexported field in a key, so that those may be renamed or moved.
-func programSight(state reflect.Type) sight {
-	return sight{pkg: state.PkgPath(), program: true, keys: &sight{}}
+func programSight(state reflect.Type, shared map[unsafe.Pointer]bool) sight {
+	return sight{pkg: state.PkgPath(), program: true, shared: shared, keys: &sight{}}
 }
 
-// layout sums up the names, kinds and order of the program's unexported fields in a state, of those beside them, and of those within them.
+// layout sums up the names, kinds and order of the fields that only those digests cover, of those beside them, and of those within them.
 type layout struct {
 	sum          uint64
-	needsDigests bool // one of them is another package's, or has a pointer
+	needsDigests bool // one of them is another package's, or has a pointer, or is [digestedByText]
 }
 
 func (l layout) stored() []byte { return binary.BigEndian.AppendUint32(nil, uint32(l.sum)) }
@@ -57,7 +60,7 @@ var layouts sync.Map // of layout, by reflect.Type
 func layoutOf(state reflect.Type) layout {
 	l, known := layouts.Load(state)
 	if !known {
-		w := layoutWalk{in: programSight(state), seen: map[layoutVisit]uint64{}}
+		w := layoutWalk{in: programSight(state, nil), seen: map[layoutVisit]uint64{}}
 		w.walk(state, false)
 		l, _ = layouts.LoadOrStore(state, w.layout)
 	}
@@ -76,6 +79,10 @@ type layoutVisit struct {
 }
 
 func (w *layoutWalk) walk(t reflect.Type, counts bool) {
+	if digestedByText(t) {
+		w.sum, w.needsDigests = mix(w.sum, digestOfBytes([]byte(t.Name()))), true
+		return
+	}
 	if counts {
 		w.sum = mix(w.sum, uint64(t.Kind()))
 		w.needsDigests = w.needsDigests || t.Kind() == reflect.Pointer
@@ -98,6 +105,7 @@ func (w *layoutWalk) walk(t reflect.Type, counts bool) {
 			if !f.IsExported() && w.in.sees(f) {
 				counts, w.needsDigests = true, w.needsDigests || f.PkgPath != w.in.pkg
 			}
+			counts = counts || holdsText(f.Type)
 		}
 		for f := range t.Fields() {
 			if !w.in.sees(f) || f.Tag.Get("json") == "-" {
@@ -108,6 +116,17 @@ func (w *layoutWalk) walk(t reflect.Type, counts bool) {
 			w.walk(f.Type, counts)
 		}
 	}
+}
+
+// holdsText reports whether a type is [digestedByText], or is a pointer, list or map of such.
+func holdsText(t reflect.Type) bool {
+	for range maxLayers {
+		if kind := t.Kind(); digestedByText(t) || kind != reflect.Pointer && kind != reflect.Slice && kind != reflect.Array && kind != reflect.Map {
+			break
+		}
+		t = t.Elem()
+	}
+	return digestedByText(t)
 }
 
 var buildInfo = sync.OnceValue(func() *debug.BuildInfo {
@@ -134,4 +153,33 @@ func inProgram(pkg string) bool {
 	}
 	programPackages.Store(pkg, own)
 	return own
+}
+
+var textualTypes sync.Map // of bool, by reflect.Type
+
+// digestedByText reports whether a type is a library's, has no digest otherwise, and has a text. A big.Int and a net.IP are such.
+func digestedByText(t reflect.Type) bool {
+	if t.PkgPath() == "" {
+		return false
+	}
+	textual, known := textualTypes.Load(t)
+	if !known {
+		opaque := comparesItself(t) || t.Kind() == reflect.Struct && len(partsOf(reflect.New(t).Elem(), sight{})) == 0
+		writes := reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextMarshaler]())
+		textual, _ = textualTypes.LoadOrStore(t, opaque && writes && !t.ConvertibleTo(timeType) && !inProgram(t.PkgPath()))
+	}
+	return textual.(bool)
+}
+
+// digestOfText is that of an addressable value of such a type. It is 0 for one that is written as the zero value is.
+func digestOfText(v reflect.Value) uint64 {
+	of := func(pointer reflect.Value) uint64 {
+		defer func() { _ = recover() }()                                      // not every type can write its zero value
+		text, _ := pointer.Interface().(encoding.TextMarshaler).MarshalText() // nor need one that is not shown be fit to
+		return digestOfBytes(text)
+	}
+	if digest := of(v.Addr()); digest != of(reflect.New(v.Type())) {
+		return digest
+	}
+	return 0
 }

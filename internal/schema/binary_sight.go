@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
+	"unsafe"
 )
 
 // sight says which unexported fields of a binary state have digests. A writer sees those of the state's own package.
@@ -12,11 +13,12 @@ import (
 // A type may have moved to another package since, or the state may have. Nothing stored names a package,
 // so a reader that finds a fault also tries the [formerSights], and accepts a state that is whole in any of them.
 type sight struct {
-	pkg     string          // the state's
-	all     bool            // it sees those of every package
-	program bool            // it sees those of the program's packages, for the digests of binary_program.go
-	stored  map[uint32]bool // it also sees those whose names have these checksums
-	keys    *sight          // within the keys of maps, if that differs
+	pkg     string                  // the state's
+	all     bool                    // it sees those of every package
+	program bool                    // it sees those of the program's packages, for the digests of binary_program.go
+	stored  map[uint32]bool         // it also sees those whose names have these checksums
+	shared  map[unsafe.Pointer]bool // it sees nothing of what these lead to: see [reading]
+	keys    *sight                  // within the keys of maps, if that differs
 }
 
 func sightOf(state reflect.Type) sight { return sight{pkg: state.PkgPath()} }

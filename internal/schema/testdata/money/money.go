@@ -47,3 +47,25 @@ func (m *Gross) GobDecode(form []byte) error {
 	*m = Gross{read(form).Cents, read(form).Tax}
 	return nil
 }
+
+// Rates is a table that other goroutines write, under a lock that no field shows.
+var Rates = map[int]int{}
+
+// Live is a Net with fields that are no part of its form. More stands for those that a release adds.
+type Live[More any] struct {
+	cents  int64
+	readAt int64
+	rates  map[int]int
+	more   More
+}
+
+// Today is the clock of a Live.
+var Today int64
+
+func NewLive[More any](cents int64) Live[More] {
+	return Live[More]{cents: cents, readAt: Today, rates: Rates}
+}
+
+func (m Live[_]) GobEncode() ([]byte, error) { return Net{m.cents}.GobEncode() }
+
+func (m *Live[More]) GobDecode(form []byte) error { *m = NewLive[More](read(form).Cents); return nil }

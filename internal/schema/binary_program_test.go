@@ -1,0 +1,49 @@
+package schema
+
+import (
+	"math/big"
+	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/schema/testdata/money"
+)
+
+// cachingForm has a cache that is no part of its form.
+type cachingForm[Cache any] struct {
+	Owed  byte
+	cache Cache
+}
+
+func (c *cachingForm[_]) MarshalBinary() ([]byte, error)    { return []byte{c.Owed}, nil }
+func (c *cachingForm[_]) UnmarshalBinary(form []byte) error { c.Owed = form[0]; return nil }
+
+func TestChangedLayoutStopsNoSoundState(t *testing.T) {
+	wantFate(t, fits, cachingForm[*int]{Owed: 9}, new(cachingForm[int]))
+	wantFate(t, fits, cachingForm[*of[string]]{Owed: 9}, new(cachingForm[of[string]]))
+
+	type (
+		before struct{ Owed *big.Int }
+		after  struct{ Owed, Paid *big.Int }
+	)
+	wantFate(t, fits, gobbed[before]{before{big.NewInt(9)}}, new(gobbed[after]))
+	wantFate(t, fits, gobbed[after]{after{Owed: big.NewInt(9)}}, new(gobbed[before]))
+
+	money.Rates[1] = 1
+	state := &gobbed[money.Live[int]]{money.NewLive[int](900)}
+	data, err := EncodeStateStamped(state)
+	if err != nil {
+		t.Fatal(err)
+	}
+	data = WithHiddenFields(data, state)
+	money.Today, money.Rates[1] = money.Today+1, 2
+	if err := DecodeState(data, new(gobbed[money.Live[string]])); err != nil {
+		t.Errorf("fields from the clock and from a shared table stop a state: %v", err)
+	}
+}
+
+func TestLibrariesAreNotTheProgram(t *testing.T) {
+	for pkg, want := range map[string]bool{"main": true, "github.com/keelhaul/keelhaul/actor": true, "math/big": false, "time": false} {
+		if inProgram(pkg) != want {
+			t.Errorf("inProgram(%q) is not %v", pkg, want)
+		}
+	}
+}
