@@ -4,16 +4,17 @@
 
 **How it showed.** A release reordered, inserted or retyped the unexported fields of a type in another of the program's packages, and its form with them. Stored values were read as others, without an error.
 So were two values of a library's type, such as `net.IP`, that changed places. And an unexported nil was read as zero, in any package, once its field had lost its pointer.
+An integer was read as the float with its bits, and `true` as a list of one zero.
 
-**The cause.** None of these had a digest. A state is held to every digest that follows its form, so more of them would stop programs that work today.
+**The cause.** None of these had a digest, or one of its own. A state is held to every digest that follows its form, so more of them would stop programs that work today.
 
-**The fix.** From cluster version 8 the stamp of a state with such fields has a second set of digests, which covers them (`binary_program.go`). A library's value is digested by its text.
-They bind only a reader in which the structs that hold such fields have other names, kinds or order. A derived field is excused as before, and a renamed one is [judged by its values](bug-old-host-erases-field-of-another-package.md).
+**The fix.** From cluster version 8 the stamp of a binary state has a second set of digests, which covers them (`binary_program.go`). A library's value is digested by its text.
+They bind only a reader whose fields have other names, kinds or order. A derived field is excused as before, and a renamed one is [judged by its values](bug-old-host-erases-field-of-another-package.md).
 The build's list of modules tells the program's packages from libraries, whose unexported fields are still free to change.
 
 **Tests.** `TestBugChangedFormOfAnotherPackageIsMisread`. `TestChangedLayoutStopsNoSoundState` has what must still be read.
 
-**Cost.** Such a state is digested twice at each save, and stores 9 more bytes for each field. A read costs more only after such a change. Not measured.
-A release that changes such a struct now needs a `Migrate` if it gives one of those fields another value, as it always did in the state's own package.
+**Cost.** A binary state is digested twice at each save, and stores 9 more bytes for each field. A read costs more only after such a change. Not measured.
+A release that changes any field now needs a `Migrate` if it gives one of these another value, as it always did in the state's own package.
 
-**What is left.** A form that changes while its struct does not, in another package. The program's own types with a method `Equal`, a library's without a text, and what lies beside a lock are checked only for a field that goes.
+**What is left.** A form that changes while no field does, in another package. A nil that loses its pointer within an unexported field that is all empty, and is renamed in the same release (seed 1002990). Another package's field that is renamed and retyped at once, in the same bytes (1004427). The program's own types with a method `Equal`, a library's without a text, and what lies beside a lock are checked only for a field that goes.

@@ -34,6 +34,8 @@ const (
 	// vacancyKey is the writer's word that the form is the same if the field is nil. A reader that finds it nil
 	// cannot try that if it takes an interface, for want of a value to put there. Earlier builds take this for an empty field.
 	vacancyKey = math.MaxUint32
+	// textKey names the column that holds the text of a type which is [digestedByText].
+	textKey = math.MaxUint32 - 1
 	// wasNil is no digest, since it is even. In those of binary_program.go, a pointer that is nil somewhere has an entry with it before its own.
 	wasNil = 2
 	// notNil is the digest of a pointer itself.
@@ -320,6 +322,9 @@ func digestOfBytes(data []byte) uint64 {
 
 func (d *digester) add(c *column, place, digest uint64) {
 	if digest != 0 {
+		if d.sight.program && digest != notNil {
+			digest = mix(digest, 0) // or two values that have lost their top bits may cancel out
+		}
 		c.sum += mix(place, digest)
 		c.loose = c.loose || d.lax || d.shared
 		d.nonzero++
@@ -339,7 +344,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		return
 	}
 	if d.sight.program && digestedByText(v.Type()) {
-		if d.add(c, place, digestOfText(v)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
+		if d.add(c.child(textKey, "text"), place, digestOfText(v)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
 			c.pointees += mix(place, notNil)
 		}
 		return
@@ -363,7 +368,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 	case v.CanUint():
 		d.add(c, place, v.Uint())
 	case v.CanFloat() && v.Float() != 0 && !math.IsNaN(v.Float()):
-		d.add(c, place, math.Float64bits(v.Float()))
+		d.add(c, d.placeFor(reflect.Float64, place), math.Float64bits(v.Float()))
 	case kind == reflect.String:
 		d.add(c, place, digestOfBytes([]byte(v.String())))
 	case (kind == reflect.Slice || kind == reflect.Array) && v.Type().Elem().Kind() == reflect.Uint8:
@@ -372,7 +377,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		}
 	case kind == reflect.Slice || kind == reflect.Array:
 		if kind == reflect.Slice {
-			d.add(c, place, uint64(v.Len()))
+			d.add(c, d.placeFor(reflect.Slice, place), uint64(v.Len()))
 		}
 		for i := range v.Len() {
 			d.walk(v.Index(i), c, mix(place, uint64(i)), depth+1)
@@ -413,6 +418,14 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 	}
 	c.loose = c.loose || d.shared || d.lax && d.nonzero > before
 	d.shared, d.lax = shared, lax
+}
+
+// placeFor keeps floats and the lengths of lists apart from integers, in the digests that are new enough.
+func (d *digester) placeFor(kind reflect.Kind, place uint64) uint64 {
+	if d.sight.program {
+		return mix(^place, uint64(kind))
+	}
+	return place
 }
 
 func isTime(v reflect.Value) bool {
@@ -538,7 +551,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		}
 		if c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
 			continue
-		} else if in.program && (c == nil || want == wasNil && c.nullable) {
+		} else if in.program && (c == nil && (want == wasNil || !lostItsStruct(chain, depth)) || c != nil && want == wasNil && c.nullable) {
 			continue
 		} else if c == nil && want == 0 {
 			lacksZero = lacksZero || key != vacancyKey && len(chain) == depth && (depth == 0 || chain[depth-1].within != nil)
@@ -565,6 +578,11 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		return errNoPlace(v.Type())
 	}
 	return nil
+}
+
+// lostItsStruct reports whether a field is lacking at some depth because the one that it lay in holds no struct now.
+func lostItsStruct(chain []*column, depth int) bool {
+	return depth > 0 && len(chain) == depth && chain[depth-1].pointees == 0 && chain[depth-1].within == nil && !chain[depth-1].loose
 }
 
 // mayDropZero reports whether a form has bytes that a state would not write again. They may hold a zero, which a later

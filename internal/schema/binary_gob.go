@@ -26,7 +26,7 @@ func valuesOfGob(stream []byte) (size int) {
 			return 0
 		}
 		number, body := gobNumber(rest[:length])
-		if negative := number&1 == 1; first && !describesType(number, body) {
+		if negative := number&1 == 1; (first || negative) && !describesType(number, body) {
 			return 0
 		} else if !negative {
 			size += len(body)

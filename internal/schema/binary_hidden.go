@@ -33,7 +33,7 @@ type hiddenField struct {
 // WithHiddenFields returns what [EncodeStateStamped] has made of a state, with that list, and with the digests of binary_program.go.
 func WithHiddenFields(data []byte, state any) []byte {
 	t := reflect.TypeOf(state).Elem()
-	if _, binary := state.(Binary); !binary || !mayHideFields(t) && !layoutOf(t).needsDigests {
+	if _, binary := state.(Binary); !binary {
 		return data
 	}
 	value, st := cutStamp(data)
@@ -133,11 +133,11 @@ type reading struct {
 	shared map[unsafe.Pointer]bool
 }
 
-// readTwice takes a form that is known to be readable.
+// readTwice takes a form that is known to be readable. Once is enough if the type hides nothing.
 func readTwice(t reflect.Type, form []byte) reading {
 	state, twin := reflect.New(t), reflect.New(t)
 	r := reading{state.Elem(), new(hiddenField), map[unsafe.Pointer]bool{}}
-	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
+	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && mayHideFields(t) && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
 		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, shared: r.shared, open: map[reflect.Type]*hiddenField{}}
 		w.walk(state.Elem(), twin.Elem(), r.fields, false, 0)
 	}

@@ -12,28 +12,24 @@ import (
 )
 
 // The digests that follow a form leave out the unexported fields of the program's other packages, and the values of libraries' types,
-// and do not tell an unexported nil from a zero.
+// and do not tell an unexported nil from a zero, nor an integer from a float with its bits or a list with its length.
 // Earlier builds hold a state to every one of those digests, so they cannot gain more.
-// From cluster version 8 the stamp of a state that has such fields holds a second set, made in the sight of the whole program:
+// From cluster version 8 the stamp holds a second set, made in the sight of the whole program:
 //
 //	layout (4) | entries, as in binary_digest.go
 //
-// They bind only a reader of another [layout], so that no program is stopped by what it has always been able to read.
+// They bind only a reader of another layout, so that no program is stopped by what it has always been able to read.
 // A reader may lack one of these fields, which binary_hidden.go then judges.
 
-// programDigests returns that part of the stamp, or nil.
+// programDigests returns that part of the stamp.
 func programDigests(form []byte, was reflect.Value, is reading) []byte {
-	l := layoutOf(was.Type())
-	if !l.needsDigests {
-		return nil
-	}
-	return append(l.stored(), digestsOf(form, was, is.state, programSight(was.Type(), is.shared))...)
+	return append(layoutOf(was.Type()), digestsOf(form, was, is.state, programSight(was.Type(), is.shared))...)
 }
 
 // checkProgramDigests reports a field that has not been read as it was stored.
 func checkProgramDigests(state Binary, form, part []byte) error {
 	t := reflect.TypeOf(state).Elem()
-	own := layoutOf(t).stored()
+	own := layoutOf(t)
 	if len(part) == 0 || bytes.HasPrefix(part, own) {
 		return nil
 	} else if len(part)%digestEntry != len(own) {
@@ -47,86 +43,50 @@ func programSight(state reflect.Type, shared map[unsafe.Pointer]bool) sight {
 	return sight{pkg: state.PkgPath(), program: true, shared: shared, keys: &sight{}}
 }
 
-// layout sums up the names, kinds and order of the fields that only those digests cover, of those beside them, and of those within them.
-type layout struct {
-	sum          uint64
-	needsDigests bool // one of them is another package's, or has a pointer, or is [digestedByText]
-}
+var layouts sync.Map // of uint32, by reflect.Type
 
-func (l layout) stored() []byte { return binary.BigEndian.AppendUint32(nil, uint32(l.sum)) }
-
-var layouts sync.Map // of layout, by reflect.Type
-
-func layoutOf(state reflect.Type) layout {
-	l, known := layouts.Load(state)
+// layoutOf sums up the names, kinds and order of a state's fields, at any depth.
+func layoutOf(state reflect.Type) []byte {
+	sum, known := layouts.Load(state)
 	if !known {
-		w := layoutWalk{in: programSight(state, nil), seen: map[layoutVisit]uint64{}}
-		w.walk(state, false)
-		l, _ = layouts.LoadOrStore(state, w.layout)
+		w := layoutWalk{in: programSight(state, nil), seen: map[reflect.Type]uint64{}}
+		w.walk(state)
+		sum, _ = layouts.LoadOrStore(state, uint32(w.sum))
 	}
-	return l.(layout)
+	return binary.BigEndian.AppendUint32(nil, sum.(uint32))
 }
 
 type layoutWalk struct {
-	layout
+	sum  uint64
 	in   sight
-	seen map[layoutVisit]uint64 // the sum as it was then, which stands for the type from there on
+	seen map[reflect.Type]uint64 // the sum as it was then, which stands for the type from there on
 }
 
-type layoutVisit struct {
-	typ    reflect.Type
-	counts bool
-}
-
-func (w *layoutWalk) walk(t reflect.Type, counts bool) {
+func (w *layoutWalk) walk(t reflect.Type) {
+	if first, seen := w.seen[t]; seen {
+		w.sum = mix(w.sum, first)
+		return
+	}
+	w.sum = mix(w.sum, uint64(t.Kind()))
+	w.seen[t] = w.sum
 	if digestedByText(t) {
-		w.sum, w.needsDigests = mix(w.sum, digestOfBytes([]byte(t.Name()))), true
+		w.sum = mix(w.sum, digestOfBytes([]byte(t.Name())))
 		return
 	}
-	if counts {
-		w.sum = mix(w.sum, uint64(t.Kind()))
-		w.needsDigests = w.needsDigests || t.Kind() == reflect.Pointer
-	}
-	if first, seen := w.seen[layoutVisit{t, counts}]; seen {
-		if counts {
-			w.sum = mix(w.sum, first)
-		}
-		return
-	}
-	w.seen[layoutVisit{t, counts}] = w.sum
 	switch t.Kind() {
 	case reflect.Map:
-		w.walk(t.Key(), counts)
-		w.walk(t.Elem(), counts)
+		w.walk(t.Key())
+		w.walk(t.Elem())
 	case reflect.Pointer, reflect.Slice, reflect.Array:
-		w.walk(t.Elem(), counts)
+		w.walk(t.Elem())
 	case reflect.Struct:
 		for f := range t.Fields() {
-			if !f.IsExported() && w.in.sees(f) {
-				counts, w.needsDigests = true, w.needsDigests || f.PkgPath != w.in.pkg
-			}
-			counts = counts || holdsText(f.Type)
-		}
-		for f := range t.Fields() {
-			if !w.in.sees(f) || f.Tag.Get("json") == "-" {
-				continue
-			} else if counts {
+			if w.in.sees(f) && f.Tag.Get("json") != "-" {
 				w.sum = mix(w.sum, digestOfBytes([]byte(f.Name)))
+				w.walk(f.Type)
 			}
-			w.walk(f.Type, counts)
 		}
 	}
-}
-
-// holdsText reports whether a type is [digestedByText], or is a pointer, list or map of such.
-func holdsText(t reflect.Type) bool {
-	for range maxLayers {
-		if kind := t.Kind(); digestedByText(t) || kind != reflect.Pointer && kind != reflect.Slice && kind != reflect.Array && kind != reflect.Map {
-			break
-		}
-		t = t.Elem()
-	}
-	return digestedByText(t)
 }
 
 var buildInfo = sync.OnceValue(func() *debug.BuildInfo {
@@ -139,7 +99,7 @@ var buildInfo = sync.OnceValue(func() *debug.BuildInfo {
 var programPackages sync.Map // of bool, by path
 
 // inProgram reports whether a package is the program's own: neither of the standard library, nor of a module that is required at a version.
-// Nothing stored depends on the answer staying the same.
+// A type may pass from one to the other between two releases. A reader then lacks the fields, or the text, that its writer saw.
 func inProgram(pkg string) bool {
 	if own, known := programPackages.Load(pkg); known {
 		return own.(bool)

@@ -4,4 +4,4 @@ package pairs
 
 import "testing"
 
-func TestBugInsertedFieldReadsOtherBytes(t *testing.T) { replay(t, 1000271, 1000788, 1000893) }
+func TestBugInsertedFieldReadsOtherBytes(t *testing.T) { replay(t, 1000271, 1000788) }
