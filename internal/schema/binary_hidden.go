@@ -38,7 +38,12 @@ func WithHiddenFields(data []byte, state any) []byte {
 	}
 	value, st := cutStamp(data)
 	form, _ := cutDigests(value)
-	r := readTwice(t, form)
+	r := reading{state: reflect.New(t).Elem(), fields: new(hiddenField)}
+	if mayHideFields(t) {
+		r = readTwice(t, form)
+	} else if unmarshalBinary(bytes.Clone(form), r.state.Addr().Interface()) != nil {
+		return data
+	}
 	st.hidden, st.program = r.fields.entries(0), programDigests(form, reflect.ValueOf(state).Elem(), r)
 	return st.on(slices.Clip(value))
 }
@@ -133,11 +138,11 @@ type reading struct {
 	shared map[unsafe.Pointer]bool
 }
 
-// readTwice takes a form that is known to be readable. Once is enough if the type hides nothing.
+// readTwice takes a form that is known to be readable.
 func readTwice(t reflect.Type, form []byte) reading {
 	state, twin := reflect.New(t), reflect.New(t)
 	r := reading{state.Elem(), new(hiddenField), map[unsafe.Pointer]bool{}}
-	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && mayHideFields(t) && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
+	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
 		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, shared: r.shared, open: map[reflect.Type]*hiddenField{}}
 		w.walk(state.Elem(), twin.Elem(), r.fields, false, 0)
 	}
