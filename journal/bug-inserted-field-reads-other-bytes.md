@@ -7,6 +7,8 @@
 **How it shows.** A release puts a fee into the middle of a form, against the documents, and declares no `Migrate`. In some stored state all that follows is empty, and begins with its length.
 The fee is read from that length, and the rest as empty still, since `UnmarshalBinary` accepts a form that ends early.
 
+A nil that is renamed and moved in the form may be given a value too (seeds 1008027 and 1008230, which have not been studied).
+
 **The cause.** Every field that was stored has its digest. A new field has none.
 
 **Why it is not fixed.** A new field may have a default, and a reader cannot tell that from this value. Both are the same at each reading, and both are written into a form that differs from the stored one,

@@ -17,7 +17,7 @@ func (c *cachingForm[_]) MarshalBinary() ([]byte, error)    { return []byte{c.Ow
 func (c *cachingForm[_]) UnmarshalBinary(form []byte) error { c.Owed = form[0]; return nil }
 
 func TestChangedLayoutStopsNoSoundState(t *testing.T) {
-	wantFate(t, fits, cachingForm[*int]{Owed: 9}, new(cachingForm[int]))
+	wantFate(t, fits, cachingForm[*int]{Owed: 9, cache: nil}, new(cachingForm[int]))
 	wantFate(t, fits, cachingForm[*of[string]]{Owed: 9}, new(cachingForm[of[string]]))
 
 	type (

@@ -63,7 +63,7 @@ type Live[More any] struct {
 var Today int64
 
 func NewLive[More any](cents int64) Live[More] {
-	return Live[More]{cents: cents, readAt: Today, rates: Rates}
+	return Live[More]{cents: cents, readAt: Today, rates: Rates, more: *new(More)}
 }
 
 func (m Live[_]) GobEncode() ([]byte, error) { return Net{m.cents}.GobEncode() }
