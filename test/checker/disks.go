@@ -24,7 +24,7 @@ func checkDisks(x *index, v *Verdict) {
 		}
 		wait := x.unexcused(f.End, f.Whole)
 		v.WorstMs = max(v.WorstMs, wait.Milliseconds())
-		if wait > ResumeWithin {
+		if wait > ResumeWithin+f.Slack {
 			v.violate("cluster", "%v came back at %v after %s, and %v later the cluster was not whole", f.Nodes, f.End, f.Kind, wait)
 		}
 	}

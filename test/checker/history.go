@@ -144,6 +144,8 @@ type Fault struct {
 	Spared []ident.Range `json:"spared,omitzero"`
 	// LostDisk says that Nodes came back at End with an empty, old or damaged disk.
 	LostDisk bool `json:"lost_disk,omitzero"`
+	// Slack is how much longer a slow disk lets the cluster take to be whole after that.
+	Slack time.Duration `json:"slack,omitzero"`
 	// Upgrade says that Nodes came back at End with a newer program.
 	Upgrade bool `json:"upgrade,omitzero"`
 	// Culprit, if Nodes died of a message, is the name of that [Trial].

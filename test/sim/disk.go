@@ -71,6 +71,11 @@ func (d *disk) losePower(kept int) {
 
 func (d *disk) slowDown(by time.Duration) { d.edit(func() { d.slowBy = by }) }
 
+func (d *disk) slowness() (by time.Duration) {
+	d.edit(func() { by = d.slowBy })
+	return by
+}
+
 func (d *disk) wipe() { d.edit(func() { d.files = vfs.NewCrashableMem() }) }
 
 func (d *disk) backUp() {

@@ -32,34 +32,43 @@ func (s *Scenario) aimAtLastingFaults(r *rand.Rand) {
 	s.Lasting = &Fault{Kind: kind, Victims: victims, At: time.Second, For: pick(r, time.Second, 17*time.Second), Seed: r.Uint64()}
 	s.Rounds = []Round{{Faults: []Fault{*s.Lasting}}}
 
-	kinds := []*Kind{kindNamed("kill"), kindNamed("graceful stop"), kindNamed("power loss"), plannedReboot}
+	kinds := []*Kind{kindNamed("kill"), kindNamed("graceful stop"), kindNamed("power loss"), plannedReboot, kindNamed("empty disk")}
 	if s.Nodes > s.Replicas {
 		kinds = append(kinds, repair, repair, drain, drain)
-	}
-	lags := kind == lastingLaggingDisk
-	if lags || kind == lastingSlowDisk {
-		s.LogBytes = 0 // with segments of a few KiB, and several syncs for each, the disk would fall behind without end
-	} else {
-		kinds = append(kinds, kindNamed("empty disk")) // the checker's 15 s for that are a sound disk's
 	}
 	for len(s.Rounds) <= 4 {
 		victim := pick(r, pick(r, victims...), r.IntN(s.Nodes))
 		f := faultAt(r, pick(r, kinds...), time.Second, between(r, 0, pick(r, time.Second, 6*time.Second)), victim)
 		// Without the only go-between no two nodes are joined, and with its disk gone none can admit its next.
-		apart := s.soleGoBetween() && victim == order[2]
-		switch {
-		case apart && f.Kind.losesDisk:
-		case lags && victim == victims[0]:
-			// A start takes dozens of syncs, and so does a refill, which on this disk is longer than a round may last.
-			if f.Kind == drain && len(s.Rounds) == 4 {
-				f.Kind = drainAndMend
-				s.Rounds = append(s.Rounds, Round{Faults: []Fault{f}})
-			}
-		default:
-			// A shard that cannot do without a disk that lags serves less than the load, so its callers wait in a backlog.
-			s.Rounds = append(s.Rounds, Round{Storm: apart || lags && f.Kind != drain, Faults: []Fault{f}})
+		if apart := s.soleGoBetween() && victim == order[2]; !apart || !f.Kind.losesDisk {
+			s.Rounds = append(s.Rounds, Round{Storm: apart, Faults: []Fault{f}})
 		}
 	}
+}
+
+// lags reports whether m has the lasting disk that lags.
+func (s *Scenario) lags(m *machine) bool {
+	return s.Lasting != nil && s.Lasting.Kind == lastingLaggingDisk && m.name == nodeName(s.Lasting.Victims[0])
+}
+
+// The time in which the cluster must be whole is a sound disk's. What a slow one adds is counted in its syncs, so
+// that work which is begun again still fails a run. Actors get no more time for it.
+const (
+	syncsToStart  = 45 // about 40 with an empty folder, or one that a crash has left
+	syncsToRefill = 2  // for each replica
+	syncsToLead   = 10 // a move, as the slow node leads the directory or the shard
+)
+
+// slack is how much longer the lasting slow disk lets the cluster take to be whole after a round.
+func (s *simulation) slack(r Round) time.Duration {
+	if s.Lasting == nil {
+		return 0
+	}
+	slow, syncs := s.Lasting.Victims[0], syncsToLead
+	if slices.Contains(r.Faults[0].Victims, slow) {
+		syncs += syncsToStart + syncsToRefill*(s.Shards+1)
+	}
+	return time.Duration(syncs) * s.machines[slow].disk.slowness()
 }
 
 func (s *Scenario) soleGoBetween() bool {
@@ -131,12 +140,6 @@ var (
 	drain = &Kind{name: "drain", exclusive: true, do: func(k *strike) {
 		m := k.machines[0]
 		k.fail(cmp.Or(k.order(api.Drain, m), k.awaitEmpty(m, wholeWithin), k.order(api.Resume, m)))
-	}}
-	drainAndMend = &Kind{name: "drain, and mend the disk", exclusive: true, do: func(k *strike) {
-		m := k.machines[0]
-		k.fail(cmp.Or(k.order(api.Drain, m), k.awaitEmpty(m, wholeWithin)))
-		m.disk.slowDown(0)
-		k.fail(k.order(api.Resume, m))
 	}}
 )
 

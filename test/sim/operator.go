@@ -47,9 +47,11 @@ func (s *simulation) grow() error {
 
 // awaitWhole waits until every node is ready, and sees every other and every
 // replica in place.
-func (s *simulation) awaitWhole() error {
+func (s *simulation) awaitWhole() error { return s.awaitWholeWithin(wholeWithin) }
+
+func (s *simulation) awaitWholeWithin(limit time.Duration) error {
 	var view api.Cluster
-	for deadline := time.Now().Add(wholeWithin); ; time.Sleep(250 * time.Millisecond) {
+	for deadline := time.Now().Add(limit); ; time.Sleep(250 * time.Millisecond) {
 		var err error
 		for i := 0; i < len(s.machines) && err == nil; i++ {
 			view, err = s.wholeView(s.machines[i])
@@ -58,7 +60,7 @@ func (s *simulation) awaitWhole() error {
 			break
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("the cluster was not whole after %v: %w", wholeWithin, err)
+			return fmt.Errorf("the cluster was not whole after %v: %w", limit, err)
 		}
 	}
 	s.log.Info("WHOLE")

@@ -172,12 +172,13 @@ func (s *simulation) playRound(r Round, meanwhile func()) error {
 
 	whole := make(chan struct{})
 	faults.Go(func() { s.vouchWhereDue(r, whole) })
-	err := s.awaitWhole()
+	slack := s.slack(r)
+	err := s.awaitWholeWithin(wholeWithin + slack)
 	close(whole)
 	faults.Wait()
 	for _, record := range records {
 		if err == nil {
-			record.Whole = s.recorder.Now()
+			record.Whole, record.Slack = s.recorder.Now(), slack
 		}
 		s.recorder.Fault(record)
 	}
