@@ -22,10 +22,4 @@ The property test passed 22,000 more cases. A slower node was never held back: t
 
 **Attacked again,** by someone who did not write that rule. The property test passed another 16,000 cases. By reading, the rule only forgets a homecoming sooner, so at worst a shard moves as it did before the first fix. Nothing new was found.
 
-## What is left
-
-`returned_shard_stays`
-
-That cost breaks P49, so it is an open bug. In the balancer's model, a node of three that was slow gets its two shards back, and then stands in for a fellow that has grown busy.
-An hour later it still hosts 7,000 turns a second, and the third node 2,000 (`make bugs BUGS=returned_shard_stays`). When the balancer was made to forget the homecomings in that story, a shard left at the next sample.
-No answer is wrong. No fix was tried for this case: to forget whenever the load that a node really hosts has changed is close to having no memory at all, which let shards move a third time.
+That cost broke P49, and [has since been removed](bug-returned-shard-stays.md).

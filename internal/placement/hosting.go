@@ -57,16 +57,16 @@ type HostBalancer struct {
 	slow    map[ident.Node]bool // those that have lost shards for that, and not for their load
 	records map[ident.Node]record
 	back    map[ident.Shard]homecoming // those that were given back, for as long as nothing has changed
+	backTo  map[ident.Node]float64     // the usual loads at the first of those homecomings
 }
 
 // A homecoming keeps a shard from leaving again for a load that it was given back to. The
 // moves of other shards shift the means, and can make that same load stand out a moment later.
+// No move shifts the usual loads. If any node's has changed, or one has become slow, all homecomings are forgotten:
+// the shard's node may now stand in for that one, or stand out beside it.
 type homecoming struct {
 	at    int
 	first ident.Node
-	usual float64      // that node's load
-	among []ident.Node // the shard's replicas
-	mean  float64      // of their usual loads, which no move shifts
 }
 
 // A record is a node's history of losing shards soon after it got them back.
@@ -105,10 +105,13 @@ func (b *HostBalancer) Next(t *Table, sample Sample) StandIns {
 	b.samples = append(b.samples[max(0, len(b.samples)+1-rateSamples):], sample)
 	h := b.survey(t)
 	maps.DeleteFunc(b.slow, func(n ident.Node, _ bool) bool { return !h.shed[n] })
-	maps.DeleteFunc(b.back, func(_ ident.Shard, c homecoming) bool {
-		return b.now-c.at >= relapseWithin || narrow.busier(h.usual[c.first], c.usual) || narrow.busier(c.usual, h.usual[c.first]) ||
-			narrow.busier(c.mean, meanOf(h.usual, c.among))
-	})
+	maps.DeleteFunc(b.back, func(_ ident.Shard, c homecoming) bool { return b.now-c.at >= relapseWithin })
+	if len(b.back) == 0 || slices.ContainsFunc(t.Members, func(m Member) bool {
+		return narrow.busier(h.usual[m.ID], b.backTo[m.ID]) || narrow.busier(b.backTo[m.ID], h.usual[m.ID])
+	}) {
+		clear(b.back)
+		b.backTo = h.usual
+	}
 	changes := make(StandIns)
 	b.dismiss(t, h, changes)
 	for _, m := range t.Members {
@@ -194,7 +197,10 @@ func (b *HostBalancer) relieve(from ident.Node, h hosting, changes StandIns) {
 		to := slices.MinFunc(takers, func(x, y ident.Node) int { return cmp.Compare(h.load[x], h.load[y]) })
 		changes[s.ID] = to
 		h.move(s, from, to)
-		b.slow[from] = b.slow[from] || b.slower(from, to)
+		if !b.slow[from] && b.slower(from, to) {
+			b.slow[from] = true
+			clear(b.back)
+		}
 		b.noteLoss(from)
 		if left--; left == 0 {
 			return
@@ -270,7 +276,7 @@ func (b *HostBalancer) dismiss(t *Table, h hosting, changes StandIns) {
 			changes[s.ID] = 0
 			h.move(s, s.StandIn, s.Replicas[0])
 			b.records[s.Replicas[0]] = record{r.relapses, b.now}
-			b.back[s.ID] = homecoming{b.now, s.Replicas[0], h.usual[s.Replicas[0]], s.Replicas, meanOf(h.usual, s.Replicas)}
+			b.back[s.ID] = homecoming{b.now, s.Replicas[0]}
 		}
 	}
 	b.calm = calm
