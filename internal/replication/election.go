@@ -51,11 +51,13 @@ type Advisor interface {
 // stays loyal, refusing all other candidates, until it decides here to forget
 // its leader, and a leader is replaced only when a majority has done so.
 type election struct {
-	roleSince  tick       // when its role or its leader last changed
-	termSince  tick       // when its term last did
-	lost       ident.Node // the leader last given up on
-	campaignAt tick       // the earliest time, for the first in line
-	ballots    int        // real elections seen since there was a leader
+	roleSince   tick       // when its role or its leader last changed
+	termSince   tick       // when its term last did
+	lost        ident.Node // the leader last given up on
+	lostIn      uint64     // that one's term
+	ballotUntil tick       // when the next notice of another's ballot is overdue
+	campaignAt  tick       // the earliest time, for the first in line
+	ballots     int        // real elections seen since there was a leader
 
 	commits   [2]uint64 // the commit index at the last beat, and at the one before
 	heirReady int       // beats for which the preferred replica has kept up
@@ -176,7 +178,7 @@ func (g *group) doubtsLeader(now tick) bool {
 
 func (g *group) forgetLeader() {
 	if g.leader != raft.None {
-		g.lost = g.peers[g.leader].node
+		g.lost, g.lostIn = g.peers[g.leader].node, g.hard.term
 		_ = g.raft.ForgetLeader()
 		g.advance()
 	}

@@ -430,7 +430,7 @@ func (g *group) receive(from ident.Node, w *pb.Message) {
 	case w.Balloting:
 		g.deferToBallot(g.store.now())
 		return
-	case !g.heeds(w):
+	case g.comesTooLate(w, g.store.now()), !g.heeds(w):
 		return
 	}
 	now := g.store.now()
