@@ -15,7 +15,7 @@ The direct path is tried every 3 s, and taken as soon as it works. What we weigh
 - *A minority must stop.* The lease goes by gossip alone, so no path renews one. A node that gossip has lost is not looked for.
 - *Copies and old disks.* The handshake runs from end to end, so identity, cluster and place are judged as before. The watchdog and the checksums cover the whole path.
 - *Storms.* Mostly a peer is just dead, and hundreds notice at once. A search begins only once the lease's contacts prove that the peer has run since the dial failed, so a death costs no packet.
-  A node asks at most 100 others a second, dials for at most 64 at a time, and carries at most 256 tunnels.
+  A node asks at most 100 others a second, dials for at most 64 at a time, and carries [a limited number](bug-go-between-runs-out-of-tunnels.md) of tunnels.
 - *Hosts.* The trials of a leader's links stay direct, so shards still prefer a host that needs no path.
 - *The operator.* A node that alone joins two others [must not be stopped](bug-cut-link-starves-a-replica.md), and the status says so.
 
@@ -24,6 +24,6 @@ We removed none of the older ways round. A cluster has only those until its vers
 **Test.** `TestBugRebootBehindACutLinkWaits`, `TestPeerIsReachedByAnyPathAndDirectlyOnceThatWorks`, `TestNoPathIsSoughtToAPeerThatIsNotHeardFrom`, and the simulator's seeds from 9,000,000 on.
 
 **Cost.** Three new purposes of a connection and a new field in a gossip packet, from cluster version 8. A path takes 2 to 6 s to find, and as long again if its go-between dies.
-A go-between carries the traffic of both ends, with 32 KiB of buffers a tunnel. Calls that are under way when the direct path comes back are repeated.
+A go-between carries the traffic of both ends, with 8 KiB of buffers a tunnel. Calls that are under way when the direct path comes back are repeated.
 
 **What is left.** A tunnel has one go-between, so two nodes that no single one joins still have no connection.

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,9 +42,21 @@ func (g *governor) setState(t *placement.Table, change *pb.StateChange, present 
 	working := func(n ident.Node) bool { return view.Willing(n) && (n == m.ID || present(n)) }
 	rows, err := t.SetState(m.ID, state, working)
 	if err == nil && state == placement.Retired {
-		err = checkCaughtUp(t, view, m, working)
+		err = cmp.Or(checkCaughtUp(t, view, m, working), checkLinks(view, m))
 	}
 	return conflictIf(rows, err)
+}
+
+// checkLinks refuses to remove a running node that may be all that joins some others, since a removed one passes on no
+// contacts for the lease. Gossip does not say on whom a node relies. A stop shows that, and unlike a removal can be undone.
+func checkLinks(view *membership.View, m *placement.Member) error {
+	for _, other := range view.Members() {
+		if other.Reliant && other.ID != m.ID && view.Alive(m.ID) {
+			return fmt.Errorf("%s has a bad link, and may need %s to go round it: mend the link that `keelhaul doctor` names, "+
+				"or stop %[2]s, and remove it only if the cluster serves without it", other.Name, m.Name)
+		}
+	}
+	return nil
 }
 
 // checkCaughtUp refuses to give up a disk while one of its groups has a majority only by

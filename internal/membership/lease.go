@@ -57,6 +57,7 @@ func (m *Membership) SetRoster(seats []Seat) {
 	m.mu.Lock()
 	wasSeated := m.contacts.seated()
 	m.contacts.reseat(seats)
+	m.links.keep(m.contacts.index)
 	m.census.dirty = m.census.dirty || m.twins.contested()
 	m.wallClocks.keep(seats, m.cfg.Self)
 	m.contacts.declare(m.self.Willing)
@@ -155,6 +156,7 @@ func (m *Membership) choosePeers(now instant) []netip.AddrPort {
 			i := m.cfg.Env.Rand.IntN(len(seats))
 			if addr, ok := m.addrOf(seats[i]); ok {
 				peers = append(peers, addr)
+				m.links.ask(seats[i], now, m.contacts.with(seats[i]))
 			}
 			seats[i], seats = seats[0], seats[1:]
 		}
@@ -215,6 +217,7 @@ func (m *Membership) receive(packet []byte) {
 	if asked := instant(b.Echo); now.add(-leaseTerm) < asked && asked <= now {
 		m.roundTrip += (now.since(asked) - m.roundTrip) / 8
 		m.contacts.touch(from, asked)
+		m.links[from] = link{answered: true}
 		m.distances.note(from, asked, now)
 		m.noteWallClock(from, b.Wall, b.Median, asked, now)
 		m.contacts.merge(from, asked, b.Ages, b.Rows)

@@ -119,6 +119,7 @@ type Membership struct {
 	twins     twins
 	returns   returns
 	contacts  contacts
+	links     links
 	retired   []ident.Node  // sorted
 	roundTrip time.Duration // of our questions, smoothed
 	held      bool          // the lease, as last signalled
@@ -169,6 +170,7 @@ func Start(cfg Config) (*Membership, error) {
 		self:      self,
 		census:    newCensus(),
 		returns:   returns{},
+		links:     links{},
 		contacts:  contacts{self: cfg.Self.ID},
 		stirred:   make(chan struct{}, 1),
 		edited:    make(chan struct{}, 1),

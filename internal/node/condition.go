@@ -157,7 +157,8 @@ func (s *supervisor) review() {
 		s.warm.Store(false)
 	}
 	s.fit = fit
-	if fit && !s.whole.Load() && !s.behind && table.Seated(s.self.ID) && !table.Owed(s.self.ID) && !s.transport.MayBeReliant() {
+	if fit && !s.whole.Load() && !s.behind && table.Seated(s.self.ID) && !table.Owed(s.self.ID) &&
+		!s.transport.MayBeReliant() && !s.members.SinglyLinked() {
 		s.whole.Store(true)
 	}
 

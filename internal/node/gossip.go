@@ -26,6 +26,22 @@ func (g gossip) Alive() (nodes []ident.Node) {
 	return nodes
 }
 
+// MayRelay takes any node until there is a table, so that a cluster can be founded and joined.
+func (g gossip) MayRelay(id ident.Node) bool {
+	t := g.l.directory.Table()
+	return t == nil || t.Seated(id)
+}
+
+func (g gossip) FailTogether(a, b, peer ident.Node) bool {
+	view := g.l.members.View()
+	first, _ := view.Member(a)
+	second, _ := view.Member(b)
+	far, _ := view.Member(peer)
+	near, _ := view.Member(g.l.self.ID)
+	return first.Machine == second.Machine && first.Machine != near.Machine && first.Machine != far.Machine ||
+		first.Zone == second.Zone && first.Zone != near.Zone && first.Zone != far.Zone
+}
+
 func (g gossip) HeardSince(id ident.Node, t time.Time) bool { return g.l.members.HeardSince(id, t) }
 
 func (g gossip) Signal(to ident.Node, packet []byte) { g.l.members.Signal(to, packet) }
@@ -38,15 +54,19 @@ func (g gossip) Admitted(id ident.Node) bool {
 	return m.Enrolled()
 }
 
-// undialled names the peers that are reached by another path than the direct one.
+// undialled names the peers that are reached by another path than the direct one, by connections or by gossip.
 func (l *life) undialled() (names []string) {
+	peers := l.members.Unheard()
 	for _, i := range l.transport.Indirect() {
-		if m, alive := l.members.View().Member(i.Peer); alive {
+		peers = append(peers, i.Peer)
+	}
+	for _, id := range peers {
+		if m, alive := l.members.View().Member(id); alive {
 			names = append(names, m.Name)
 		}
 	}
 	slices.Sort(names)
-	return names
+	return slices.Compact(names)
 }
 
 func (l *life) signalled(from ident.Node, packet []byte) {

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +39,11 @@ type Gossip interface {
 	Indirect() bool
 	// Alive lists the nodes that seem to be.
 	Alive() []ident.Node
+	// MayRelay reports whether a node may be a go-between. One without a seat passes on no
+	// contacts for the lease, and may be stopped without a look at the status.
+	MayRelay(ident.Node) bool
+	// FailTogether reports whether two go-betweens share a machine or zone in which neither this node nor the peer is.
+	FailTogether(a, b, peer ident.Node) bool
 	// HeardSince reports whether the node is known to have been running after that time.
 	HeardSince(ident.Node, time.Time) bool
 	// Signal sends a packet to the node's [Transport.Signalled]. It may be lost, late or repeated.
@@ -104,7 +108,9 @@ func (t *Transport) take(p *peer, by *path) {
 			case t.dead(p.id):
 				p.path.CompareAndSwap(by, nil)
 			case by.tunnels(): // a reversal would be better too
-				t.survey(p)
+				if !t.survey(p) && !t.cfg.Gossip.MayRelay(by.via) {
+					t.replaceGoBetween(p, by)
+				}
 			default:
 				t.works(t.ctx, p, nil)
 			}
@@ -113,6 +119,13 @@ func (t *Transport) take(p *peer, by *path) {
 			t.cfg.Env.Log.Info("a node can be dialled again", "peer", p.id)
 		}
 	})
+}
+
+// replaceGoBetween keeps the present one if it finds no other.
+func (t *Transport) replaceGoBetween(p *peer, by *path) {
+	if via := t.findGoBetween(p, by, func(n ident.Node) bool { return n != by.via }); via != 0 {
+		t.take(p, &path{via: via})
+	}
 }
 
 // reachedDirectly notes a handshake by the direct path. The watchdog then ends the lanes' indirect connections.
@@ -139,25 +152,40 @@ func (t *Transport) Indirect() (list []Indirect) {
 	return list
 }
 
-// Reliant reports whether this node would lose a peer with a go-between.
+// Reliant reports whether this node would lose a peer with a go-between, or with that one's machine or zone.
 func (t *Transport) Reliant() bool {
-	return slices.ContainsFunc(t.Indirect(), func(i Indirect) bool { return i.Sole })
-}
-
-// MayBeReliant is [Transport.Reliant], but also true while a peer comes through a tunnel and there is no path back yet.
-func (t *Transport) MayBeReliant() bool {
 	for _, known := range t.peers.Range {
-		p := known.(*peer)
-		if by := p.path.Load(); t.sole(by) || by == nil && p.tunnelsIn.Load() > 0 && !t.dead(p.id) {
+		if p := known.(*peer); t.exposed(p, p.path.Load()) {
 			return true
 		}
 	}
 	return false
 }
 
-// ReliantFor is [Transport.Reliant] for one peer.
+// MayBeReliant reports whether this node would lose a peer with one go-between, or cannot
+// tell yet, because a peer comes through a tunnel and no path back has worked since.
+func (t *Transport) MayBeReliant() bool {
+	for _, known := range t.peers.Range {
+		p := known.(*peer)
+		if by := p.path.Load(); t.sole(by) || by == nil && p.unanswered() && !t.dead(p.id) {
+			return true
+		}
+	}
+	return false
+}
+
+// ReliantFor reports whether this node would lose that peer with one go-between.
 func (t *Transport) ReliantFor(n ident.Node) bool { return t.sole(t.peer(n).path.Load()) }
 
 func (t *Transport) sole(by *path) bool {
-	return by.tunnels() && (by.spare.Load() == 0 || t.dead(ident.Node(by.spare.Load())))
+	if !by.tunnels() {
+		return false
+	}
+	spare := ident.Node(by.spare.Load())
+	return spare == 0 || t.dead(spare) || !t.cfg.Gossip.MayRelay(spare) || !t.cfg.Gossip.MayRelay(by.via)
+}
+
+// exposed is sole, or that the spare would go down with the go-between.
+func (t *Transport) exposed(p *peer, by *path) bool {
+	return t.sole(by) || by.tunnels() && t.cfg.Gossip.FailTogether(by.via, ident.Node(by.spare.Load()), p.id)
 }

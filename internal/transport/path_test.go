@@ -22,12 +22,13 @@ import (
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
-// mesh is some transports, and their gossip. That loses no signal, and shows every node alive.
+// mesh is some transports, and their gossip. That shows every node alive.
 type mesh struct {
 	net     *memnet.Net
 	nodes   map[ident.Node]*Transport
 	blocks  atomic.Pointer[func(from, to ident.Node) bool] // which dials are dropped
 	silent  atomic.Uint64                                  // the node that is not heard from
+	mute    atomic.Uint64                                  // the node to which signals are lost
 	signals atomic.Int32
 }
 
@@ -95,13 +96,18 @@ func (meshNode) Indirect() bool           { return true }
 func (meshNode) Admitted(ident.Node) bool { return true }
 func (n meshNode) Alive() []ident.Node    { return slices.Sorted(maps.Keys(n.mesh.nodes)) }
 
+func (meshNode) MayRelay(ident.Node) bool             { return true }
+func (meshNode) FailTogether(_, _, _ ident.Node) bool { return false }
+
 func (n meshNode) HeardSince(id ident.Node, _ time.Time) bool {
 	return n.mesh.silent.Load() != uint64(id)
 }
 
 func (n meshNode) Signal(to ident.Node, packet []byte) {
 	n.mesh.signals.Add(1)
-	n.mesh.nodes[to].Signalled(n.id, packet)
+	if n.mesh.mute.Load() != uint64(to) {
+		n.mesh.nodes[to].Signalled(n.id, packet)
+	}
 }
 
 func TestPeerIsReachedByAnyPathAndDirectlyOnceThatWorks(t *testing.T) {

@@ -30,6 +30,7 @@ type peer struct {
 	directs    atomic.Uint64 // counts the handshakes by the direct path
 	reversed   chan *conn    // see reverse.go
 	tunnelsIn  atomic.Int32  // see [tunnelled]
+	tunnelAt   atomic.Uint64 // directs, when the latest of those came in
 	searching  atomic.Bool
 	volunteers chan ident.Node // see search.go
 

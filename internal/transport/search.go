@@ -56,7 +56,9 @@ func (t *Transport) Signalled(from ident.Node, packet []byte) {
 	case t.dead(about):
 	case packet[0] == canYouReach:
 		t.favour(func() {
-			if len(t.tunnels) < cap(t.tunnels) && t.survey(t.peer(about)) && t.survey(t.peer(from)) {
+			if len(t.tunnels) == cap(t.tunnels) {
+				t.warnOfTunnels()
+			} else if t.survey(t.peer(about)) && t.survey(t.peer(from)) {
 				t.signal(from, iCanReach, about)
 			}
 		})
@@ -97,18 +99,25 @@ func (t *Transport) searchFor(p *peer) {
 		if p.directs.Load() != directs || t.survey(p) {
 			return
 		}
-		if via := t.findGoBetween(p, nil); via != 0 {
+		if via := t.findGoBetween(p, nil, func(ident.Node) bool { return true }); via != 0 {
 			t.take(p, &path{via: via})
 		}
 	})
 }
 
-// keepSpare looks for a second go-between for as long as a tunnel lacks one. That
-// is for the operator, who must not be told that any node may be stopped.
+// keepSpare looks for a second go-between for as long as a tunnel lacks one, and then for one on
+// another machine and in another zone. That is for the operator, who must not be told that any may be stopped.
 func (t *Transport) keepSpare(p *peer, by *path) {
+	other := func(n ident.Node) bool { return n != by.via }
+	apart := func(n ident.Node) bool { return other(n) && !t.cfg.Gossip.FailTogether(by.via, n, p.id) }
 	for more := true; more && p.path.Load() == by; more = wake.After(t.ctx, t.cfg.Env.Jitter(spareEvery)) {
-		if t.sole(by) {
-			by.spare.Store(uint64(t.findGoBetween(p, by)))
+		if t.sole(by) && t.cfg.Gossip.MayRelay(by.via) { // or else it is being replaced
+			by.spare.Store(uint64(t.findGoBetween(p, by, other)))
+		}
+		if !t.sole(by) && t.exposed(p, by) {
+			if better := t.findGoBetween(p, by, apart); better != 0 {
+				by.spare.Store(uint64(better))
+			}
 		}
 	}
 }
@@ -134,19 +143,20 @@ func (t *Transport) survey(p *peer) bool {
 	return p.near
 }
 
-// findGoBetween returns the first volunteer through which a tunnel works, or zero. It
-// passes over that of the peer's present path, and gives up if that path changes or the direct one works.
-func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
+// findGoBetween returns the first volunteer that suits and through which a tunnel works, or
+// zero. It gives up if the peer's present path changes or the direct one works.
+func (t *Transport) findGoBetween(p *peer, present *path, suits func(ident.Node) bool) ident.Node {
+	unfit := func(n ident.Node) bool { return n == p.id || n == t.cfg.Self || !t.cfg.Gossip.MayRelay(n) || !suits(n) }
 	directs := p.directs.Load()
 	wanted := func() bool { return p.path.Load() == present && p.directs.Load() == directs && !t.dead(p.id) }
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	found := make(chan ident.Node, triedAtOnce)
 	for range triedAtOnce {
-		t.spawn(func() { found <- t.tryVolunteers(ctx, p, present) })
+		t.spawn(func() { found <- t.tryVolunteers(ctx, p, unfit) })
 	}
 
-	unasked := slices.DeleteFunc(t.cfg.Gossip.Alive(), func(n ident.Node) bool { return n == p.id || n == t.cfg.Self })
+	unasked := slices.DeleteFunc(t.cfg.Gossip.Alive(), unfit)
 	t.cfg.Env.Rand.Shuffle(len(unasked), func(i, j int) { unasked[i], unasked[j] = unasked[j], unasked[i] })
 	// After the last question, a volunteer has to survey both ends, and to be surveyed.
 	lastAsked, patience := time.Now(), 4*dialTimeout+6*t.Slack()
@@ -161,7 +171,7 @@ func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
 			}
 		}
 		// One that serves for another peer will likely do, and whoever finds it finds it for all searches.
-		for _, via := range t.provenGoBetweens() {
+		for _, via := range slices.DeleteFunc(t.provenGoBetweens(), unfit) {
 			t.signal(via, canYouReach, p.id)
 		}
 		select {
@@ -176,11 +186,11 @@ func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
 }
 
 // tryVolunteers returns zero only when ctx has ended.
-func (t *Transport) tryVolunteers(ctx context.Context, p *peer, present *path) ident.Node {
+func (t *Transport) tryVolunteers(ctx context.Context, p *peer, unfit func(ident.Node) bool) ident.Node {
 	for {
 		select {
 		case via := <-p.volunteers:
-			if (present == nil || via != present.via) && t.survey(t.peer(via)) && t.works(ctx, p, &path{via: via}) {
+			if !unfit(via) && t.survey(t.peer(via)) && t.works(ctx, p, &path{via: via}) {
 				return via
 			}
 		case <-ctx.Done():

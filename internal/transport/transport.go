@@ -158,7 +158,7 @@ func New(cfg Config) (*Transport, error) {
 		lobby:    sealed.NewLobby(cfg.Env.Files.Lobby(), 0),
 
 		slots:     make(chan struct{}, cfg.Env.Files.Lobby()+cfg.Env.Files.Peers()),
-		tunnels:   make(chan struct{}, min(cfg.Env.Files.Peers()/4, mostTunnels)),
+		tunnels:   make(chan struct{}, mostTunnels(cfg)),
 		favours:   make(chan struct{}, mostFavours),
 		questions: rate.NewLimiter(questionsPerSecond, questionsPerSecond),
 	}

@@ -15,24 +15,28 @@ import (
 
 const (
 	// tunnelBuffer is kept for each direction.
-	tunnelBuffer = 16 << 10
+	tunnelBuffer = 4 << 10
 	// tunnelIdle frees a tunnel whose ends have vanished. Those that are there close it sooner.
 	tunnelIdle = 3 * idlePeriod
-	// mostTunnels keeps their buffers within 8 MiB.
-	mostTunnels = 256
 )
+
+// mostTunnels keeps their buffers within 8 MiB, or a quarter of [Config.Memory] if that is more. A pair of nodes takes about four.
+func mostTunnels(cfg Config) int {
+	return min(cfg.Env.Files.Peers()/4, int(max(8<<20, cfg.Memory.Limit()/4)/(2*tunnelBuffer)))
+}
 
 // tunnelled marks the hello of posts that come through a tunnel. Their receiver may post on the same connection
 // and never dial, so this is how it learns that it relies on a go-between.
 const tunnelled Kind = 255
 
-// answerTunnel looks for a path of this node's own to such a peer, until the connection has ended.
+// answerTunnel looks for a path of this node's own to such a peer, while the connection lasts and none is known.
 func (t *Transport) answerTunnel(p *peer) (ended func()) {
 	ctx, cancel := context.WithCancel(t.ctx)
+	p.tunnelAt.Store(p.directs.Load())
 	p.tunnelsIn.Add(1)
 	t.spawn(func() {
 		for more := true; more; more = wake.After(ctx, time.Second) {
-			if p.path.Load() == nil {
+			if p.path.Load() == nil && p.unanswered() {
 				t.searchFor(p)
 			}
 		}
@@ -41,6 +45,11 @@ func (t *Transport) answerTunnel(p *peer) (ended func()) {
 		cancel()
 		p.tunnelsIn.Add(-1)
 	}
+}
+
+// unanswered reports whether the peer comes through a tunnel, and has not been dialled since. A link may be cut one way only.
+func (p *peer) unanswered() bool {
+	return p.tunnelsIn.Load() > 0 && p.directs.Load() == p.tunnelAt.Load()
 }
 
 func (t *Transport) openTunnel(ctx context.Context, via *peer) (*conn, error) {
@@ -53,6 +62,7 @@ func (t *Transport) serveTunnel(near *conn) {
 	case t.tunnels <- struct{}{}:
 		defer func() { <-t.tunnels }()
 	default:
+		t.warnOfTunnels()
 		return
 	}
 	near.SetDeadline(time.Now().Add(admitTimeout + t.Slack()))
@@ -74,6 +84,10 @@ func (t *Transport) serveTunnel(near *conn) {
 	back.Go(func() { pass(far, near) })
 	pass(near, far)
 	back.Wait()
+}
+
+func (t *Transport) warnOfTunnels() {
+	t.warnings.warn("cannot join any more nodes that cannot dial each other; mend their links, or raise --memory and the limit on open files", "tunnels", cap(t.tunnels))
 }
 
 // pass copies bytes until either connection ends, and then ends the other in the same way.
