@@ -13,6 +13,6 @@ or were handed the shard and stood against it. The candidate's term then deposed
 That only drops messages, which Raft allows at any time. No rule for a vote or a term has changed.
 
 **Test.** `TestBugShortPauseOnSlowDisksStartsADuel` and `TestLeaderIsFollowedAgainIfTheCandidateDies`. In the simulator, with three or five replicas, syncs of 1 to 1.7 s and pauses of 1.5 to 4 s,
-the shard had a host again after at most 9.7 s in 20 runs. Before, it took over 15 s in 7 runs of 12, and up to 29 s.
+the shard had a host again after at most 9.7 s in 20 runs. Before, it took over 15 s in 7 runs of 12, and up to 29 s. On real processes the tester's script waited 8.5 s at most in four tries.
 
 **Cost.** The notices need cluster version 8, so below that the bug remains. If the candidate dies in its sync, the old leader is followed again up to 0.3 s later.

@@ -49,3 +49,19 @@ func TestSenderWaitsForASlowInstall(t *testing.T) {
 		}
 	})
 }
+
+// The newcomer writes a table in the middle of the snapshot, and reads nothing for longer than a frame may take.
+func TestBugLargeShardIsNeverRebuiltOnASlowDisk(t *testing.T) {
+	inWorld(t, rig.Config{Nodes: 3, Replicas: 2}, func(t *testing.T, w *world) {
+		slow := w.Nodes[2]
+		w.fill(w.Prefer(w.Nodes[0], rig.Shard), 48, 128<<10)
+		slow.DelayStaging(12 * time.Second)
+		for began := time.Now(); slow.Metric("keelhaul_replication_snapshots_installed_total") == 0; time.Sleep(time.Second) {
+			if time.Since(began) > 3*time.Minute {
+				t.Fatal("the newcomer has installed no snapshot")
+			}
+			_, l := w.Leader(rig.Shard)
+			l.Reshape(rig.IDs(w.Nodes...))
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,6 +67,7 @@ type Node struct {
 	transport       *transport.Transport
 	syncDelay       atomic.Int64
 	compactionDelay atomic.Int64
+	stagingDelay    atomic.Int64
 	leads           map[ident.Shard]*replication.Lead // guarded by rig.mu
 }
 
@@ -226,14 +228,19 @@ func (n *Node) DelaySyncs(d time.Duration) { n.syncDelay.Store(int64(d)) }
 // DelayCompactions makes each table that a compaction writes take that long.
 func (n *Node) DelayCompactions(d time.Duration) { n.compactionDelay.Store(int64(d)) }
 
-type slowCompactions struct {
+// DelayStaging makes each table of a snapshot take that long.
+func (n *Node) DelayStaging(d time.Duration) { n.stagingDelay.Store(int64(d)) }
+
+type slowTables struct {
 	vfs.FS
-	delay *atomic.Int64
+	node *Node
 }
 
-func (s slowCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (s slowTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == "pebble-compaction" {
-		time.Sleep(time.Duration(s.delay.Load()))
+		time.Sleep(time.Duration(s.node.compactionDelay.Load()))
+	} else if category == vfs.WriteCategoryUnspecified && strings.HasSuffix(name, ".sst") {
+		time.Sleep(time.Duration(s.node.stagingDelay.Load()))
 	}
 	return s.FS.Create(name, category)
 }
@@ -261,7 +268,7 @@ func (n *Node) Metric(name string) float64 {
 func (n *Node) open() {
 	r := n.rig
 	n.Env = env.Env{
-		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: slowCompactions{errorfs.Wrap(memdisk.Mount(n.FS), errorfs.InjectorFunc(n.delay)), &n.compactionDelay},
+		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: slowTables{errorfs.Wrap(memdisk.Mount(n.FS), errorfs.InjectorFunc(n.delay)), n},
 		Log:     slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", n.IP),
 		Metrics: prometheus.NewRegistry(), Generation: n.Generation.Load,
 	}
