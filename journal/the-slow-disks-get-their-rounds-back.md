@@ -5,7 +5,7 @@ A *slow* disk takes 50 to 200 ms for a sync, and one that *lags* 0.2 to 1.5 s.
 
 | What was loosened | Verdict | Now |
 | --- | --- | --- |
-| The write-ahead log had segments of the usual size. | The test was wrong for a disk that lags. No node has segments of 16 or 64 KiB. Each costs syncs of its own, and their size limits what one sync carries, so the disk falls behind the load: five of six seeds still fail with them. For a slow disk it was needless. | Usual segments on the node that lags, and on no other. |
+| The write-ahead log had segments of the usual size. | The test was wrong for a disk that lags. No node has segments of 16 or 64 KiB. Each costs syncs of its own. Five of six seeds fail with them and pass without; we did not trace each of those failures. For a slow disk it was needless. | Usual segments on the node that lags, and on no other. |
 | The same line gave Raft's logs their usual size. | Too wide. It spared slow disks most of their snapshots, [where there were bugs](bug-slow-disk-gets-its-snapshot-again.md). | Put back. |
 | No round had an empty disk. | The limit was wrong, and the round was not. A start takes about 40 syncs, which cannot fit into 15 s at half a second each. | Put back, with the slack below. |
 | A node that lags was never restarted, and was mended after a drain. | Likewise: the starts that missed the 45 s took 48 to 63 s, and ended. | Put back, with the slack below. |
