@@ -193,6 +193,9 @@ func (s *Store) try(n ident.Node) (passed bool) {
 	if _, err = conn.Write(data); err == nil {
 		_, err = io.ReadFull(conn, data)
 	}
+	if err != nil && s.reach.lacks(n) { // the transport knows of a failed dial, but not of this
+		s.Transport.Shun(n)
+	}
 	return err == nil
 }
 

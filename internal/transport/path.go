@@ -78,6 +78,9 @@ func (p *peer) hop() *path {
 
 // works tries a path.
 func (t *Transport) works(ctx context.Context, p *peer, by *path) bool {
+	if !by.tunnels() && p.shunned() {
+		return false
+	}
 	c, err := t.connectBy(ctx, p, by, forTrial, 0)
 	if err == nil {
 		c.Close()

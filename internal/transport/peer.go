@@ -34,6 +34,8 @@ type peer struct {
 	searching  atomic.Bool
 	volunteers chan ident.Node // see search.go
 
+	shunnedUntil atomic.Pointer[time.Time] // see shun.go
+
 	surveying chan struct{} // a lock, for the last survey's time and result
 	surveyed  time.Time
 	near      bool
@@ -109,7 +111,7 @@ func (t *Transport) connectBy(ctx context.Context, p *peer, by *path, purpose pu
 		}
 		return nil, fmt.Errorf("connect to node %s: %w", p.id, err)
 	}
-	if c.indirect = by != nil; !c.indirect {
+	if c.indirect = by != nil; !c.indirect && !p.shunned() {
 		t.reachedDirectly(p)
 	}
 	return c, nil

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
@@ -62,6 +60,15 @@ func TestBugLinkThatDropsLargePacketsStarvesAReplica(t *testing.T) {
 			if n.Behind {
 				t.Errorf("%s is behind, although n3 could pass its entries on", n.Name)
 			}
+		}
+		if _, body := c.Nodes[2].Get("/v1/cluster/vitals"); !strings.Contains(body, "n1 cannot dial n2") {
+			t.Error("the doctor does not name the link")
+		}
+
+		broken.Store(false)
+		time.Sleep(20 * time.Second)
+		if got := clusterAsSeenBy(c, c.Nodes[2]).Shards.UnderReplicated; got != 0 {
+			t.Errorf("after the heal %d shards count as under-replicated", got)
 		}
 	})
 }

@@ -1,0 +1,30 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// A handshake is small, and passes a link that drops large packets. Only whoever tries those can tell.
+
+// shunFor outlasts the pause between two such trials.
+const shunFor = 8 * time.Second
+
+// Shun says that the link to a peer passes handshakes, and yet keeps failing. For a few seconds it then
+// counts as cut, and a tunnel is sought. Unless one is found, connections go on using the link.
+func (t *Transport) Shun(n ident.Node) {
+	if t.greetings.patience() > greetTimeout { // while all handshakes are slow, more of them would not help
+		return
+	}
+	p := t.peer(n)
+	p.shunnedUntil.Store(new(time.Now().Add(shunFor + 3*t.Slack())))
+	if p.path.Load() == nil {
+		t.searchFor(p)
+	}
+}
+
+func (p *peer) shunned() bool {
+	until := p.shunnedUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
