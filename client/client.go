@@ -155,7 +155,8 @@ func New(config Config) (*Client, error) {
 }
 
 // Trusting returns TLS settings that trust the authorities in a cluster's ca.crt, and no others.
-// A Client reads the file again for each connection, so that the keys can be rotated. A [Config.Transport] does not.
+// A Client reads the file again for each connection, so that the keys can be rotated. It does not if you
+// add to their authorities, or bring a [Config.Transport].
 func Trusting(caFile string) (*tls.Config, error) {
 	config, err := api.Trusting(caFile)
 	if err != nil {
