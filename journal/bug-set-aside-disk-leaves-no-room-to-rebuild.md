@@ -11,7 +11,7 @@
 **The fix.** Once a replica has been refused for want of room, the node deletes the old store, if all of this holds (`internal/directory/supersede.go`):
 
 - It was condemned as corrupt, and a new reading of its files finds bad bytes. A store that only differed from its peers may be the true one.
-- No forced recovery and no vouch has come since.
+- No forced recovery and no vouch has come since, and [the store is from version 8 or later](bug-disk-is-deleted-across-an-old-vouch.md).
 - For each of its replicas, two voters say that they have committed all that it can have. Gossip is not asked for that.
 
 **Test.** `TestBugSetAsideDiskLeavesNoRoomToRebuild` and `TestDiskThatMayBeNeededIsNotDeletedForItsRoom`. The tester's script now ends with the node rebuilt.

@@ -30,6 +30,7 @@ type inventory struct {
 	stores []disk.Condemned
 	// fellShort says that it lacks something which a confirmed plan counts on. It is set only after done.
 	fellShort atomic.Bool
+	served    atomic.Bool   // some caller has had it
 	done      chan struct{} // closed once the rest is set
 
 	table    *placement.Table // the newest copy; nil if none can be read
@@ -78,14 +79,14 @@ func (s *surveyor) forget() {
 	s.latest = nil
 }
 
-// doubtDamage has the stores read again if the last reading found damage, and was not just now.
+// doubtDamage has the stores read again if the last reading found damage, has been of use, and was not just now.
 func (s *surveyor) doubtDamage() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if inv := s.latest; inv != nil {
 		select {
 		case <-inv.done:
-			if inv.damaged && inv.rested() {
+			if inv.damaged && inv.served.Load() && inv.rested() {
 				s.latest = nil
 			}
 		default:
@@ -120,9 +121,10 @@ func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
 	s.mu.Unlock()
 	select {
 	case <-inv.done:
+		inv.served.Store(true)
 		return inv, inv.err
 	case <-ctx.Done():
-		return nil, api.Errorf(api.CodeUnavailable, "it is still reading the disk that it set aside; try again")
+		return nil, api.Errorf(api.CodeUnavailable, "it is still reading the disk that it set aside; try again, or allow longer with --timeout")
 	}
 }
 

@@ -52,17 +52,23 @@ func (d *Directory) supersedeSetAside() {
 		if !whole && (counts.Unavailable > 0 || !d.store.Cramped()) {
 			continue
 		}
+		left, err := d.Disk.SetAside()
+		if err == nil && len(left) == 0 {
+			return
+		}
+		unsettled := false
 		for _, store := range readAll() {
-			if !settled[store] {
-				var failure error
-				settled[store], failure = d.letGo(t, store, whole)
-				err = errors.Join(err, failure)
+			isThere := slices.ContainsFunc(left, func(c disk.Condemned) bool { return c.Path == store.Path })
+			if isThere && (!whole || !settled[store]) { // the room of one that is superseded may be needed later
+				done, failure := d.letGo(t, store, whole)
+				settled[store], unsettled, err = settled[store] || done, unsettled || !done, errors.Join(err, failure)
 			}
 		}
-		if whole && !slices.ContainsFunc(readAll(), func(s *oldStore) bool { return !settled[s] }) {
-			if err := errors.Join(err, d.Disk.PruneSetAside()); err != nil {
-				d.Env.Log.Warn("could not clear away the disks that were set aside", "error", err)
-			}
+		if whole && !unsettled {
+			err = errors.Join(err, d.Disk.PruneSetAside())
+		}
+		if err != nil {
+			d.Env.Log.Warn("could not clear away the disks that were set aside", "error", err)
 			return
 		}
 	}
@@ -73,7 +79,7 @@ func (d *Directory) letGo(t *placement.Table, store *oldStore, whole bool) (sett
 	switch {
 	case whole && store.Superseded || !descendsFrom(t, store):
 		return true, nil
-	case !whole && (store.Stale() || !store.damaged()):
+	case !whole && (store.Stale() || store.table.ClusterVersion < d.DeletingVersion || !store.damaged()):
 		return false, nil
 	}
 	copies, vouched := d.askVoters(t, store)

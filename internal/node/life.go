@@ -95,7 +95,7 @@ func begin(cfg Config) (*life, error) {
 		Env: e, Disk: d, Transport: l.transport, Self: l.self, RepairAfter: cfg.RepairAfter, Load: l, SumsVersion: journal.SumsVersion, ScopesVersion: journal.ScopesVersion,
 		RelayVersion:  journal.RelayVersion,
 		MostReplicas:  memory.replicas(),
-		ReplayVersion: journal.ReplayVersion, ParentLogsVersion: journal.ParentLogsVersion,
+		ReplayVersion: journal.ReplayVersion, ParentLogsVersion: journal.ParentLogsVersion, DeletingVersion: journal.DeletingVersion,
 		LeapVersion: journal.LeapVersion, HistoriesVersion: journal.HistoriesVersion,
 	})
 	if err != nil {
