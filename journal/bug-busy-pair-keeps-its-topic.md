@@ -1,17 +1,19 @@
-# A pair that never paused kept the topic of its first mail
+# A pair that never pauses keeps the topic of its first mail
 
-`busy_pair_keeps_its_topic`. It is what [the fix for other pairs](bug-mail-waits-behind-another-kind.md) left.
+`busy_pair_keeps_its_topic`. **Open.** It is what [the fix for other pairs](bug-mail-waits-behind-another-kind.md) left, and gives no wrong answer.
 
 **Who found it.** One of our testers.
 
-**How it showed.** An actor had sent another one note, and had asked it questions every 10 ms since. When the notes of other actors piled up, those questions waited behind them.
+**How it shows.** An actor has sent another one note, and has asked it questions every 10 ms since. When the notes of other actors pile up, those questions wait behind them.
 
-**The cause.** A pair changed its topic only while it had nothing in the outbox, since nothing said which of two topics had the older mail.
+**The cause.** A pair changes its topic only while it has nothing in the outbox, since nothing says which of two topics has the older mail.
 
-**The fix.** The mail says so. After a second in which all of a pair's mail has been of other kinds, it changes anyway, and the first piece under the new topic names the last under the old.
-The relay holds that piece until the other is delivered, and meanwhile names the answers that wait, as it does behind parked mail. See `chooseTopic` and `awaitsOldTopic`.
+**Tried, and undone.** After a second of other kinds the pair changed anyway, and the first piece under the new topic named the last under the old, and waited for it. The test passed. One of our testers then found two delays that this had caused:
 
-**Tests.** `TestBugBusyPairKeepsItsTopic`, `TestMailUnderANewTopicWaitsForTheOld`.
+- `topic_changes_keep_mail_late`. During an outage a pair changed every second, and each stretch later waited for the one before. Its mail stayed 30 s late on an idle cluster. To allow one change at a time mended that.
+- `topic_change_puts_off_a_time_out`. Mail that waits for the old topic must name its answers, in case the old mail is parked. That put a time-out of 2 s off by an hour, though nothing had failed.
+  Not to name them would turn an answer that was given in time into a time-out.
 
-**Cost.** Cluster version 8. A change delays the new mail by one back-off, which is about 50 ms, or up to 3 s if the old mail was late. A pair changes in this way at most once a second, [only when its last change is complete](bug-topic-changes-keep-mail-late.md), and not in a turn with over 4,096 messages and timers.
-Mail still waits for its own pair's earlier mail, as order demands.
+The second is more ordinary than this bug. A new attempt must have the old topic's route name the answers under both.
+
+**Tests.** `TestBugBusyPairKeepsItsTopic` is expected to fail. `TestBacklogPutsNoTimeOutOff` guards against the second.

@@ -14,4 +14,4 @@
 
 **Cost.** One more read for mail of another kind than the pair's last.
 
-**What it left.** [A pair that never pauses](bug-busy-pair-keeps-its-topic.md).
+**What is left.** Delivered mail leaves the outbox after about 250 ms. Mail that follows sooner keeps the pair's topic, so a pair that never pauses keeps it for good. That is [open](bug-busy-pair-keeps-its-topic.md), and `TestBugBusyPairKeepsItsTopic` is an expected failure. To change sooner would put a pair's mail under two topics, and a new host would not know which is the older.

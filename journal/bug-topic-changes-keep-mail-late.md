@@ -4,12 +4,12 @@
 
 **Who found it.** One of our testers.
 
-**How it showed.** One actor sent another ten messages a second, of twelve kinds in turn. After its receiver had been away for 40 s, the mail stayed over 30 s late on an idle cluster.
+**How it showed.** One actor sent another ten messages a second, of twelve kinds in turn. After its receiver had been away for 40 s, the mail stayed over 30 s late on an idle cluster. No release had this bug.
 
-**The cause.** [The fix for busy pairs](bug-busy-pair-keeps-its-topic.md) changed their topic every second, also while the mail waited. Each stretch then waited for the one before, for about as long as it took to make.
+**The cause.** A fix for [busy pairs](bug-busy-pair-keeps-its-topic.md) changed their topic every second, also while the mail waited. Each stretch then waited for the one before.
 
-**The fix.** A pair does not change again while mail from before its last change is undelivered. So a backlog has two stretches at most.
+**The fix.** That fix is undone.
 
-**Test.** `TestBugTopicChangesKeepMailLate`.
+**Test.** None is left, since no pair changes its topic while it has mail. The tester's case holds.
 
-**Cost.** Two more fields in a pair's count, from version 8, and one more read when a change is due.
+**Cost.** The old bug is back.

@@ -50,14 +50,14 @@ func (o *Output) SizeOfScopes() int {
 	if o.HasRoomForTrails() {
 		size += 64 * (len(o.Sends) + len(o.Timers))
 	}
-	if o.HasRoomToSpare() {
+	if o.HasRoomForWideTrails() {
 		size += 128 * (len(o.Sends) + len(o.Timers))
 	}
 	return size
 }
 
-// HasRoomToSpare reports whether the mail and timers are so few that each can have wider trails, and note a change of topic.
-func (o *Output) HasRoomToSpare() bool { return len(o.Sends)+len(o.Timers) <= MaxTurnRows/8 }
+// HasRoomForWideTrails reports whether they are so few that each of those turns can be named in two ways.
+func (o *Output) HasRoomForWideTrails() bool { return len(o.Sends)+len(o.Timers) <= MaxTurnRows/8 }
 
 // HasRoomForTrails reports whether the mail and timers are few enough for each to say in full which turns led to it.
 func (o *Output) HasRoomForTrails() bool { return len(o.Sends)+len(o.Timers) <= MaxTurnRows/2 }

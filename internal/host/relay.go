@@ -88,7 +88,7 @@ func (r *relay) offer(o *outbox, sent journal.Sent) (start func()) {
 		if r.mark(t, key, to, full); rt != nil {
 			rt.more = true
 		}
-	case !oldest || sent.AfterTopic != 0 || len(sent.Body) > room: // only run may pass the limits, since it does so by one piece at a time
+	case !oldest || len(sent.Body) > room: // only run may pass the limits, since it does so by one piece at a time
 		r.enqueue(r.activate(t, key))
 	default:
 		rt = r.activate(t, key)
@@ -221,35 +221,10 @@ func (r *relay) pull(rt *route, p *path, room int) {
 		r.proceed(rt)
 		return
 	}
-	if r.awaitsOldTopic(rt, run[0]) {
-		if !o.closed {
-			rt.more = true
-			r.holdUp(rt, run[0].Number, true) // which names the answers that wait, as the old topic's mail may be parked
-		}
-		return
-	}
 	start := r.prepare(rt, p, run)
 	r.mu.Unlock()
 	defer r.mu.Lock()
 	start()
-}
-
-// awaitsOldTopic reports whether a piece follows undelivered mail under another topic, or the shard has gone.
-// Its receiver could not be left to refuse it: one that has been recovered takes a route's oldest mail whatever its number.
-func (r *relay) awaitsOldTopic(rt *route, m *pb.Mail) (waits bool) {
-	if m.AfterTopic == 0 {
-		return false
-	}
-	o, key := rt.topic.outbox, rt.Route
-	key.Topic = journal.Topic(m.AfterTopic)
-	if old := o.routes[key]; old != nil && old.next > m.AfterNumber {
-		return false
-	}
-	open := r.read(o, func() (err error) {
-		waits, err = o.session.InOutbox(key, m.AfterNumber)
-		return err
-	})
-	return waits || !open
 }
 
 // delivery is what the relay remembers of one that is under way.

@@ -1,7 +1,6 @@
 package journal
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -46,23 +45,21 @@ func (d *Draft) send(t *Turn) error {
 	if err != nil {
 		return err
 	}
-	mayHandOver := t.Output.HasRoomToSpare() && d.actor.s.speaks(handOverVersion)
 	for i, m := range t.Output.Sends {
 		to := m.To.String()
-		mail := &pb.Mail{Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i]}
 		count := counts[m.To]
 		if count == nil {
 			count = new(pb.Count)
 			if _, err := d.actor.lookup(kindSent, to, count); err != nil {
 				return err
-			} else if err := d.chooseTopic(count, to, TopicOf(m.To.Type, m.Message, t.Record.Id == ""), mail, mayHandOver); err != nil {
+			} else if err := d.chooseTopic(count, to, TopicOf(m.To.Type, m.Message, t.Record.Id == "")); err != nil {
 				return err
 			}
 			counts[m.To] = count
 		}
 		route := Route{From: from, To: m.To, Topic: Topic(count.Topic)}
 		count.Last = max(count.Last, uint64(d.actor.s.desc.Epoch)*epochNumbers) + 1
-		mail.Number = count.Last
+		mail := &pb.Mail{Number: count.Last, Message: m.Message, Body: m.Body, Trace: t.Record.Trace, Exchange: m.Exchange, Ending: uint32(m.Ending), Cause: causes[i], Scope: scopes[i]}
 		t.Mail = append(t.Mail, Sent{route, mail})
 		d.write(kindOutbox, route.Topic.order(), mailName(to, mail.Number), codec.Encode(mail), false)
 	}
@@ -75,41 +72,18 @@ func (d *Draft) send(t *Turn) error {
 	return nil
 }
 
-// maxStrayMs is how long a pair keeps a topic that none of its new mail is of, if it never pauses.
-// A change makes the new mail wait for a moment, so a pair that alternates must not change each time.
-const maxStrayMs = 1000
-
-// chooseTopic is for a turn's first piece to a receiver, and gives the pair that piece's topic if it can.
+// chooseTopic gives a route the topic of a turn's first mail on it, unless earlier mail may still be undelivered.
 // Mail is trimmed in order, so it is enough to look for the last. That is on the disk once its count is.
-func (d *Draft) chooseTopic(count *pb.Count, to string, topic Topic, first *pb.Mail, mayHandOver bool) error {
+func (d *Draft) chooseTopic(count *pb.Count, to string, topic Topic) error {
 	a, old := d.actor, Topic(count.Topic)
-	waits := old != 0 && old != topic
-	if waits && a.s.unsavedWrite(a.key(kindSent, nil, []byte(to))) == nil {
-		var err error
-		if waits, err = a.s.inOutbox(a.owner, old, to, count.Last); err != nil {
-			return err
-		}
-	}
-	if waits {
-		if !mayHandOver {
+	if old != 0 && old != topic {
+		if a.s.unsavedWrite(a.key(kindSent, nil, []byte(to))) != nil {
 			return nil
+		} else if waits, err := a.s.get(a.key(kindOutbox, old.order(), mailName(to, count.Last)), new(pb.Mail)); waits || err != nil {
+			return a.s.checked(err)
 		}
-		now := max(a.s.AgeMs(), 1)
-		if count.StrayedMs = cmp.Or(count.StrayedMs, now); now-count.StrayedMs < maxStrayMs {
-			return nil
-		}
-		// Each change makes the mail wait. If a backlog had many, the pair would never catch up.
-		if count.LeftTopic != 0 {
-			if unfinished, err := a.s.inOutbox(a.owner, Topic(count.LeftTopic), to, count.LeftNumber); unfinished || err != nil {
-				return err
-			}
-		}
-		first.AfterTopic, first.AfterNumber = count.Topic, count.Last
 	}
-	if old != topic {
-		count.LeftTopic, count.LeftNumber = first.AfterTopic, first.AfterNumber
-	}
-	count.Topic, count.StrayedMs = uint32(topic), 0
+	count.Topic = uint32(topic)
 	return nil
 }
 

@@ -16,8 +16,8 @@ import (
 // Topic is a kind of mail; see [TopicOf]. A slice's outbox is sorted by topic first, so one
 // topic's mail can be found without passing another's, however much of that there is.
 //
-// Order must hold between all mail from one actor to another. So if that changes its topic while some
-// is undelivered, the first piece under the new one names the last under the old, and does not leave before it.
+// Order must hold between all mail of one route. So a route changes its topic only
+// while it has no mail, and its mail is always in one place.
 type Topic uint32
 
 const topicLen = 4
@@ -149,16 +149,6 @@ func (s *Session) Outbox(r Route, first uint64, pieces, bytes int) (run []*pb.Ma
 		return nil
 	})
 	return run, more, s.checked(err)
-}
-
-// InOutbox reports whether a committed piece of mail has yet to be trimmed.
-func (s *Session) InOutbox(r Route, number uint64) (bool, error) {
-	return s.inOutbox(ownerOf(r.From), r.Topic, r.To.String(), number)
-}
-
-func (s *Session) inOutbox(from owner, topic Topic, to string, number uint64) (bool, error) {
-	found, err := s.get(from.key(kindOutbox, topic.order(), mailName(to, number)), new(pb.Mail))
-	return found, s.checked(err)
 }
 
 // Delivered is a run of mail that its receiver has saved.

@@ -43,7 +43,7 @@ func (d *Draft) outgoingOf(t *Turn) *outgoing {
 	if trail := t.Scope.GetTrail(); len(trail) > 1 && !t.Output.HasRoomForTrails() {
 		o.scope = &pb.Scope{Id: t.Scope.Id, Trail: trail[:1]}
 	}
-	if t.Output.HasRoomToSpare() {
+	if t.Output.HasRoomForWideTrails() {
 		o.wide = d.actor.s.speaks(anyKindVersion)
 	} else if o.scope != nil {
 		o.scope = &pb.Scope{Id: o.scope.Id, Trail: narrowed(o.scope.Trail)}

@@ -85,14 +85,14 @@ const (
 	// headlessVersion lets an aside leave its actor's head, and so a large state, unwritten.
 	headlessVersion = 8
 
-	// handOverVersion lets the mail from one actor to another change its topic while some of it is undelivered.
-	handOverVersion = 8
-
 	// waiversVersion has a shard note which kinds of message have had ForgetID.
 	waiversVersion = 8
 
 	// FullStampsVersion has a value's stamp name the forms that its writer converted from, the zeros of its omitted enums, and a binary state's hidden fields.
 	FullStampsVersion = 8
+
+	// DeletingVersion lets a node delete a damaged disk that it has set aside, if a rebuild needs the room.
+	DeletingVersion = 8
 
 	// Version is the newest cluster version that this program speaks.
 	Version = 8

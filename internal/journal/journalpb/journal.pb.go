@@ -1448,13 +1448,9 @@ type Count struct {
 	// At the receiver: the digests of the last mail, oldest first, since the sender's last forced recovery and before it.
 	Recent         []byte `protobuf:"bytes,5,opt,name=recent,proto3" json:"recent,omitempty"`
 	BeforeRecovery []byte `protobuf:"bytes,6,opt,name=before_recovery,json=beforeRecovery,proto3" json:"before_recovery,omitempty"`
-	Rewound        bool   `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"`                      // at the receiver: numbers of this block have been used for two pieces
-	StrayedMs      int64  `protobuf:"varint,8,opt,name=strayed_ms,json=strayedMs,proto3" json:"strayed_ms,omitempty"` // at the sender: the shard's age since which all mail has been of other kinds than its topic, or 0
-	// At the sender: the last piece under the topic before, if it was undelivered when the topic changed.
-	LeftTopic     uint32 `protobuf:"fixed32,9,opt,name=left_topic,json=leftTopic,proto3" json:"left_topic,omitempty"`
-	LeftNumber    uint64 `protobuf:"varint,10,opt,name=left_number,json=leftNumber,proto3" json:"left_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rewound        bool   `protobuf:"varint,7,opt,name=rewound,proto3" json:"rewound,omitempty"` // at the receiver: numbers of this block have been used for two pieces
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Count) Reset() {
@@ -1536,41 +1532,17 @@ func (x *Count) GetRewound() bool {
 	return false
 }
 
-func (x *Count) GetStrayedMs() int64 {
-	if x != nil {
-		return x.StrayedMs
-	}
-	return 0
-}
-
-func (x *Count) GetLeftTopic() uint32 {
-	if x != nil {
-		return x.LeftTopic
-	}
-	return 0
-}
-
-func (x *Count) GetLeftNumber() uint64 {
-	if x != nil {
-		return x.LeftNumber
-	}
-	return 0
-}
-
 // Mail is a message from one actor to another.
 type Mail struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Number   uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Message  string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Body     []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Trace    string                 `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
-	Exchange string                 `protobuf:"bytes,5,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question or its answer
-	Ending   uint32                 `protobuf:"varint,6,opt,name=ending,proto3" json:"ending,omitempty"`    // of an answer, whose body is the result's data
-	Cause    []byte                 `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`       // an app.Cause
-	Scope    *Scope                 `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
-	// In the first piece under a new topic: where the one before it is, if that may be undelivered.
-	AfterTopic    uint32 `protobuf:"fixed32,9,opt,name=after_topic,json=afterTopic,proto3" json:"after_topic,omitempty"`
-	AfterNumber   uint64 `protobuf:"varint,10,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Body          []byte                 `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Trace         string                 `protobuf:"bytes,4,opt,name=trace,proto3" json:"trace,omitempty"`
+	Exchange      string                 `protobuf:"bytes,5,opt,name=exchange,proto3" json:"exchange,omitempty"` // of a question or its answer
+	Ending        uint32                 `protobuf:"varint,6,opt,name=ending,proto3" json:"ending,omitempty"`    // of an answer, whose body is the result's data
+	Cause         []byte                 `protobuf:"bytes,7,opt,name=cause,proto3" json:"cause,omitempty"`       // an app.Cause
+	Scope         *Scope                 `protobuf:"bytes,8,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1659,20 +1631,6 @@ func (x *Mail) GetScope() *Scope {
 		return x.Scope
 	}
 	return nil
-}
-
-func (x *Mail) GetAfterTopic() uint32 {
-	if x != nil {
-		return x.AfterTopic
-	}
-	return 0
-}
-
-func (x *Mail) GetAfterNumber() uint64 {
-	if x != nil {
-		return x.AfterNumber
-	}
-	return 0
 }
 
 // Scope is the work that one actor does for one client's message. See scope.go.
@@ -2374,7 +2332,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\arefused\x18\x06 \x01(\bR\arefused\x12\x14\n" +
 	"\x05reply\x18\a \x01(\fR\x05reply\x12)\n" +
 	"\x10fingerprint_rest\x18\b \x01(\x06R\x0ffingerprintRest\x12\x1b\n" +
-	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\x99\x02\n" +
+	"\tno_answer\x18\t \x01(\bR\bnoAnswer\"\xba\x01\n" +
 	"\x05Count\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x16\n" +
@@ -2382,14 +2340,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\x05topic\x18\x04 \x01(\aR\x05topic\x12\x16\n" +
 	"\x06recent\x18\x05 \x01(\fR\x06recent\x12'\n" +
 	"\x0fbefore_recovery\x18\x06 \x01(\fR\x0ebeforeRecovery\x12\x18\n" +
-	"\arewound\x18\a \x01(\bR\arewound\x12\x1d\n" +
-	"\n" +
-	"strayed_ms\x18\b \x01(\x03R\tstrayedMs\x12\x1d\n" +
-	"\n" +
-	"left_topic\x18\t \x01(\aR\tleftTopic\x12\x1f\n" +
-	"\vleft_number\x18\n" +
-	" \x01(\x04R\n" +
-	"leftNumber\"\x9f\x02\n" +
+	"\arewound\x18\a \x01(\bR\arewound\"\xdb\x01\n" +
 	"\x04Mail\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
@@ -2398,11 +2349,7 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
 	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
 	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\x12\x1f\n" +
-	"\vafter_topic\x18\t \x01(\aR\n" +
-	"afterTopic\x12!\n" +
-	"\fafter_number\x18\n" +
-	" \x01(\x04R\vafterNumber\"\x83\x01\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\x83\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12#\n" +

@@ -1217,22 +1217,6 @@ func (m *Count) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LeftNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeftNumber))
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.LeftTopic != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.LeftTopic))
-		i--
-		dAtA[i] = 0x4d
-	}
-	if m.StrayedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StrayedMs))
-		i--
-		dAtA[i] = 0x40
-	}
 	if m.Rewound {
 		i--
 		if m.Rewound {
@@ -1315,17 +1299,6 @@ func (m *Mail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AfterNumber != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterNumber))
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.AfterTopic != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.AfterTopic))
-		i--
-		dAtA[i] = 0x4d
 	}
 	if m.Scope != nil {
 		size, err := m.Scope.MarshalToSizedBufferVT(dAtA[:i])
@@ -2398,15 +2371,6 @@ func (m *Count) SizeVT() (n int) {
 	if m.Rewound {
 		n += 2
 	}
-	if m.StrayedMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StrayedMs))
-	}
-	if m.LeftTopic != 0 {
-		n += 5
-	}
-	if m.LeftNumber != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeftNumber))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2446,12 +2410,6 @@ func (m *Mail) SizeVT() (n int) {
 	if m.Scope != nil {
 		l = m.Scope.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.AfterTopic != 0 {
-		n += 5
-	}
-	if m.AfterNumber != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5988,54 +5946,6 @@ func (m *Count) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rewound = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StrayedMs", wireType)
-			}
-			m.StrayedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StrayedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeftTopic", wireType)
-			}
-			m.LeftTopic = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LeftTopic = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeftNumber", wireType)
-			}
-			m.LeftNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeftNumber |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6325,35 +6235,6 @@ func (m *Mail) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterTopic", wireType)
-			}
-			m.AfterTopic = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AfterTopic = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterNumber", wireType)
-			}
-			m.AfterNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AfterNumber |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11069,54 +10950,6 @@ func (m *Count) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Rewound = bool(v != 0)
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StrayedMs", wireType)
-			}
-			m.StrayedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StrayedMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeftTopic", wireType)
-			}
-			m.LeftTopic = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.LeftTopic = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeftNumber", wireType)
-			}
-			m.LeftNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LeftNumber |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11412,35 +11245,6 @@ func (m *Mail) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterTopic", wireType)
-			}
-			m.AfterTopic = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AfterTopic = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterNumber", wireType)
-			}
-			m.AfterNumber = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AfterNumber |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
