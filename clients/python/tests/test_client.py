@@ -16,6 +16,7 @@ from unittest import mock
 
 import keelhaul
 from keelhaul._exchange import Answer, next_attempt
+from keelhaul._window import Window
 
 Step = Callable[[BaseHTTPRequestHandler], object]
 
@@ -279,8 +280,13 @@ class ClientTest(unittest.TestCase):
             gate.wait()
             state(h)
 
-        actor = self.serve(lambda _: ahead.append(20), state, *[held] * 20)
-        with mock.patch("time.monotonic", lambda: clock() + ahead[-1]), mock.patch("keelhaul._window.STUCK_AFTER", 3600):
+        def cut_off_beside_an_answer(_: BaseHTTPRequestHandler) -> None:
+            ahead.append(20)
+            actor.read(timeout=60)
+
+        actor = self.serve(cut_off_beside_an_answer, state, state, *[held] * 20)
+        slack = mock.patch.multiple("keelhaul._window", STUCK_AFTER=3600, LATELY=10)
+        with mock.patch("time.monotonic", lambda: clock() + ahead[-1]), slack:
             actor.read(timeout=60)  # its retry is answered promptly, which would double the window
             with ThreadPoolExecutor(20) as pool:
                 try:
@@ -290,9 +296,14 @@ class ClientTest(unittest.TestCase):
                         arrived.acquire()
                     with self.assertRaisesRegex(keelhaul.Unavailable, "behind other requests"):
                         actor.send("m", timeout=0.3)
-                    self.assertEqual(len(self.paths), 2 + 4)
+                    self.assertEqual(len(self.paths), 3 + 4)
                 finally:
                     gate.set()
+
+    def test_a_silent_link_does_not_narrow_the_window(self) -> None:
+        window = Window()
+        window.cut_off(window.enter(0, 0) or 0)
+        self.assertEqual([window.enter(0, 0) for _ in range(32)], list(range(1, 33)))
 
     def test_requests_that_hang_keep_no_others_out(self) -> None:
         gate, arrived = threading.Event(), threading.Semaphore(0)

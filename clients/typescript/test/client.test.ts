@@ -245,21 +245,27 @@ test("a long queue or a refusal narrows the window, and prompt answers widen it"
   }
 });
 
-test("an attempt that is cut off narrows the window, and prompt answers then widen it slowly", async (t) => {
+test("an attempt that is cut off narrows the window, unless the link is silent", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let now = 0;
   t.mock.method(performance, "now", () => now);
-  const { actor, open, reply } = held();
-  const first = actor.read({ timeoutMs: 20_000 }).catch(() => {});
-  await settle();
-  now = 20_000;
-  open.shift()!(Promise.reject(new Error("cut off")) as never);
-  await first;
-  for (let i = 0; i < 100; i++) void actor.read().catch(() => {});
-  for (const size of [4, 4, 5]) {
+  for (const [answeredAt, sizes] of [[19_900, [4, 4, 5]], [100, [32, 64]]] as const) {
+    now = 0;
+    const { actor, open, reply } = held();
+    const reads = [actor.read(), actor.read({ timeoutMs: 20_000 }).catch(() => {})];
     await settle();
-    assert.equal(open.length, size);
-    for (let i = 0; i < size; i++) reply(0);
+    now = answeredAt;
+    reply(0);
+    await reads[0];
+    now = 20_000;
+    open.shift()!(Promise.reject(new Error("cut off")) as never);
+    await reads[1];
+    for (let i = 0; i < 100; i++) void actor.read().catch(() => {});
+    for (const size of sizes) {
+      await settle();
+      assert.equal(open.length, size);
+      for (let i = 0; i < size; i++) reply(0);
+    }
   }
 });
 
