@@ -12,6 +12,7 @@ const first = 32;
 const least = 4;
 const stuckAfterMs = 2 * targetMs;
 const carefulMs = 30_000; // after a cut-off
+const latelyMs = 1000;
 const earlyRetries = 2; // of each call, which go ahead of those that wait
 const longestTimerMs = 2 ** 31 - 1;
 
@@ -25,6 +26,7 @@ export class Window {
   #size = first;
   #underWay = 0;
   #carefulUntil = 0;
+  #answered = -Infinity;
   readonly #early = new Set<(underWay: number) => void>();
   readonly #waiting = new Set<(underWay: number) => void>();
   #stuck?: ReturnType<typeof setTimeout>;
@@ -56,6 +58,7 @@ export class Window {
   leave(underWay: number, waitedMs?: number): void {
     this.#underWay--;
     if (waitedMs !== undefined) {
+      if (waitedMs !== Infinity) this.#answered = performance.now();
       const ratio = targetMs / Math.min(Math.max(waitedMs, targetMs / 2), 2 * targetMs);
       const most = performance.now() < this.#carefulUntil ? this.#size + 1 / this.#size : Infinity;
       const fits = Math.max(Math.min(Math.floor(underWay * ratio), most), least);
@@ -64,8 +67,9 @@ export class Window {
     this.#admit(Math.floor(this.#size) - this.#underWay);
   }
 
-  /** Ends a request that has had no answer in its time. */
+  /** Ends a request that has had no answer in its time. If no other has had one lately, the link is cut, and not narrow. */
   cutOff(underWay: number): void {
+    if (performance.now() > this.#answered + latelyMs) return this.leave(underWay);
     this.#carefulUntil = performance.now() + carefulMs;
     this.leave(underWay, Infinity);
   }

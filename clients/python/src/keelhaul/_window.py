@@ -16,6 +16,7 @@ TARGET = 0.1  # seconds in a node's queue: it is then never idle, and far from r
 FIRST, LEAST = 32, 4  # requests
 STUCK_AFTER = 2 * TARGET  # seconds without an answer, after which one more may go
 CAREFUL = 30.0  # seconds after a cut-off
+LATELY = 1.0  # seconds
 EARLY_RETRIES = 2  # of each call, which go ahead of those that wait
 
 
@@ -29,7 +30,7 @@ class Window:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._size: float = FIRST
-        self._under_way, self._careful_until = 0, 0.0
+        self._under_way, self._careful_until, self._answered = 0, 0.0, -math.inf
         self._waiting: deque[threading.Condition] = deque()
         self._moved = 0.0  # when a request last began or ended
 
@@ -69,16 +70,22 @@ class Window:
         with self._lock:
             self._under_way, self._moved = self._under_way - 1, time.monotonic()
             if waited is not None:
+                if waited < math.inf:
+                    self._answered = self._moved
                 most = self._size + 1 / self._size if self._moved < self._careful_until else math.inf
                 fits = max(min(int(under_way * TARGET / min(max(waited, TARGET / 2), 2 * TARGET)), most), LEAST)
                 self._size = min(self._size, fits) if waited > TARGET else max(self._size, fits)
             self._wake()
 
     def cut_off(self, under_way: int) -> None:
-        """End a request that has had no answer in its time."""
+        """End a request that has had no answer in its time.
+
+        If no other has had one lately, the link is cut, and not narrow.
+        """
         with self._lock:
-            self._careful_until = time.monotonic() + CAREFUL
-        self.leave(under_way, math.inf)
+            if narrow := time.monotonic() <= self._answered + LATELY:
+                self._careful_until = time.monotonic() + CAREFUL
+        self.leave(under_way, math.inf if narrow else None)
 
     def _admit(self) -> int:
         self._under_way, self._moved = self._under_way + 1, time.monotonic()
