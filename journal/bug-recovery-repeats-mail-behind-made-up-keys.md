@@ -16,7 +16,7 @@ It is not dropped, since the second actor may have been chosen for other work. N
 
 **Test.** `TestBugRecoveryRepeatsMailBehindMadeUpKeys`, `TestBugRecoveryRepeatsMailOfAGeneratedActor`, `TestMailBehindManyMadeUpKeysIsParkedAfterARecovery`, and `TestMailIsDoubtedOnlyIfItsTrailOverlapsThatOfAnotherEpoch` with the others in its file.
 
-**Cost.** Cluster version 7. Mail and timers take 11 to 19 bytes for each hop. A piece takes a look-up at its receiver for each hop but the last, and may leave a row for each, for the actor's life. Mail straight from a client's turn, as Parcelwise's fees are, takes none.
+**Cost.** Cluster version 7. Mail and timers take 11 to 19 bytes for each hop. A piece takes a look-up at its receiver for each hop but the last, and may leave a row for each, for the actor's life. Mail straight from a client's turn, as Parcelwise's fees are, took none [until version 8](bug-recovery-repeats-mail-that-was-direct.md).
 A scope that goes on keeps one more row for each kind of mail that it sends. The time is not measured. After a recovery, a sound first piece is parked if it comes of a turn that was taken again, and another actor's mail came of the lost one.
 
 ## Another kind of mail

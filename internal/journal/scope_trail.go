@@ -15,6 +15,8 @@ import (
 // hop, and a scope carries the trail of hops that led to it. A receiver remembers, for each earlier scope on
 // a trail, which numbers it has seen in which epoch of that scope's shard.
 // The turn may now choose another type or name, so a hop has a second id and number, which count all such turns of its scope.
+// It may also mail the receiver itself where it had gone by way of another, or the reverse. So a receiver remembers the second
+// number of the sender's own hop too. It does so in a row apart, since the scope tells exactly how two direct pieces compare.
 //
 // Unless turns are lost, a later epoch has only higher numbers. That holds through a restore too, since a backup has no mail
 // without the turn that sent it. So only the work of a turn that was lost and that of a turn in its place can overlap.
@@ -61,27 +63,56 @@ func narrowed(trail []*pb.Hop) (narrow []*pb.Hop) {
 	return narrow
 }
 
+// A numbering is one of a hop's numbers, with the row in which a receiver remembers those of its id.
+type numbering struct {
+	row   string
+	epoch uint32
+	turn  uint64
+}
+
+// The routes by which a turn's work reaches a receiver. They are part of the names of rows.
+const (
+	indirectRoute = ""
+	directRoute   = "direct"
+)
+
 // numberings has each of the earlier hops once for each of its ids.
-func (p Piece) numberings() (hops []*pb.Hop) {
+func (p Piece) numberings() (all []numbering) {
 	for _, hop := range p.earlierHops() {
-		if hops = append(hops, hop); hop.AnyId != 0 {
-			hops = append(hops, &pb.Hop{Id: hop.AnyId, Epoch: hop.Epoch, Turn: hop.AnyTurn})
+		all = append(all, numbering{p.hopName(hop.Id, indirectRoute), hop.Epoch, hop.Turn})
+	}
+	return append(all, p.anyNumberings(p.earlierHops(), indirectRoute)...)
+}
+
+// anyNumberings has the second numbers of those hops that have one, with the rows of that route.
+func (p Piece) anyNumberings(hops []*pb.Hop, route string) (all []numbering) {
+	for _, hop := range hops {
+		if hop.AnyId != 0 {
+			all = append(all, numbering{p.hopName(hop.AnyId, route), hop.Epoch, hop.AnyTurn})
 		}
 	}
-	return hops
+	return all
 }
 
 // earlierHops leaves out the sender's own, whose mail is known by its scope.
 func (p Piece) earlierHops() []*pb.Hop { return p.Scope.Trail[:max(len(p.Scope.Trail)-1, 0)] }
 
-func (p Piece) hopName(hop *pb.Hop) string {
-	return tallyName(receivedMark, be64(hop.Id), []byte(p.Message))
+// ownHop has the sender's, unless the piece has no trail.
+func (p Piece) ownHop() []*pb.Hop { return p.Scope.Trail[len(p.earlierHops()):] }
+
+func (p Piece) hopName(id uint64, route string) string {
+	return tallyName(receivedMark, append(be64(id), route...), []byte(p.Message))
 }
 
 // newsName names the row which says that an operator has called a piece with this scope and trail news.
-func (p Piece) newsName() string {
+// If the sender's own turn is in doubt, that word is for that turn alone.
+func (ts *tallies) newsName(p Piece) string {
+	hops := p.earlierHops()
+	if ts.cameIndirectly(p) {
+		hops = p.Scope.Trail
+	}
 	var trail []byte
-	for _, hop := range p.earlierHops() {
+	for _, hop := range hops {
 		trail = slices.Concat(trail, be64(hop.Id), be64(uint64(hop.Epoch)), be64(hop.Turn))
 	}
 	return tallyName(receivedMark, p.Scope.Id, trail)
@@ -90,7 +121,7 @@ func (p Piece) newsName() string {
 // standsIn reports whether a piece's sender may be doing again what another actor has done. Any piece of a scope can show
 // that, since one of a pool may be given another's work after some of its own. all is the scope's tally.
 func (ts *tallies) standsIn(p Piece, all *pb.Tally) bool {
-	return all.StandsIn || ts.overlaps(p) && ts.get(p.newsName()).Pieces == 0
+	return all.StandsIn || ts.overlaps(p) && ts.get(ts.newsName(p)).Pieces == 0
 }
 
 // noteStandIn comes before a piece is counted. A doubt of a scope's first piece holds for the rest, until an operator
@@ -99,7 +130,7 @@ func (ts *tallies) noteStandIn(p Piece, all *pb.Tally) {
 	if p.News {
 		all.StandsIn = false
 		if ts.overlaps(p) {
-			ts.change(p.newsName()).Pieces = 1
+			ts.change(ts.newsName(p)).Pieces = 1
 		}
 	} else if all.Pieces == 0 {
 		all.StandsIn = ts.overlaps(p)
@@ -108,9 +139,19 @@ func (ts *tallies) noteStandIn(p Piece, all *pb.Tally) {
 
 // overlaps reports whether a hop of the piece's trail has a number that another epoch has used.
 func (ts *tallies) overlaps(p Piece) bool {
-	for _, hop := range p.numberings() {
-		for _, seen := range ts.get(p.hopName(hop)).Seen {
-			if seen.Epoch < hop.Epoch && seen.Last >= hop.Turn || seen.Epoch > hop.Epoch && seen.First <= hop.Turn {
+	return ts.reused(p.numberings()) || ts.reused(p.anyNumberings(p.earlierHops(), directRoute)) || ts.cameIndirectly(p)
+}
+
+// cameIndirectly reports whether the sender's own turn has the number of one in another epoch, whose work came by way of others.
+func (ts *tallies) cameIndirectly(p Piece) bool {
+	return ts.reused(p.anyNumberings(p.ownHop(), indirectRoute))
+}
+
+// reused reports whether another epoch has used one of the numbers.
+func (ts *tallies) reused(numberings []numbering) bool {
+	for _, n := range numberings {
+		for _, seen := range ts.get(n.row).Seen {
+			if seen.Epoch < n.epoch && seen.Last >= n.turn || seen.Epoch > n.epoch && seen.First <= n.turn {
 				return true
 			}
 		}
@@ -120,14 +161,13 @@ func (ts *tallies) overlaps(p Piece) bool {
 
 // noteHops remembers the trail of a piece that is consumed or parked.
 func (ts *tallies) noteHops(p Piece) {
-	for _, hop := range p.numberings() {
-		name := p.hopName(hop)
-		row := ts.get(name)
-		i := slices.IndexFunc(row.Seen, func(seen *pb.HopsSeen) bool { return seen.Epoch == hop.Epoch })
+	for _, n := range append(p.numberings(), p.anyNumberings(p.ownHop(), directRoute)...) {
+		row := ts.get(n.row)
+		i := slices.IndexFunc(row.Seen, func(seen *pb.HopsSeen) bool { return seen.Epoch == n.epoch })
 		if i < 0 {
-			ts.change(name).Seen = append(row.Seen, &pb.HopsSeen{Epoch: hop.Epoch, First: hop.Turn, Last: hop.Turn})
-		} else if seen := row.Seen[i]; hop.Turn < seen.First || hop.Turn > seen.Last {
-			ts.change(name).Seen[i] = &pb.HopsSeen{Epoch: hop.Epoch, First: min(seen.First, hop.Turn), Last: max(seen.Last, hop.Turn)}
+			ts.change(n.row).Seen = append(row.Seen, &pb.HopsSeen{Epoch: n.epoch, First: n.turn, Last: n.turn})
+		} else if seen := row.Seen[i]; n.turn < seen.First || n.turn > seen.Last {
+			ts.change(n.row).Seen[i] = &pb.HopsSeen{Epoch: n.epoch, First: min(seen.First, n.turn), Last: max(seen.Last, n.turn)}
 		}
 	}
 }
