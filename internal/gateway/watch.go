@@ -210,11 +210,21 @@ func (w *watcher) fetch(ctx context.Context) ([]api.Turn, error) {
 		oldest = turns[0].Position
 	}
 	if oldest != w.next {
-		expired := api.Errorf(api.CodeExpired, "turn %d of %s has outlived the retention; read the state and watch from its position on, or watch from %d", w.next, w.x.actor, oldest)
-		expired.Position = oldest
-		return nil, expired
+		return nil, w.errOutlived(oldest)
 	}
 	return w.hold(turns), nil
+}
+
+// errOutlived says how to go on. After a recovery or a restore the oldest position alone
+// will not do for a client, which cannot tell it from a saved one (rewound.go).
+func (w *watcher) errOutlived(oldest ident.Position) error {
+	advice := fmt.Sprintf("watch from %d", oldest)
+	if w.recoveries > 0 {
+		advice = fmt.Sprintf("read the history from %d and watch on from its last turn, naming that turn's token", oldest)
+	}
+	expired := api.Errorf(api.CodeExpired, "turn %d of %s has outlived the retention; read the state and watch from its position on, or %s", w.next, w.x.actor, advice)
+	expired.Position = oldest
+	return expired
 }
 
 // hold keeps as much of a page as the watcher may while its client reads. The
