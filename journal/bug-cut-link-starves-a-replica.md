@@ -14,6 +14,6 @@ That alone would have made the status lie. Of three nodes with a cut link, all r
 The count of under-replicated shards then stays at 1 or more, and after a start that node fails `/readyz?caught_up=true`, which halts a rolling update as the cut did before.
 A node may be fed through its peer's tunnel and never dial, so the hello of a tunnel says what it is. And a failed trial of a link begins a search too, so an idle cut is known.
 
-**Test.** `TestBugCutLinkStarvesAReplica`. It first asked for a count of zero on three nodes, which is the sign that any node may be stopped. It now asks that no node be behind, and for zero on four.
+**Test.** `TestBugCutLinkStarvesAReplica`. It first asked for a count of zero on three nodes, which is the sign that any node may be stopped. It now asks that no node be behind, and for zero on four. [Later](bug-go-betweens-on-one-machine-pass-the-check.md) the status ceased to trust a second go-between, so it is 1 there too.
 
 **Cost.** A new field in a node's profile, from cluster version 8. A node without a second go-between asks its peers again every 10 s or so.

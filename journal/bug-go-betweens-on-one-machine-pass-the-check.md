@@ -8,8 +8,9 @@
 
 **The cause.** Any second go-between counted as a spare, even the neighbour of the first.
 
-**The fix.** A node goes on looking while the two share a machine or zone that neither end is in, and until then a shard counts as under-replicated. `caught_up` is about stopping one node, and still asks only for a second one.
+**The fix.** While any pair of nodes goes through a third, a shard counts as under-replicated. We first looked for a spare on another machine and in another zone, but a spare [can also go stale](bug-spare-go-between-is-never-tried-again.md), so the status now trusts none.
+`caught_up` is about stopping one node just after a start, and still asks only for a second go-between.
 
 **Test.** `TestBugGoBetweensOnOneMachinePassTheCheck`.
 
-**Cost.** That search is repeated every 10 s or so. Of two zones, the check also fails if only the larger could go round a cut link in the smaller.
+**Cost.** With any link cut both ways, `status --check` fails until it is mended, however many nodes could go round it.

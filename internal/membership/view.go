@@ -28,7 +28,7 @@ type Member struct {
 	// SetAside says that it only remembers its Cluster: it has set its disk aside, and the new one has not joined.
 	SetAside bool
 
-	// Reliant says that it is Willing, has a bad link, and may lose a peer with one other node, machine or zone.
+	// Reliant says that it is Willing, has a bad link, and needs other nodes to go round it.
 	Reliant bool
 
 	// Voteless is the shards in which its replica is of no help to a majority, although it is Willing.

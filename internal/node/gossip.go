@@ -6,15 +6,18 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/membership"
 )
 
 // gossip is the life as a [transport.Gossip].
 type gossip struct{ l *life }
 
 // Indirect goes by the node's own version until it has a table. Older peers ignore what it then asks of them.
+// Nor does it wait for dead members, as the cluster's version does: the successor of such a disk may need a path to be admitted.
 func (g gossip) Indirect() bool {
 	if t := g.l.directory.Table(); t != nil {
-		return t.ClusterVersion >= journal.PathsVersion
+		older := func(m membership.Member) bool { return m.Version < journal.PathsVersion }
+		return t.ClusterVersion >= journal.PathsVersion || !slices.ContainsFunc(g.l.members.View().Members(), older)
 	}
 	return g.l.cfg.ClusterVersion >= journal.PathsVersion
 }
@@ -30,16 +33,6 @@ func (g gossip) Alive() (nodes []ident.Node) {
 func (g gossip) MayRelay(id ident.Node) bool {
 	t := g.l.directory.Table()
 	return t == nil || t.Seated(id)
-}
-
-func (g gossip) FailTogether(a, b, peer ident.Node) bool {
-	view := g.l.members.View()
-	first, _ := view.Member(a)
-	second, _ := view.Member(b)
-	far, _ := view.Member(peer)
-	near, _ := view.Member(g.l.self.ID)
-	return first.Machine == second.Machine && first.Machine != near.Machine && first.Machine != far.Machine ||
-		first.Zone == second.Zone && first.Zone != near.Zone && first.Zone != far.Zone
 }
 
 func (g gossip) HeardSince(id ident.Node, t time.Time) bool { return g.l.members.HeardSince(id, t) }

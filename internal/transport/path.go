@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -42,8 +43,6 @@ type Gossip interface {
 	// MayRelay reports whether a node may be a go-between. One without a seat passes on no
 	// contacts for the lease, and may be stopped without a look at the status.
 	MayRelay(ident.Node) bool
-	// FailTogether reports whether two go-betweens share a machine or zone in which neither this node nor the peer is.
-	FailTogether(a, b, peer ident.Node) bool
 	// HeardSince reports whether the node is known to have been running after that time.
 	HeardSince(ident.Node, time.Time) bool
 	// Signal sends a packet to the node's [Transport.Signalled]. It may be lost, late or repeated.
@@ -126,7 +125,7 @@ func (t *Transport) take(p *peer, by *path) {
 
 // replaceGoBetween keeps the present one if it finds no other.
 func (t *Transport) replaceGoBetween(p *peer, by *path) {
-	if via := t.findGoBetween(p, by, func(n ident.Node) bool { return n != by.via }); via != 0 {
+	if via := t.findGoBetween(p, by); via != 0 {
 		t.take(p, &path{via: via})
 	}
 }
@@ -155,14 +154,10 @@ func (t *Transport) Indirect() (list []Indirect) {
 	return list
 }
 
-// Reliant reports whether this node would lose a peer with a go-between, or with that one's machine or zone.
+// Reliant reports whether this node reaches any peer through a go-between. A spare does not
+// count: it may share the go-between's machine, or have lost a link since it was tried.
 func (t *Transport) Reliant() bool {
-	for _, known := range t.peers.Range {
-		if p := known.(*peer); t.exposed(p, p.path.Load()) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t.Indirect(), func(i Indirect) bool { return i.Via != 0 })
 }
 
 // MayBeReliant reports whether this node would lose a peer with one go-between, or cannot
@@ -186,9 +181,4 @@ func (t *Transport) sole(by *path) bool {
 	}
 	spare := ident.Node(by.spare.Load())
 	return spare == 0 || t.dead(spare) || !t.cfg.Gossip.MayRelay(spare) || !t.cfg.Gossip.MayRelay(by.via)
-}
-
-// exposed is sole, or that the spare would go down with the go-between.
-func (t *Transport) exposed(p *peer, by *path) bool {
-	return t.sole(by) || by.tunnels() && t.cfg.Gossip.FailTogether(by.via, ident.Node(by.spare.Load()), p.id)
 }

@@ -99,25 +99,18 @@ func (t *Transport) searchFor(p *peer) {
 		if p.directs.Load() != directs || t.survey(p) {
 			return
 		}
-		if via := t.findGoBetween(p, nil, func(ident.Node) bool { return true }); via != 0 {
+		if via := t.findGoBetween(p, nil); via != 0 {
 			t.take(p, &path{via: via})
 		}
 	})
 }
 
-// keepSpare looks for a second go-between for as long as a tunnel lacks one, and then for one on
-// another machine and in another zone. That is for the operator, who must not be told that any may be stopped.
+// keepSpare looks for a second go-between for as long as a tunnel lacks one. That is for
+// a node that has just started, which must not let a rolling update come to its only one.
 func (t *Transport) keepSpare(p *peer, by *path) {
-	other := func(n ident.Node) bool { return n != by.via }
-	apart := func(n ident.Node) bool { return other(n) && !t.cfg.Gossip.FailTogether(by.via, n, p.id) }
 	for more := true; more && p.path.Load() == by; more = wake.After(t.ctx, t.cfg.Env.Jitter(spareEvery)) {
 		if t.sole(by) && t.cfg.Gossip.MayRelay(by.via) { // or else it is being replaced
-			by.spare.Store(uint64(t.findGoBetween(p, by, other)))
-		}
-		if !t.sole(by) && t.exposed(p, by) {
-			if better := t.findGoBetween(p, by, apart); better != 0 {
-				by.spare.Store(uint64(better))
-			}
+			by.spare.Store(uint64(t.findGoBetween(p, by)))
 		}
 	}
 }
@@ -143,10 +136,12 @@ func (t *Transport) survey(p *peer) bool {
 	return p.near
 }
 
-// findGoBetween returns the first volunteer that suits and through which a tunnel works, or
-// zero. It gives up if the peer's present path changes or the direct one works.
-func (t *Transport) findGoBetween(p *peer, present *path, suits func(ident.Node) bool) ident.Node {
-	unfit := func(n ident.Node) bool { return n == p.id || n == t.cfg.Self || !t.cfg.Gossip.MayRelay(n) || !suits(n) }
+// findGoBetween returns the first volunteer through which a tunnel works, or zero. It
+// passes over that of the peer's present path, and gives up if that path changes or the direct one works.
+func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
+	unfit := func(n ident.Node) bool {
+		return n == p.id || n == t.cfg.Self || present != nil && n == present.via || !t.cfg.Gossip.MayRelay(n)
+	}
 	directs := p.directs.Load()
 	wanted := func() bool { return p.path.Load() == present && p.directs.Load() == directs && !t.dead(p.id) }
 	ctx, cancel := context.WithCancel(t.ctx)

@@ -164,7 +164,7 @@ func (d *diagnosis) nodes() {
 		"Alive by gossip, but not answering: %s.", "If it has not just failed, look for a starved or paused process, or a firewall on the TCP port after --listen.")
 	if cut := d.reporting(func(r *api.Report) bool { return len(r.Undialled) > 0 }); len(cut) > 0 {
 		d.add("cut_link", api.Warning, cut, fmt.Sprintf("Connections go round a bad link on %s. %s cannot dial %s.", list(cut), cut[0], list(d.Reports[cut[0]].Undialled)),
-			"Mend the network, and open the port of --listen, for UDP too, and the TCP port after it, both ways. While only one node, machine or zone joins two nodes, a shard counts as under-replicated: do not stop it.")
+			"Mend the network, and open the port of --listen, for UDP too, and the TCP port after it, both ways. While a third node joins two others, a shard counts as under-replicated, since that node may be the only one that can.")
 	}
 	if waiting := d.reporting(func(r *api.Report) bool { return r.Waiting != "" }); len(waiting) > 0 && d.Cluster.InMajority {
 		d.about("not_ready", api.Warning, waiting, "Taking no sends: %s.", "The first says: "+d.Reports[waiting[0]].Waiting+".")
