@@ -96,8 +96,7 @@ func (meshNode) Indirect() bool           { return true }
 func (meshNode) Admitted(ident.Node) bool { return true }
 func (n meshNode) Alive() []ident.Node    { return slices.Sorted(maps.Keys(n.mesh.nodes)) }
 
-func (meshNode) MayRelay(ident.Node) bool             { return true }
-func (meshNode) FailTogether(_, _, _ ident.Node) bool { return false }
+func (meshNode) MayRelay(ident.Node) bool { return true }
 
 func (n meshNode) HeardSince(id ident.Node, _ time.Time) bool {
 	return n.mesh.silent.Load() != uint64(id)
@@ -156,7 +155,7 @@ func TestGoBetweenThatDiesIsReplaced(t *testing.T) {
 		a := m.nodes[1]
 		m.block(func(from, to ident.Node) bool { return from+to == 1+2 })
 		m.wantAnswer(t, 1, 2, 7*time.Second)
-		if time.Sleep(time.Second); a.Reliant() {
+		if time.Sleep(time.Second); a.ReliantFor(2) {
 			t.Error("the second go-between has not been found")
 		}
 		m.nodes[a.Indirect()[0].Via].Close()
@@ -164,7 +163,7 @@ func TestGoBetweenThatDiesIsReplaced(t *testing.T) {
 			t.Error("the go-between's death is taken for the peer's")
 		}
 		m.wantAnswer(t, 1, 2, 7*time.Second)
-		if time.Sleep(5 * time.Second); !a.Reliant() {
+		if time.Sleep(5 * time.Second); !a.ReliantFor(2) {
 			t.Error("the last go-between is not known to be the last")
 		}
 	})

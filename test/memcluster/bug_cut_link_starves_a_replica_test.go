@@ -11,9 +11,9 @@ import (
 )
 
 // Every replica must get its entries. But of three nodes n3 alone joins the other two, and to
-// stop it would stop all. So there the count of under-replicated shards must not reach zero.
+// stop it would stop all. The status does not guess when that is so: its count of under-replicated shards must not reach zero.
 func TestBugCutLinkStarvesAReplica(t *testing.T) {
-	for nodes, want := range map[int]int{3: 1, 4: 0} {
+	for nodes, spare := range map[int]bool{3: false, 4: true} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			memcluster.Run(t, freightTypes, func(t *testing.T, c *memcluster.Cluster) {
 				c.Found(nodes)
@@ -23,7 +23,7 @@ func TestBugCutLinkStarvesAReplica(t *testing.T) {
 				chargeFees(t, c, c.Nodes[2], 20)
 				time.Sleep(time.Minute)
 				view := clusterAsSeenBy(c, c.Nodes[2])
-				if view.Shards.UnderReplicated != want {
+				if view.Shards.UnderReplicated != 1 {
 					t.Errorf("a minute after one link was cut, %d of %d shards lack a replica", view.Shards.UnderReplicated, view.Shards.Total)
 				}
 				for _, n := range view.Nodes {
@@ -39,7 +39,7 @@ func TestBugCutLinkStarvesAReplica(t *testing.T) {
 				c.Nodes[0].Kill()
 				c.Nodes[0].Start()
 				time.Sleep(15 * time.Second)
-				if status, why := c.Nodes[0].Get("/readyz?caught_up=true"); (status == http.StatusOK) != (want == 0) {
+				if status, why := c.Nodes[0].Get("/readyz?caught_up=true"); (status == http.StatusOK) != spare {
 					t.Errorf("after a restart, n1 says %d %s", status, why)
 				}
 			})

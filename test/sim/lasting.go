@@ -75,14 +75,20 @@ func (s *Scenario) soleGoBetween() bool {
 	return s.Nodes == 3 && (s.Lasting.Kind == lastingCut || s.Lasting.Kind == lastingOneWayCut)
 }
 
+// needsGoBetween reports whether the lasting fault leaves two nodes of which neither can connect to the other.
+func (s *Scenario) needsGoBetween() bool {
+	kind := s.Lasting.Kind
+	return kind == lastingCut || kind == lastingOneWayCut || kind == lastingFirewall && len(s.Lasting.Victims) > 1
+}
+
 // shortByLastingFault reports whether every replica is in place, and the status counts shards as
-// under-replicated only as it must: to warn of a sole go-between, or for a disk that cannot keep up.
+// under-replicated only as it must: to warn of a go-between, or for a disk that cannot keep up.
 func (s *simulation) shortByLastingFault(view api.Cluster) bool {
 	if s.Lasting == nil || view.Shards.Moving > 0 {
 		return false
 	}
 	replicas, short := 0, 0
-	if s.soleGoBetween() {
+	if s.needsGoBetween() {
 		short = 1
 	}
 	for _, n := range view.Nodes {
