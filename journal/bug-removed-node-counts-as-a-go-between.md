@@ -13,3 +13,6 @@
 **Test.** `TestBugRemovedNodeCountsAsAGoBetween`.
 
 **Cost.** Two members that only a node without a seat joins get no new tunnel.
+
+**A race that it showed.** A search that had ended could take the answer of a volunteer from the next, so a spare was found 10 s late. It now gives that back.
+`TestGoBetweenThatDiesIsReplaced` failed so in 14 of 300 runs under the race detector, and since then in none of 600.

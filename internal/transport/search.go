@@ -63,10 +63,15 @@ func (t *Transport) Signalled(from ident.Node, packet []byte) {
 			}
 		})
 	case packet[0] == iCanReach:
-		select {
-		case t.peer(about).volunteers <- from:
-		default:
-		}
+		t.peer(about).offer(from)
+	}
+}
+
+// offer passes a volunteer to the search for this peer, unless that has enough.
+func (p *peer) offer(via ident.Node) {
+	select {
+	case p.volunteers <- via:
+	default:
 	}
 }
 
@@ -185,6 +190,10 @@ func (t *Transport) tryVolunteers(ctx context.Context, p *peer, unfit func(ident
 	for {
 		select {
 		case via := <-p.volunteers:
+			if ctx.Err() != nil { // it may have answered the next search, which asks it only once
+				p.offer(via)
+				return 0
+			}
 			if !unfit(via) && t.survey(t.peer(via)) && t.works(ctx, p, &path{via: via}) {
 				return via
 			}
