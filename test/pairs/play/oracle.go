@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strconv"
+	"time"
 )
 
 // The oracle answers two questions, from Go values and the generator's tags alone. What has a reader lost of a value?
@@ -182,6 +183,8 @@ func promisedFields(wrote, reader fields) bool {
 			return true
 		case optional(w.value) && !optional(r.value) && r.omit != "" && !absent(w.value) && empty(reflect.Indirect(w.value)):
 			return true // a pointer to zero, which the reader would omit
+		case r.omit == "omitzero" && r.value.Type() == reflect.TypeFor[*time.Time]() && !absent(w.value) && empty(reflect.Indirect(w.value)):
+			return true // omitzero asks the time behind the pointer, and would omit that too
 		case r.omit == "omitzero" && !absent(w.value) && becomesZero(reflect.Indirect(w.value), r.value.Type()):
 			return true // the same, within a struct that it would omit
 		case r.omit == "omitzero" && w.value.Kind() == reflect.Pointer && !absent(w.value) && onlyDropped(w.value.Elem(), r.value):
