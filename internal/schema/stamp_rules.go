@@ -193,6 +193,8 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 			if !own.isOptionalFor(w) {
 				r.wait(w.name, readsNilAsZero)
 			}
+		case w.kind == kindText && !w.own && own.renamesZero(`""`): // rule 5
+			r.wait(w.name, writesValueForNone)
 		case w.kind != own.kind && !own.omits && !own.hidden && !own.writesZeroLike(w.shape): // rule 5
 			r.wait(w.name, writesValueForNone)
 		}

@@ -63,10 +63,13 @@ type slot struct {
 	goName     string
 	tag        reflect.StructTag
 	index      []int
-	embedded   bool          // through a pointer
-	optional   bool          // see stamp_optional.go
-	zeroIsNull bool          // likewise
-	zeroName   func() string // nil unless it is an enum: see stamp_zeronames.go
+	embedded   bool // through a pointer
+	optional   bool // see stamp_optional.go
+	zeroIsNull bool // likewise
+
+	// Nor are these: see stamp_zeronames.go.
+	zeroName    func() string
+	zerosWithin func() map[*slot]bool
 }
 
 // described is the shape of one of this program's types, with its stored form.
@@ -199,9 +202,7 @@ func (begun shaping) addFields(s *shape, t setting, outer []reflect.Type, index 
 			if field.own && field.kind == kindStruct && (field.omits || t.shown && t.hidden < maxHidden) {
 				field.tryZero()
 			}
-			if field.own && field.kind == kindNumber {
-				field.zeroName = sync.OnceValue(field.nameOfZero)
-			}
+			field.zeroName, field.zerosWithin = sync.OnceValue(field.nameOfZero), sync.OnceValue(field.omittedZeros)
 			s.fields = append(s.fields, field)
 		}
 	}
