@@ -13,4 +13,4 @@ If the writer's struct had methods too, the field may be one that the same progr
 
 **Cost.** Three small reads for each such member. A release that adds a default to an omitted field must declare a conversion.
 
-**What no stamp shows.** An unmarshaler that was there before, and now also replaces a zero that it is given, does just what one with a clock does. That is a [new meaning](../docs/actors.md#changing-a-type) within a marshaler. A value without a stamp [has no protection](bug-unstamped-value-is-misread.md).
+**What was left.** A default that also replaces a given zero [was mended later](bug-default-added-to-an-unmarshaler-replaces-a-zero.md). A value without a stamp [has no protection](bug-unstamped-value-is-misread.md).
