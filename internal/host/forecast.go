@@ -75,7 +75,7 @@ type run struct {
 	began    time.Duration
 }
 
-// begin waits until a run may begin. No run lasts longer than timeout.
+// begin waits until a run may begin. No run has longer than timeout, unless it ends a large actor, and that is not waited for.
 func (f *forecast) begin(timeout time.Duration) run {
 	now := time.Since(f.born)
 	if f.slow(now) {
@@ -97,7 +97,12 @@ func (f *forecast) begin(timeout time.Duration) run {
 			placed = true
 		}
 	case <-patience.C:
-		<-f.tried
+		patience.Reset(timeout)
+		select {
+		case <-f.tried:
+		case <-patience.C:
+			f.markTried() // as if the first had overrun
+		}
 		now = time.Since(f.born)
 		f.slowUntil.Store(int64(now + timeout))
 	}
