@@ -106,20 +106,32 @@ func (c *stateCodec[S]) typeAt(version uint32) reflect.Type {
 	return c.migrations[version-1].old
 }
 
-func (c *stateCodec[S]) store(state *S, old app.State, stamp stamping) (app.State, error) {
+// largeForm is a size at which the stamps of a binary state begin to take a part of a turn's time.
+const largeForm = 64 << 10
+
+// renewFor starts the turn's time again, if the state is large and binary. Its full stamp takes several
+// readings to make and to check. That is the runtime's work, and must not use up the handler's time.
+func renewFor(state any, data []byte, in app.Input) {
+	if _, binary := state.(schema.Binary); binary && in.FullStamps && len(data) > largeForm && in.Renew != nil {
+		_ = in.Renew() // an overrun is seen when the turn returns
+	}
+}
+
+func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 	encode := schema.EncodeState
-	if stamp.shape {
+	if in.Stamp {
 		encode = schema.EncodeStateStamped
 	}
 	data, err := encode(state)
 	if err != nil {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}
-	if stamp.full {
+	if in.FullStamps {
+		renewFor(state, data, in)
 		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state)
 	}
-	if old.Version == c.version() {
-		data = schema.Replacing(old.Data, data, reflect.TypeFor[S]())
+	if in.State.Version == c.version() {
+		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())
 	}
 	return app.State{Version: c.version(), Data: data}, nil
 }

@@ -173,6 +173,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if err := k.state.load(in.State, &t.State); err != nil {
 		return app.Output{}, err
 	}
+	renewFor(&t.State, in.State.Data, in)
 
 	reply, err := handler(m, t)
 	switch {
@@ -192,7 +193,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if t.ends {
 		out, err = t.ending(), t.judgeEnd(in.Renew)
 	} else {
-		out.State, err = k.state.store(&t.State, in.State, t.stamp)
+		out.State, err = k.state.store(&t.State, in)
 	}
 	if err != nil {
 		return app.Output{}, err
