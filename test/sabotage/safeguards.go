@@ -2382,7 +2382,7 @@ var safeguards = []safeguard{
 	{
 		name: "memory: a handler's first run is waited for",
 		file: "internal/host/forecast.go",
-		find: "<-f.tried", put: "if !BROKEN { <-f.tried }",
+		find: "patience.Reset(timeout)", put: "if BROKEN { patience.Reset(0) } else { patience.Reset(timeout) }",
 		test:   "TestNoRunGoesUnforecastHoweverLongTheFirstTakes",
 		unseen: "it does not measure memory",
 	},
