@@ -530,7 +530,10 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 	v := reflect.ValueOf(state).Elem()
 	d := digester{sight: in}
 	parts := partsOf(v, d.sight)
-	keys := keysOf(parts)
+	keys, renamed := keysOf(parts), -1
+	if in.program {
+		renamed = renamedPart(parts, in, digests)
+	}
 	var (
 		index     int       // of the state's own field that is being checked
 		chain     []*column // from that to the field of the latest entry, or as far as there are any
@@ -542,6 +545,8 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		if chain = chain[:min(depth, len(chain))]; depth == 0 {
 			if index = slices.Index(keys, key); index >= 0 {
 				c = d.of(parts[index], key)
+			} else if index = renamed; index >= 0 {
+				c = d.of(parts[index], keys[index])
 			}
 		} else if len(chain) == depth {
 			c = chain[depth-1].within[key]

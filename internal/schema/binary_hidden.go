@@ -38,13 +38,13 @@ func WithHiddenFields(data []byte, state any) []byte {
 	}
 	value, st := cutStamp(data)
 	form, _ := cutDigests(value)
-	r := reading{state: reflect.New(t).Elem(), fields: new(hiddenField)}
+	r := reading{state: reflect.New(t).Elem(), twin: reflect.ValueOf(state).Elem(), fields: new(hiddenField)}
 	if mayHideFields(t) {
 		r = readTwice(t, form)
 	} else if unmarshalBinary(bytes.Clone(form), r.state.Addr().Interface()) != nil {
 		return data
 	}
-	st.hidden, st.program = r.fields.entries(0), programDigests(form, reflect.ValueOf(state).Elem(), r)
+	st.hidden, st.program = r.fields.entries(0), programDigests(form, r)
 	return st.on(slices.Clip(value))
 }
 
@@ -134,6 +134,7 @@ func writesAgain(state Binary, form []byte) bool {
 // So the form is read twice, and nothing that the two states share is entered.
 type reading struct {
 	state  reflect.Value
+	twin   reflect.Value // the second reading. The handler's own state may stand in for it only if no field is hidden.
 	fields *hiddenField
 	shared map[unsafe.Pointer]bool
 }
@@ -141,7 +142,7 @@ type reading struct {
 // readTwice takes a form that is known to be readable.
 func readTwice(t reflect.Type, form []byte) reading {
 	state, twin := reflect.New(t), reflect.New(t)
-	r := reading{state.Elem(), new(hiddenField), map[unsafe.Pointer]bool{}}
+	r := reading{state.Elem(), twin.Elem(), new(hiddenField), map[unsafe.Pointer]bool{}}
 	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
 		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, shared: r.shared, open: map[reflect.Type]*hiddenField{}}
 		w.walk(state.Elem(), twin.Elem(), r.fields, false, 0)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"unsafe"
@@ -22,8 +23,8 @@ import (
 // A reader may lack one of these fields, which binary_hidden.go then judges.
 
 // programDigests returns that part of the stamp.
-func programDigests(form []byte, was reflect.Value, is reading) []byte {
-	return append(layoutOf(was.Type()), digestsOf(form, was, is.state, programSight(was.Type(), is.shared))...)
+func programDigests(form []byte, r reading) []byte {
+	return append(layoutOf(r.state.Type()), digestsOf(form, r.twin, r.state, programSight(r.state.Type(), r.shared))...)
 }
 
 // checkProgramDigests reports a field that has not been read as it was stored.
@@ -36,6 +37,30 @@ func checkProgramDigests(state Binary, form, part []byte) error {
 		return errBadStamp
 	}
 	return checkDigests(state, programSight(t, readTwice(t, form).shared), form, part[len(own):])
+}
+
+// renamedPart returns the index of a state's only new field, if it also lacks just one, and otherwise -1. That is taken
+// for a rename, and held to the other's digests: those of a state's own fields do not depend on their names.
+func renamedPart(parts []part, in sight, digests []byte) int {
+	lacking := map[uint32]bool{}
+	for entry := range slices.Chunk(digests, digestEntry) {
+		if entry[0] == 0 {
+			lacking[binary.BigEndian.Uint32(entry[1:])] = true
+		}
+	}
+	var gained []int
+	for i, key := range keysOf(parts) {
+		if d := (digester{sight: in}); !lacking[key] {
+			if c := d.of(parts[i], key); !c.ignored && !c.loose && !d.unsure { // or else its writer may have had it, and stored no digest
+				gained = append(gained, i)
+			}
+		}
+		delete(lacking, key)
+	}
+	if len(lacking) != 1 || len(gained) != 1 {
+		return -1
+	}
+	return gained[0]
 }
 
 // programSight sees no unexported field in a key, so that those may be renamed or moved.

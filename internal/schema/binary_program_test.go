@@ -47,3 +47,26 @@ func TestLibrariesAreNotTheProgram(t *testing.T) {
 		}
 	}
 }
+
+// equalled has no digest, since it compares itself.
+type equalled struct{ N int }
+
+func (e equalled) Equal(other equalled) bool { return e == other }
+
+func TestFieldWithoutADigestIsNotTakenForARenamedOne(t *testing.T) {
+	wantFate(t, fits, laterLedger{Owed: equalled{9}}, new(firstLedger))
+}
+
+type (
+	firstLedger struct{ Owed equalled }
+	laterLedger struct {
+		Owed equalled
+		Paid int
+	}
+)
+
+func (l firstLedger) MarshalBinary() ([]byte, error) { return []byte{byte(l.Owed.N)}, nil }
+func (l laterLedger) MarshalBinary() ([]byte, error) { return []byte{byte(l.Owed.N)}, nil }
+
+func (l *firstLedger) UnmarshalBinary(form []byte) error { l.Owed.N = int(form[0]); return nil }
+func (l *laterLedger) UnmarshalBinary(form []byte) error { l.Owed.N = int(form[0]); return nil }

@@ -69,3 +69,25 @@ func NewLive[More any](cents int64) Live[More] {
 func (m Live[_]) GobEncode() ([]byte, error) { return Net{m.cents}.GobEncode() }
 
 func (m *Live[More]) GobDecode(form []byte) error { *m = NewLive[More](read(form).Cents); return nil }
+
+// Swapped has the fields of a Gross, and a form in which they have changed places.
+type Swapped Gross
+
+func (m Swapped) GobEncode() ([]byte, error) { return Gross{m.tax, m.cents}.GobEncode() }
+
+func (m *Swapped) GobDecode(form []byte) error {
+	*m = Swapped{read(form).Tax, read(form).Cents}
+	return nil
+}
+
+// Quote is a Net that its maker, and not its form, gives a table which other goroutines use.
+type Quote struct {
+	cents int64
+	table map[int]int
+}
+
+func NewQuote(cents int64, table map[int]int) Quote { return Quote{cents, table} }
+
+func (q Quote) Equal(other Quote) bool       { return q.cents == other.cents }
+func (q Quote) GobEncode() ([]byte, error)   { return Net{q.cents}.GobEncode() }
+func (q *Quote) GobDecode(form []byte) error { q.cents = read(form).Cents; return nil }
