@@ -18,4 +18,4 @@ The build's list of modules tells the program's packages from libraries, whose u
 To encode a gob of 3 structs took 159 µs (149 to 166) against 87 (85 to 87), and one of 1,000 took 11.4 ms (10.2 to 12.1) against 7.6 (7.0 to 7.7): three runs each, one after the other, on a busy machine. With hidden fields expect three times as long.
 A release that changes any field now needs a `Migrate` if it gives one of these another value, as it always did in the state's own package.
 
-**What is left.** A form that changes while no field does, in another package. A nil that loses its pointer within an unexported field that is all empty, and is renamed in the same release (seed 1002990). Another package's field that is renamed and retyped at once, in the same bytes (1004427). The program's own types with a method `Equal`, a library's without a text, and what lies beside a lock are checked only for a field that goes.
+**What is left.** [A form that changes while no field does](bug-marshaler-changes-a-meaning-unseen.md), in another package. [Some fields that are renamed](bug-renamed-field-escapes-its-digests.md) in the same release. The program's own types with a method `Equal`, a library's without a text, and what lies beside a lock are checked only for a field that goes.

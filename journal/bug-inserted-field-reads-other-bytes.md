@@ -7,7 +7,7 @@
 **How it shows.** A release puts a fee into the middle of a form, against the documents, and declares no `Migrate`. In some stored state all that follows is empty, and begins with its length.
 The fee is read from that length, and the rest as empty still, since `UnmarshalBinary` accepts a form that ends early.
 
-A nil that is renamed and moved in the form may be given a value too (seeds 1008027 and 1008230, which have not been studied).
+A nil that is renamed and moved in the form may be given a value too, unless it is [the only one of the state's own fields that is renamed](bug-renamed-field-escapes-its-digests.md). The new name has no digest either.
 
 **The cause.** Every field that was stored has its digest. A new field has none.
 

@@ -12,4 +12,4 @@
 
 **Cost.** A release that both renames and reorders unexported fields waits for values in which one of them is nil, until it declares a conversion.
 
-**What no shape can show.** If the two fields also change places, the types are those of a plain rename, field for field, and each nil stays a nil. That is two fields swapped, a [new meaning](../docs/actors.md#changing-a-type).
+**What no shape can show.** If the two fields also change places, the types are those of a plain rename, field for field, and each nil stays a nil. That is two fields swapped, a new meaning, and [is open](bug-marshaler-changes-a-meaning-unseen.md).

@@ -41,7 +41,7 @@ The first two rows are from just before the generator stopped turning an `any` i
 [an empty one](bug-null-is-read-as-empty-struct.md) and [a rename in gob](bug-gob-rename-reads-nil-as-zero.md). No fault is excused now: any fails the test.
 Each row from the fifth has new seeds, and each still found something, in the end in about one pair of 10,000. So expect more from a long run.
 All that they found is mended, or was the oracle's mistake (72349, 119141 and 264267).
-The oracle is also wrong about 163087, 185998 and 293123, and has not been mended: in each, `omitzero` would lose a pointer to the zero time, so the refusal is right.
+The oracle was also wrong about 163087, 185998 and 293123: in each, `omitzero` would lose a pointer to the zero time, so the refusal is right.
 
 **Binary states.** From 1,000,000 on, a seed stands for a state whose structs each have a form of their own, by gob or by hand, with exported or unexported fields, in either of two packages.
 A release may also move a type between those. It retypes nothing among `string`, `[]byte` and their kin, which are the same bytes in such a form.
