@@ -120,8 +120,10 @@ func writesAgain(state Binary, form []byte) bool {
 	again, err := marshalBinary(state)
 	if err != nil {
 		return false
-	} else if bytes.HasPrefix(again, form) || census(again) == census(form) || isSameGob(state, form) {
+	} else if bytes.HasPrefix(again, form) || census(again) == census(form) {
 		return true
+	} else if stored := gobValueBytes(form); stored > 0 && gobValueBytes(again) >= stored {
+		return true // a gob grows by each array or struct that has been added, though it is zero
 	}
 	// One that is never the same twice, as when it is encrypted, has only its length to go by.
 	third, err := marshalBinary(state)
