@@ -74,7 +74,7 @@ func TestLeaderWithABacklogHandsOver(t *testing.T) {
 		for returner.Lead(rig.Shard) == nil && other.Lead(rig.Shard) == nil && time.Since(began) < time.Minute {
 			time.Sleep(100 * time.Millisecond)
 		}
-		if took := time.Since(began); took > 5*time.Second {
+		if took := time.Since(began); took > 2500*time.Millisecond { // a leader that applies late hands over too, but only after 3 s
 			t.Errorf("the shard had no leader for %v", took)
 		}
 	})
