@@ -22,16 +22,20 @@ import (
 // has replaced it. If the nodes that were given up were only hung, they must not wake and elect that
 // survivor: all that it acknowledged beside the recovered group would be thrown away.
 func TestBugGivenUpNodesReviveTheOldGroup(t *testing.T) {
-	t.Run("the keeper cannot send the copy", func(t *testing.T) { wakeGivenUpNodes(t, false) })
+	t.Run("the keeper cannot send the copy", func(t *testing.T) { wakeGivenUpNodes(t, false, 0) })
 	// The keeper hands the shard to a node that can, which may be in time.
-	t.Run("no other node can either", func(t *testing.T) { wakeGivenUpNodes(t, true) })
+	t.Run("no other node can either", func(t *testing.T) { wakeGivenUpNodes(t, true, 0) })
+	// From version 8 the copy gets round those walls by a tunnel.
+	t.Run("the keeper cannot, at version 7", func(t *testing.T) { wakeGivenUpNodes(t, false, 7) })
+	t.Run("no other node can, at version 7", func(t *testing.T) { wakeGivenUpNodes(t, true, 7) })
 }
 
-func wakeGivenUpNodes(t *testing.T, wallOthers bool) {
+func wakeGivenUpNodes(t *testing.T, wallOthers bool, clusterVersion uint32) {
 	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
 		walls := map[*memcluster.Node]*atomic.Value{}
 		for range 7 {
 			n, wall := c.Add(), new(atomic.Value)
+			n.Config.ClusterVersion = clusterVersion
 			wall.Store("")
 			blocks := func(addr string) bool { return strings.HasPrefix(addr, wall.Load().(string)+":") }
 			walls[n], n.Tune = wall, func(e *env.Env) { e.Net = walled{e.Net, blocks} }
