@@ -185,7 +185,7 @@ func promisedFields(wrote, reader fields) bool {
 			return true // a pointer to zero, which the reader would omit
 		case r.omit == "omitzero" && r.value.Type() == reflect.TypeFor[*time.Time]() && !absent(w.value) && empty(reflect.Indirect(w.value)):
 			return true // omitzero asks the time behind the pointer, and would omit that too
-		case r.omit == "omitzero" && !absent(w.value) && becomesZero(reflect.Indirect(w.value), r.value.Type()):
+		case r.omit == "omitzero" && !absent(w.value) && becomesZero(reflect.Indirect(w.value), r.value.Type()) && !onlyDropped(reflect.Indirect(w.value), r.value):
 			return true // the same, within a struct that it would omit
 		case r.omit == "omitzero" && w.value.Kind() == reflect.Pointer && !absent(w.value) && onlyDropped(w.value.Elem(), r.value):
 			return true // a pointer to what is zero once its dropped fields are gone
