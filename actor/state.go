@@ -127,8 +127,7 @@ func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}
 	if in.FullStamps {
-		renewFor(state, data, in)
-		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state)
+		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, func() { renewFor(state, data, in) })
 	}
 	if in.State.Version == c.version() {
 		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())

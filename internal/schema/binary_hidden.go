@@ -31,11 +31,13 @@ type hiddenField struct {
 }
 
 // WithHiddenFields returns what [EncodeStateStamped] has made of a state, with that list, and with the digests of binary_program.go.
-func WithHiddenFields(data []byte, state any) []byte {
+// Either may take as long as the rest of a save, so it calls renew before each.
+func WithHiddenFields(data []byte, state any, renew func()) []byte {
 	t := reflect.TypeOf(state).Elem()
 	if _, binary := state.(Binary); !binary {
 		return data
 	}
+	renew()
 	value, st := cutStamp(data)
 	form, _ := cutDigests(value)
 	r := reading{state: reflect.New(t).Elem(), twin: reflect.ValueOf(state).Elem(), fields: new(hiddenField)}
@@ -44,6 +46,7 @@ func WithHiddenFields(data []byte, state any) []byte {
 	} else if unmarshalBinary(bytes.Clone(form), r.state.Addr().Interface()) != nil {
 		return data
 	}
+	renew()
 	st.hidden, st.program = r.fields.entries(0), programDigests(form, r)
 	return st.on(slices.Clip(value))
 }
@@ -67,15 +70,47 @@ func (f *hiddenField) entries(depth int) (list []byte) {
 func checkHidden(state Binary, form, list []byte) error {
 	if len(list)%digestEntry != 0 {
 		return errBadStamp
-	} else if len(list) == 0 {
-		return nil
 	}
 	t := reflect.TypeOf(state).Elem()
+	if declaresAll(t, list) {
+		return nil
+	}
 	lacksValue, lacksZero := readTwice(t, form).fields.lacks(list)
 	if lacksValue && !writesAgain(state, form) || lacksZero && mayDropZero(state, form) {
 		return errNoPlace(t)
 	}
 	return nil
+}
+
+// declaresAll reports whether a type plainly has every listed field, as its writer's has. That spares two readings of the form.
+func declaresAll(t reflect.Type, list []byte) bool {
+	if len(list) == 0 {
+		return true
+	}
+	for seen := map[reflect.Type]bool{}; t.Kind() != reflect.Struct; t = t.Elem() {
+		if seen[t] || !slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}, t.Kind()) {
+			return false
+		}
+		seen[t] = true
+	}
+	parts := partsOf(reflect.New(t).Elem(), sight{all: true})
+	for keys := keysOf(parts); len(list) > 0; {
+		i, end := slices.Index(keys, binary.BigEndian.Uint32(list[1:])), endOfField(list)
+		if i < 0 || !declaresAll(parts[i].value.Type(), list[digestEntry:end]) {
+			return false
+		}
+		list = list[end:]
+	}
+	return true
+}
+
+// endOfField returns where the first of some entries ends, with those within it.
+func endOfField(list []byte) int {
+	end := digestEntry
+	for end < len(list) && list[end] > list[0] {
+		end += digestEntry
+	}
+	return end
 }
 
 // lacks takes the entries for what lies within f. It reports whether f lacks a field that had a value, and one that was zero.
@@ -90,10 +125,7 @@ func (f *hiddenField) lacks(list []byte) (value, zero bool) {
 	var stored []entry
 	unlisted := maps.Clone(f.within)
 	for len(list) > 0 {
-		end := digestEntry
-		for end < len(list) && list[end] > list[0] {
-			end += digestEntry
-		}
+		end := endOfField(list)
 		e := entry{binary.BigEndian.Uint32(list[1:]), binary.BigEndian.Uint32(list[5:]), list[digestEntry:end]}
 		delete(unlisted, e.key)
 		stored, list = append(stored, e), list[end:]

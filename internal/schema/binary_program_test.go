@@ -33,7 +33,7 @@ func TestChangedLayoutStopsNoSoundState(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	data = WithHiddenFields(data, state)
+	data = WithHiddenFields(data, state, func() {})
 	money.Today, money.Rates[1] = money.Today+1, 2
 	if err := DecodeState(data, new(gobbed[money.Live[string]])); err != nil {
 		t.Errorf("fields from the clock and from a shared table stop a state: %v", err)
@@ -70,3 +70,33 @@ func (l laterLedger) MarshalBinary() ([]byte, error) { return []byte{byte(l.Owed
 
 func (l *firstLedger) UnmarshalBinary(form []byte) error { l.Owed.N = int(form[0]); return nil }
 func (l *laterLedger) UnmarshalBinary(form []byte) error { l.Owed.N = int(form[0]); return nil }
+
+// countedForm has a hidden field, and counts its readings.
+type countedForm struct{ Owed *big.Int }
+
+var countedReadings int
+
+func (c *countedForm) MarshalBinary() ([]byte, error) { return c.Owed.Bytes(), nil }
+
+func (c *countedForm) UnmarshalBinary(form []byte) error {
+	c.Owed, countedReadings = new(big.Int).SetBytes(form), countedReadings+1
+	return nil
+}
+
+func TestLoadDecodesAnUnchangedStateOnce(t *testing.T) {
+	readings := func(data []byte) int {
+		countedReadings = 0
+		if err := DecodeState(data, new(countedForm)); err != nil {
+			t.Fatal(err)
+		}
+		return countedReadings
+	}
+	state := &countedForm{big.NewInt(9)}
+	data, err := EncodeStateStamped(state)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if before, after := readings(data), readings(WithHiddenFields(data, state, func() {})); after != before {
+		t.Errorf("its hidden fields make a load decode a state %d times, and not %d", after, before)
+	}
+}
