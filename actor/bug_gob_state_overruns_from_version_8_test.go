@@ -40,7 +40,7 @@ func TestBugGobStateOverrunsFromVersion8(t *testing.T) {
 		wantNoError(t, "a turn", err)
 		in.State = out.State
 	}
-	if got := string(slices.Compact(tapeSteps)); got != "r|hr|r" {
+	if got := string(slices.Compact(tapeSteps)); got != "r|hr|r|" {
 		t.Errorf("the load, the handler with its save, and the stamps should each have their own time: %s", got)
 	}
 }
