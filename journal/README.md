@@ -213,12 +213,15 @@ The [known issues](../README.md#known-issues) say which are open.
 - [174](174-how-the-promises-stood.md) How the promises stood, up to cluster version 6.
 - [175](175-the-attacks-at-version-7.md) The attacks at version 7.
 - [176](176-what-version-7-costs.md) What version 7 costs.
+- [177](177-the-attacks-at-version-8.md) The attacks at version 8.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
+- [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
 - [`added_field_makes_converted_items_unreadable`](bug-added-field-makes-converted-items-unreadable.md) Adding a field beside a kept `Convert` made items unreadable.
 - [`added_field_sends_values_to_old_convert`](bug-added-field-sends-values-to-old-convert.md) A new field sent stored values to an old `Convert`.
+- [`added_field_stops_values_beside_a_convert`](bug-added-field-stops-values-beside-a-convert.md) An added field stopped the values that were saved beside a `Convert`.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
@@ -228,7 +231,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`asides_in_no_account`](bug-asides-in-no-account.md) Asides put a shard behind, and no caller answered for it.
 - [`backlogs_use_up_their_memory`](bug-backlogs-use-up-their-memory.md) Slow receivers took all the memory for backlogs, and so slowed other mail.
 - [`backup_copies_a_stranger`](bug-backup-copies-a-stranger.md) A backup copied another cluster, and reported success.
+- [`backup_stays_on_one_bad_link`](bug-backup-stays-on-one-bad-link.md) A backup stayed with the one node whose link was bad.
+- [`backup_takes_an_empty_200_for_the_end`](bug-backup-takes-an-empty-200-for-the-end.md) A backup took a proxy's empty 200 for the end of a shard.
+- [`backup_trusts_a_cut_off_nodes_routes`](bug-backup-trusts-a-cut-off-nodes-routes.md) A backup kept asking a cut-off node for the routes.
 - [`backups_at_once_fail_each_other`](bug-backups-at-once-fail-each-other.md) Of two backups that began together, the slower failed.
+- [`bare_watch_skips_turns`](bug-bare-watch-skips-turns.md) A watch from a bare position skips turns after a recovery.
 - [`batch_of_floats_stops_the_node`](bug-batch-of-floats-stops-the-node.md) A batch of tiny floats ended a node.
 - [`batch_with_an_id_twice`](bug-batch-with-an-id-twice.md) A chain that came back to one of its ids lost its order in a batch.
 - [`batches_queue_for_handshakes`](bug-batches-queue-for-handshakes.md) Behind a load balancer, the Go client starved on its turns at handshakes.
@@ -238,15 +245,20 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`binary_views_outgrow_memory`](bug-binary-views-outgrow-memory.md) Reads of binary states were counted by their stored size.
 - [`blocked_log_stops_repair_and_sigterm`](bug-blocked-log-stops-repair-and-sigterm.md) A log that was not read stopped repairs and SIGTERM.
 - [`bodies_swell_past_memory`](bug-bodies-swell-past-memory.md) Bodies that swell as they are decoded took a node past its `--memory`.
+- [`bodies_wait_for_a_sandbox_to_start`](bug-bodies-wait-for-a-sandbox-to-start.md) Sound bodies waited for a sandbox to start.
 - [`body_field_behind_unmarshaler_is_applied_as_zero`](bug-body-field-behind-unmarshaler-is-applied-as-zero.md) A field that an unmarshaler did not read was applied as zero.
 - [`both_sides_hold_the_lease`](bug-both-sides-hold-the-lease.md) Both sides of a cut held the lease.
 - [`box_leaves_with_a_fee_unpaid`](bug-box-leaves-with-a-fee-unpaid.md) In the example, a box left with a fee unpaid.
 - [`breaker_stays_open_for_good`](bug-breaker-stays-open-for-good.md) A shard that had recovered got no message.
 - [`bulk_delete_overruns`](bug-bulk-delete-overruns.md) A turn that deleted many large items overran.
+- [`busy_pair_keeps_its_topic`](bug-busy-pair-keeps-its-topic.md) A pair that never pauses keeps the topic of its first mail.
 - [`bytes_field_lets_a_vast_number_through`](bug-bytes-field-lets-a-vast-number-through.md) A field of bytes let a vast number through.
 - [`bytes_misread_as_raw_message`](bug-bytes-misread-as-raw-message.md) Bytes were misread as raw JSON.
 - [`call_keys_drift`](bug-call-keys-drift.md) After a restore, some repeated calls had new keys, and a new one had an old key.
+- [`changed_form_of_another_package_is_misread`](bug-changed-form-of-another-package-is-misread.md) A changed form of another package's type was misread.
+- [`client_crawls_after_a_short_cut`](bug-client-crawls-after-a-short-cut.md) After a short cut, a far client's backlog crawled.
 - [`client_resends_a_forgotten_id`](bug-client-resends-a-forgotten-id.md) A client repeated a message whose id had expired.
+- [`clients_stay_on_a_removed_node_behind_balancer`](bug-clients-stay-on-a-removed-node-behind-balancer.md) Clients stayed on a removed node behind a balancer.
 - [`clock_ahead_fires_early`](bug-clock-ahead-fires-early.md) One wrong clock fired a day's timers early.
 - [`clock_member_doubts_another_field`](bug-clock-member-doubts-another-field.md) A member from the clock casts doubt on another field.
 - [`clock_member_hides_list_field`](bug-clock-member-hides-list-field.md) One member from the clock excused every loss in its list.
@@ -258,6 +270,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`confirmed_plan_keeps_less`](bug-confirmed-plan-keeps-less.md) A recovery could keep less than the plan that was confirmed.
 - [`convert_fails_for_list_in_map_order`](bug-convert-fails-for-list-in-map-order.md) A `Convert` could not run on a list in a map's order.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
+- [`convert_refuses_values_from_before_its_field`](bug-convert-refuses-values-from-before-its-field.md) A `Convert` refused values from before its field.
 - [`convert_skipped`](bug-convert-skipped.md) A renamed field that had no value skipped its Convert.
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
 - [`copy_at_the_same_address`](bug-copy-at-the-same-address.md) A copy that had run elsewhere made two sound nodes set their disks aside.
@@ -267,24 +280,34 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
 - [`crowd_of_watches_fails_on_a_sound_cluster`](bug-crowd-of-watches-fails-on-a-sound-cluster.md) A crowd of watches failed on a sound cluster.
+- [`cut_link_starves_a_replica`](bug-cut-link-starves-a-replica.md) A replica behind a cut link got no entries.
 - [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
+- [`cut_of_gossip_alone_passes_the_check`](bug-cut-of-gossip-alone-passes-the-check.md) A link that dropped only gossip passed the check.
 - [`damaged_log_is_not_replayed`](bug-damaged-log-is-not-replayed.md) A recovery drops turns that only a damaged disk's log has.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
 - [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
 - [`deadly_only_in_a_node`](bug-deadly-only-in-a-node.md) A message that is deadly only in a node kills three times.
+- [`deep_nil_is_read_as_zero`](bug-deep-nil-is-read-as-zero.md) A nil beneath three marshalers was read as zero.
+- [`default_added_to_an_unmarshaler_replaces_a_zero`](bug-default-added-to-an-unmarshaler-replaces-a-zero.md) A default that was added to an unmarshaler replaced a stored zero.
 - [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) A derived field stops its actor if the form is encrypted, or holds that field too.
 - [`derived_interface_stops_actor`](bug-derived-interface-stops-actor.md) A derived interface that had become nil stopped its binary state.
 - [`derived_member_marked_kept`](bug-derived-member-marked-kept.md) A derived member was marked as kept, and its actor stopped.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
 - [`dev_cannot_resume_after_a_removal`](bug-dev-cannot-resume-after-a-removal.md) `dev` could not resume after a removal.
 - [`dev_drops_the_value_of_a_flag`](bug-dev-drops-the-value-of-a-flag.md) `dev` dropped the value of a flag.
+- [`disk_is_deleted_across_an_old_vouch`](bug-disk-is-deleted-across-an-old-vouch.md) A damaged disk was deleted for its room, though it had turns that a vouch had given up.
 - [`disk_that_a_vouch_gave_up_is_superseded`](bug-disk-that-a-vouch-gave-up-is-superseded.md) A disk with the only copy of what a vouch had given up was marked for deletion.
+- [`doctor_hides_a_second_plan`](bug-doctor-hides-a-second-plan.md) `doctor` did not say that a shard waited for a second plan.
 - [`doctor_test_wants_one_winner`](bug-doctor-test-wants-one-winner.md) The test of the failover log wanted one winner of the elections.
+- [`doubt_outlives_forgetid_waiver`](bug-doubt-outlives-forgetid-waiver.md) A repeat was applied again once a deploy had taken `ForgetID` off.
+- [`drain_and_removal_leave_two_copies`](bug-drain-and-removal-leave-two-copies.md) A drain and a removal left two copies, and none counted as missing.
+- [`drain_believes_an_empty_node`](bug-drain-believes-an-empty-node.md) A drain believed a node with an empty disk.
 - [`drain_never_ends_beside_a_dead_node`](bug-drain-never-ends-beside-a-dead-node.md) A drain never ended beside a dead node.
 - [`dropped_field_in_list_form_stops_actor`](bug-dropped-field-in-list-form-stops-actor.md) `actor.Dropped` did not work in a map that is written as a list.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
 - [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox.
+- [`empty_disk_behind_a_cut_halts_the_upgrade`](bug-empty-disk-behind-a-cut-halts-the-upgrade.md) An empty disk behind a cut link halted the upgrade.
 - [`empty_disk_behind_a_cut_is_never_admitted`](bug-empty-disk-behind-a-cut-is-never-admitted.md) A node that is cut from the directory's leader is not admitted.
 - [`empty_disk_ousts_a_running_node_by_host_name`](bug-empty-disk-ousts-a-running-node-by-host-name.md) An empty disk ousted a running node by its host name.
 - [`empty_disk_ousts_a_running_node_when_its_name_follows`](bug-empty-disk-ousts-a-running-node-when-its-name-follows.md) An empty disk ousted a running node when its name followed.
@@ -293,12 +316,17 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
 - [`encrypted_part_hides_new_field`](bug-encrypted-part-hides-new-field.md) An encrypted part hid a new field.
+- [`end_deletes_unjudged_items`](bug-end-deletes-unjudged-items.md) `End` deleted items that it had not judged.
 - [`end_deletes_unreadable_items`](bug-end-deletes-unreadable-items.md) `End` deleted items whose shape hid what was new in them.
 - [`end_overruns_after_a_number_is_widened`](bug-end-overruns-after-a-number-is-widened.md) `End` overran after a number had been widened.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
+- [`enum_zero_still_changes_its_name`](bug-enum-zero-still-changes-its-name.md) An omitted enum's zero still changed its name.
+- [`eventsource_ends_during_an_upgrade`](bug-eventsource-ends-during-an-upgrade.md) A browser's watch ended during a rolling upgrade.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
 - [`example_logs_its_payment_key`](bug-example-logs-its-payment-key.md) The example logged its payment provider's key.
 - [`expired_history_gives_no_room_back`](bug-expired-history-gives-no-room-back.md) History expired, and its room did not come back.
+- [`expired_id_is_never_free`](bug-expired-id-is-never-free.md) An id that was left in doubt could never be used again.
+- [`expired_watch_gives_bad_advice`](bug-expired-watch-gives-bad-advice.md) After a restore, an expired watch advised another that expired too.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
 - [`failed_put_becomes_final_refusal`](bug-failed-put-becomes-final-refusal.md) A failed Put became a final refusal.
 - [`failed_stat_sets_a_sound_disk_aside`](bug-failed-stat-sets-a-sound-disk-aside.md) One passing I/O error condemned a sound disk.
@@ -317,6 +345,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
 - [`forgeries_of_a_log_that_is_gone`](bug-forgeries-of-a-log-that-is-gone.md) The hostile tests forged a log that no node has any more.
+- [`forked_log_is_acknowledged`](bug-forked-log-is-acknowledged.md) A leader counted the acknowledgements of a log that had forked from its own.
 - [`four_kills_bar_a_message`](bug-four-kills-bar-a-message.md) With no sandbox, four kills bar a sound message for over a minute.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
 - [`full_disks_hold_deletes_by_name`](bug-full-disks-hold-deletes-by-name.md) Nearly full disks held back a long list of deletions.
@@ -326,6 +355,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
 - [`given_up_table_returns_after_a_vouch`](bug-given-up-table-returns-after-a-vouch.md) After a vouch, a node that returned brought back the table that was given up.
 - [`go_between_is_found_by_chance`](bug-go-between-is-found-by-chance.md) A way round a cut was found only by chance.
+- [`go_between_runs_out_of_tunnels`](bug-go-between-runs-out-of-tunnels.md) A go-between ran out of tunnels.
+- [`go_betweens_on_one_machine_pass_the_check`](bug-go-betweens-on-one-machine-pass-the-check.md) Two go-betweens on one machine passed the check.
 - [`go_client_dials_only_the_dead_address`](bug-go-client-dials-only-the-dead-address.md) The Go client dialled only a name's dead address.
 - [`go_client_never_gets_past_a_backlog`](bug-go-client-never-gets-past-a-backlog.md) The Go client never got past an actor's backlog.
 - [`go_client_stays_on_cut_off_node_behind_balancer`](bug-go-client-stays-on-cut-off-node-behind-balancer.md) The Go client stayed on a cut-off node behind a balancer.
@@ -333,19 +364,27 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`go_client_waits_behind_bad_links`](bug-go-client-waits-behind-bad-links.md) The Go client held messages while one node's links to its peers were bad.
 - [`go_rename_changes_raw_json`](bug-go-rename-changes-raw-json.md) Raw JSON was respelled when a Go field was renamed.
 - [`go_resend_lets_later_message_overtake`](bug-go-resend-lets-later-message-overtake.md) A message that was sent again let a later one overtake.
+- [`gob_cannot_lose_a_cache_and_gain_an_array`](bug-gob-cannot-lose-a-cache-and-gain-an-array.md) A gob could not lose a cache and gain an array in one release.
 - [`gob_rename_empties_library_value`](bug-gob-rename-empties-library-value.md) A Go rename emptied an address in a gob.
 - [`gob_rename_reads_nil_as_zero`](bug-gob-rename-reads-nil-as-zero.md) A nil in a binary state was read as zero after a rename.
+- [`gob_state_cannot_drop_a_field`](bug-gob-state-cannot-drop-a-field.md) A gob state could not drop a field as advised.
+- [`gob_state_overruns_from_version_8`](bug-gob-state-overruns-from-version-8.md) A large binary state overran from cluster version 8.
 - [`gob_state_with_derived_field_stops_at_failover`](bug-gob-state-with-derived-field-stops-at-failover.md) A gob state with a derived field stopped after a restart.
 - [`gob_struct_cannot_become_a_pointer`](bug-gob-struct-cannot-become-a-pointer.md) In a binary state, a struct cannot become a pointer.
+- [`grown_gob_hides_a_lost_field`](bug-grown-gob-hides-a-lost-field.md) A gob that grows hides a lost field.
+- [`half_a_shard_is_out_of_reach`](bug-half-a-shard-is-out-of-reach.md) Half of a shard stayed out of reach after a forced recovery of the directory.
 - [`half_commits`](bug-half-commits.md) Half of the nodes committed behind a cut.
 - [`half_open_link_stops_a_repair`](bug-half-open-link-stops-a-repair.md) A link that passed heartbeats, but no snapshot, stopped a repair.
 - [`hand_over_times_out_before_heir_asks`](bug-hand-over-times-out-before-heir-asks.md) A hand-over timed out while its heir was syncing, again and again.
 - [`hand_over_to_unelectable_replica_for_ever`](bug-hand-over-to-unelectable-replica-for-ever.md) A shard was handed for ever to a replica that could not be elected.
 - [`handler_hangs_in_every_sandbox`](bug-handler-hangs-in-every-sandbox.md) A handler that hangs in every sandbox cannot be told sound or deadly.
+- [`hanging_unmarshaler_ends_a_node`](bug-hanging-unmarshaler-ends-a-node.md) An unmarshaler that hangs can still end a node.
 - [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
 - [`hidden_pause_keeps_lease`](bug-hidden-pause-keeps-lease.md) A machine whose clocks miss a pause wakes with its lease.
+- [`history_ends_well_on_lost_turns`](bug-history-ends-well-on-lost-turns.md) A history can end without an error on turns that were lost.
+- [`history_joins_two_pasts`](bug-history-joins-two-pasts.md) A history that spanned a recovery joined two pasts.
 - [`history_never_ends`](bug-history-never-ends.md) A long history was never returned.
 - [`host_that_keeps_pausing`](bug-host-that-keeps-pausing.md) A host that kept pausing kept shards that nobody could reach.
 - [`hung_bars_sound_messages`](bug-hung-bars-sound-messages.md) Four hangs barred all messages of their kind until a restart.
@@ -354,7 +393,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`hung_requests_stop_a_provider_for_good`](bug-hung-requests-stop-a-provider-for-good.md) Requests that hung in an outage stopped a provider for good.
 - [`id_forgotten_after_retention`](bug-id-forgotten-after-retention.md) A redelivery after seven days was applied again.
 - [`idle_strangers_keep_a_node_out`](bug-idle-strangers-keep-a-node-out.md) Idle strangers kept a restarted node out.
+- [`indented_raw_json_overfills_a_turn`](bug-indented-raw-json-overfills-a-turn.md) Indented raw JSON overfilled a turn.
 - [`init_takes_any_retention`](bug-init-takes-any-retention.md) `init` took a retention of a millisecond, or one that overflowed.
+- [`inserted_field_reads_other_bytes`](bug-inserted-field-reads-other-bytes.md) A field in the middle of a handwritten form may read the bytes of others.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
 - [`kill_after_move_ends_shard`](bug-kill-after-move-ends-shard.md) A power cut just after a move left a shard without a leader for good.
@@ -366,27 +407,38 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`large_mail_is_resent_for_ever_on_a_narrow_link`](bug-large-mail-is-resent-for-ever-on-a-narrow-link.md) Large mail was sent again for ever on a narrow link.
 - [`large_packets_never_reach_host`](bug-large-packets-never-reach-host.md) Large messages did not reach a host to which large packets were lost.
 - [`large_packets_stall_shard`](bug-large-packets-stall-shard.md) A leader whose large packets were lost stopped its shard.
+- [`large_shard_is_never_rebuilt_on_a_slow_disk`](bug-large-shard-is-never-rebuilt-on-a-slow-disk.md) A large shard was never rebuilt on a slow disk.
 - [`large_slow_actors`](bug-large-slow-actors.md) Sixteen large slow actors made others' timers late.
+- [`large_state_cannot_be_read_by_clients`](bug-large-state-cannot-be-read-by-clients.md) No client could read a state that was slow to show.
 - [`large_state_with_clock_member_stops_later`](bug-large-state-with-clock-member-stops-later.md) A large state with a member from the clock stopped later.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
 - [`late_delivery_blocks_mail_after_recovery`](bug-late-delivery-blocks-mail-after-recovery.md) After a forced recovery, one late delivery stopped a sender's mail for ever.
+- [`late_migration_strands_new_actors`](bug-late-migration-strands-new-actors.md) A late migration stopped the actors that were begun without it.
+- [`late_panic_beside_busy_handlers_kills_for_ever`](bug-late-panic-beside-busy-handlers-kills-for-ever.md) A late panic beside busy handlers is never contained.
 - [`late_trace_stops_sender`](bug-late-trace-stops-sender.md) A caller's transport could stop the Go client's sends to a host for good.
+- [`later_read_vouches_for_a_lost_position`](bug-later-read-vouches-for-a-lost-position.md) A later read vouches for a position that a recovery has lost.
 - [`leader_elected_twice_in_one_term`](bug-leader-elected-twice-in-one-term.md) One node was elected twice in one term, and two logs forked.
+- [`leader_that_cannot_apply_keeps_its_shard`](bug-leader-that-cannot-apply-keeps-its-shard.md) A leader that could not apply its log kept its shard.
 - [`lease_outlasts_suspension`](bug-lease-outlasts-suspension.md) A suspended machine woke with its lease.
 - [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
 - [`lenient_unmarshaler_refuses_its_default`](bug-lenient-unmarshaler-refuses-its-default.md) A lenient unmarshaler's default was refused.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
+- [`link_that_drops_large_packets_starves_a_replica`](bug-link-that-drops-large-packets-starves-a-replica.md) A link that dropped large packets starved a replica.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
 - [`list_in_map_order_hides_new_field`](bug-list-in-map-order-hides-new-field.md) A list in a map's order hid a new field.
+- [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
+- [`lone_go_between_is_found_late`](bug-lone-go-between-is-found-late.md) A lone go-between among hundreds was found late.
 - [`lone_node_forgets_its_tail`](bug-lone-node-forgets-its-tail.md) A log that was cut short was accepted in silence.
+- [`long_end_stops_its_handler_for_others`](bug-long-end-stops-its-handler-for-others.md) A long `End` stopped its handler for other actors.
 - [`long_fraction_stops_every_node`](bug-long-fraction-stops-every-node.md) A long fraction ended every node.
 - [`long_integer_ends_python_watches`](bug-long-integer-ends-python-watches.md) A long integer ended Python's watches.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.
+- [`long_result_passes`](bug-long-result-passes.md) `actortest` let a service's reply of over 1 MiB pass.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
 - [`lost_revocation`](bug-lost-revocation.md) A revoked token came back.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
@@ -395,41 +447,52 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`manifest_forfeits_disk`](bug-manifest-forfeits-disk.md) Damage to the manifest forfeited a store whose tables were sound.
 - [`many_kinds_hide_a_field`](bug-many-kinds-hide-a-field.md) In a list of very many kinds, an old host dropped a newer zero.
 - [`many_shards_outgrow_memory`](bug-many-shards-outgrow-memory.md) Thousands of shards took small nodes past their memory.
+- [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
 - [`many_timers_in_a_turn_overrun`](bug-many-timers-in-a-turn-overrun.md) A turn with many timers overran.
 - [`marshaler_bars_rollback_of_a_pointer`](bug-marshaler-bars-rollback-of-a-pointer.md) JSON methods barred the roll-back from `*int` to `int`.
+- [`marshaler_changes_a_meaning_unseen`](bug-marshaler-changes-a-meaning-unseen.md) A marshaler changes a value's meaning, and no stamp shows it.
 - [`marshaler_drops_zero`](bug-marshaler-drops-zero.md) Behind a marshaler, an old host dropped a newer field that was false, 0 or "".
 - [`marshaler_erases_explicit_zero`](bug-marshaler-erases-explicit-zero.md) A marshaler hid a pointer from the stamps.
 - [`marshaler_with_clock`](bug-marshaler-with-clock.md) A marshaler that showed a figure from the clock stopped its actor for good.
 - [`mended_disk_stays_unreadable`](bug-mended-disk-stays-unreadable.md) A disk that was mended stayed unreadable.
 - [`message_of_two_types`](bug-message-of-two-types.md) A Go type that two actor types registered was sent under the wrong name.
+- [`missed_split_is_not_replayed`](bug-missed-split-is-not-replayed.md) A recovery dropped the turns of a shard whose split the sound replica had missed.
 - [`missing_half_counts_as_whole`](bug-missing-half-counts-as-whole.md) A voter with no replica counted as whole.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
 - [`misspelt_message_blocks_its_actor`](bug-misspelt-message-blocks-its-actor.md) A misspelt message blocked its actor.
 - [`mixed_builds`](bug-mixed-builds.md) Builds with different formats served together, and destroyed acknowledged state.
 - [`most_clocks_ahead_fire_early`](bug-most-clocks-ahead-fire-early.md) Timers fire early when most clocks are ahead.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
+- [`moved_type_stops_a_binary_state`](bug-moved-type-stops-a-binary-state.md) A type that moved to another package stopped a binary state.
 - [`namesake_blocks_admission`](bug-namesake-blocks-admission.md) A stray process blocked admissions, and two empty disks retired a true one.
 - [`namesake_tries_regress`](bug-namesake-tries-regress.md) The tries of 66da3db misread, stopped or hung types that were sound.
+- [`needless_vouch_spoils_a_first_return`](bug-needless-vouch-spoils-a-first-return.md) A vouch in the history that was given up spoilt the next.
 - [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
 - [`new_command_cannot_go_back`](bug-new-command-cannot-go-back.md) The new command could not restore into the first release's nodes.
+- [`new_default_replaces_a_stored_zero`](bug-new-default-replaces-a-stored-zero.md) A new default replaced a stored zero.
 - [`new_scope_hides_repeated_sibling`](bug-new-scope-hides-repeated-sibling.md) After a forced recovery, mail in a scope that was new to its receiver was applied twice.
 - [`newer_disk_forks_a_vouched_majority`](bug-newer-disk-forks-a-vouched-majority.md) A node that returned with what a vouch had given up forked the logs.
 - [`nil_rat_is_read_as_zero`](bug-nil-rat-is-read-as-zero.md) A nil `*big.Rat` was read as 0.
+- [`node_that_cannot_call_out_forwards_nothing`](bug-node-that-cannot-call-out-forwards-nothing.md) A node that could not call out forwarded nothing.
 - [`node_that_cannot_call_out_keeps_its_mail`](bug-node-that-cannot-call-out-keeps-its-mail.md) A node that could not call out kept its shards, and their mail.
 - [`node_that_missed_growth_waits_for_ever`](bug-node-that-missed-growth-waits-for-ever.md) A node that was down while the cluster grew waited for ever.
 - [`node_vouches_for_any_site`](bug-node-vouches-for-any-site.md) A node can vouch for any site to whoever trusts ca.crt.
 - [`null_in_embedded_or_omitted_struct_is_applied`](bug-null-in-embedded-or-omitted-struct-is-applied.md) A null in an embedded or omitted struct was applied as zero.
 - [`null_is_read_as_empty_struct`](bug-null-is-read-as-empty-struct.md) A nil pointer was read as an empty struct.
 - [`null_rename_reads_as_zero`](bug-null-rename-reads-as-zero.md) An old host read a renamed field that was null as zero.
+- [`old_cluster_loses_more_than_planned`](bug-old-cluster-loses-more-than-planned.md) Below cluster version 7 a recovery lost more than its plan said.
 - [`old_command_backs_up_and_pays_twice`](bug-old-command-backs-up-and-pays-twice.md) An earlier release's command took a backup, and after its restore every customer paid twice.
 - [`old_command_restores_and_pays_twice`](bug-old-command-restores-and-pays-twice.md) An earlier release's command restored a backup, and every customer paid twice.
 - [`old_convert_takes_newer_message`](bug-old-convert-takes-newer-message.md) An old map form swallowed a new field.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
+- [`old_folder_of_a_founder_empties_its_shards`](bug-old-folder-of-a-founder-empties-its-shards.md) A founder's old folder made the cluster empty its shards.
 - [`old_host_drops_explicit_null`](bug-old-host-drops-explicit-null.md) An old host dropped an explicit null.
 - [`old_host_ends_actor_with_newer_items`](bug-old-host-ends-actor-with-newer-items.md) An old host ended an actor whose items it could not read.
+- [`old_host_erases_a_zero_at_the_end_of_a_form`](bug-old-host-erases-a-zero-at-the-end-of-a-form.md) An old host erased a zero at the end of a binary form.
 - [`old_host_erases_explicit_zero`](bug-old-host-erases-explicit-zero.md) An old host erased an explicit zero.
+- [`old_host_erases_field_of_another_package`](bug-old-host-erases-field-of-another-package.md) An old host erased a field of another package's type.
 - [`old_host_erases_library_value_in_gob`](bug-old-host-erases-library-value-in-gob.md) An old host erased a library's value in a gob state.
 - [`old_host_fills_in_an_unset_field`](bug-old-host-fills-in-an-unset-field.md) An old host filled in a field that was not set.
 - [`old_host_gives_question_an_empty_answer`](bug-old-host-gives-question-an-empty-answer.md) An old host gave a question an empty answer.
@@ -448,8 +511,10 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`one_parked_message_throttles_its_handler`](bug-one-parked-message-throttles-its-handler.md) One parked message held its handler to one call a second.
 - [`one_rejection_slows_a_burst`](bug-one-rejection-slows-a-burst.md) One rejection slowed a burst.
+- [`one_replica_counts_no_shard_short`](bug-one-replica-counts-no-shard-short.md) A cluster with one replica counts no shard as short.
 - [`one_sender_uses_up_the_room`](bug-one-sender-uses-up-the-room.md) One token or one handler can use up the room of all.
 - [`one_token_fills_the_disk`](bug-one-token-fills-the-disk.md) One token could fill the disks, and the nodes exited.
+- [`open_request_is_converted_twice`](bug-open-request-is-converted-twice.md) An open call's request was converted twice.
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
@@ -459,16 +524,20 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`page_on_another_port_operates_the_cluster`](bug-page-on-another-port-operates-the-cluster.md) A page on another port could operate a node without keys.
 - [`panic_logs_the_numbers_of_a_body`](bug-panic-logs-the-numbers-of-a-body.md) A panic logged the numbers of a message.
 - [`parked_answer_loses_to_timeout`](bug-parked-answer-loses-to-timeout.md) An answer that came in time lost to its time-out.
+- [`parked_crashes_delay_sound_messages`](bug-parked-crashes-delay-sound-messages.md) Retries of parked crashes delay sound messages.
 - [`parked_mail_is_resent_for_ever`](bug-parked-mail-is-resent-for-ever.md) Mail behind a parked message crossed the network again and again.
 - [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
 - [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
 - [`plan_hides_a_cut_log`](bug-plan-hides-a-cut-log.md) A recovery's plan said nothing of a log that ended in a bad block.
+- [`plan_hides_an_unreadable_disk`](bug-plan-hides-an-unreadable-disk.md) A recovery's plan went without a disk that could not be read, and did not say so.
+- [`plan_hides_replicas_behind_a_cut_log`](bug-plan-hides-replicas-behind-a-cut-log.md) A plan did not warn of replicas that lay beyond the damage in a log.
 - [`polling_before_a_call_pays_twice`](bug-polling-before-a-call-pays-twice.md) After a restore, a call that came after polling was paid twice.
 - [`power_cut_forgets_warning`](bug-power-cut-forgets-warning.md) A loss of power made a node forget which message is fatal.
 - [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) A power cut while a node was joining left the others waiting for an operator.
 - [`probes_repeat_a_slow_number`](bug-probes-repeat-a-slow-number.md) The checks of a body read a slow number thousands of times.
 - [`programs_flags_never_count_as_parsed`](bug-programs-flags-never-count-as-parsed.md) A program's flags never counted as parsed.
 - [`promoted_replica_waits_in_silence`](bug-promoted-replica-waits-in-silence.md) A shard stopped for good, and every node said that it was ready.
+- [`proxy_refusal_sticks_in_a_go_client`](bug-proxy-refusal-sticks-in-a-go-client.md) A proxy's limit on bodies stopped a Go client's messages.
 - [`proxy_timeout_is_not_applied`](bug-proxy-timeout-is-not-applied.md) A proxy's time-out passed for "not applied".
 - [`python_client_crosses_answers_after_103`](bug-python-client-crosses-answers-after-103.md) Python gave one request another's answer.
 - [`python_error_hides_unknown`](bug-python-error-hides-unknown.md) A Python send raised a plain exception, and was applied later.
@@ -484,8 +553,10 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
 - [`reads_are_stale_behind_a_cache`](bug-reads-are-stale-behind-a-cache.md) A cache served old reads.
 - [`ready_node_takes_no_send`](bug-ready-node-takes-no-send.md) A ready node took no send.
+- [`reboot_behind_a_cut_link_waits`](bug-reboot-behind-a-cut-link-waits.md) Reboots behind one cut link stopped the cluster.
 - [`reboot_on_three_nodes`](bug-reboot-on-three-nodes.md) With one of three replicas down, a reboot of another stops the shard.
 - [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waited at a full disk, though other nodes had room.
+- [`recover_fails_just_after_a_vouch`](bug-recover-fails-just-after-a-vouch.md) `recover --confirm` failed just after a vouch.
 - [`recover_waits_for_an_unnamed_vouch`](bug-recover-waits-for-an-unnamed-vouch.md) `recover` waited for a vouch that it did not name.
 - [`recovered_table_lacks_a_shard`](bug-recovered-table-lacks-a-shard.md) A node crashed when a recovered table lacked a shard that it was waiting for.
 - [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
@@ -502,6 +573,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`recovery_repeats_mail_behind_made_up_keys`](bug-recovery-repeats-mail-behind-made-up-keys.md) After a forced recovery, mail by way of an actor with a made-up key was applied twice.
 - [`recovery_repeats_mail_of_a_pool`](bug-recovery-repeats-mail-of-a-pool.md) After a forced recovery, mail by way of one of a pool of actors was applied twice.
 - [`recovery_repeats_mail_of_named_timer`](bug-recovery-repeats-mail-of-named-timer.md) After a forced recovery, the mail of a timer with a made-up name was applied twice.
+- [`recovery_repeats_mail_that_was_direct`](bug-recovery-repeats-mail-that-was-direct.md) After a forced recovery, mail that had come directly was applied again by way of another actor.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
@@ -511,10 +583,15 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`rejecting_cut_has_no_detour`](bug-rejecting-cut-has-no-detour.md) A link that rejected packets was not routed round.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
 - [`remnant_lost_in_power_cut`](bug-remnant-lost-in-power-cut.md) A power cut after a snapshot orphaned the rows of a missed split.
+- [`removal_of_the_only_go_between_stops_all`](bug-removal-of-the-only-go-between-stops-all.md) The only go-between could be removed.
 - [`remove_trusts_a_node_that_just_died`](bug-remove-trusts-a-node-that-just-died.md) A removal trusted a node that had just died.
 - [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
+- [`removed_node_counts_as_a_go_between`](bug-removed-node-counts-as-a-go-between.md) A removed node passed for a go-between.
 - [`removed_node_recovers_a_second_cluster`](bug-removed-node-recovers-a-second-cluster.md) A removed node was recovered into a second cluster, which served for ever.
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
+- [`renamed_field_escapes_its_digests`](bug-renamed-field-escapes-its-digests.md) A renamed field of a binary state escaped its digests.
+- [`renamed_fields_are_refused`](bug-renamed-fields-are-refused.md) A nil was refused, since any of two fields might have had it.
+- [`renumbered_enum_changes_an_omitted_zero`](bug-renumbered-enum-changes-an-omitted-zero.md) A renumbered enum changed the meaning of an omitted zero.
 - [`reordered_list_loses_marks`](bug-reordered-list-loses-marks.md) A lenient enum in a list that is written in another order was read as its default.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
 - [`repeating_timer_kills`](bug-repeating-timer-kills.md) One repeating timer killed nodes for ever.
@@ -523,10 +600,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`restart_behind_one_cut_link_waits`](bug-restart-behind-one-cut-link-waits.md) A restart behind one cut link waited for the heal.
 - [`restart_during_init_needs_forced_recovery`](bug-restart-during-init-needs-forced-recovery.md) A new cluster never serves if most founders restart during `init`.
 - [`restart_on_a_bare_majority`](bug-restart-on-a-bare-majority.md) A restart on the larger side of a cut stopped that side.
+- [`restart_waits_for_a_distant_peer`](bug-restart-waits-for-a-distant-peer.md) A restart waited for a peer that was two nodes away.
 - [`restore_again_ignores_tokens_above`](bug-restore-again-ignores-tokens-above.md) A restore that was run again dropped its flags.
 - [`restore_changes_request`](bug-restore-changes-request.md) After a restore, a message that finds another state makes a second call.
 - [`restore_mismatches_calls`](bug-restore-mismatches-calls.md) After a restore, a beat or one of several like messages paid twice.
 - [`restore_mixes_two_backups_of_one_id`](bug-restore-mixes-two-backups-of-one-id.md) A restore mixed two backups that had one id.
+- [`restore_never_crosses_a_slow_link`](bug-restore-never-crosses-a-slow-link.md) A restore never crossed a slow link.
 - [`restore_parks_reused_id`](bug-restore-parks-reused-id.md) After a restore, the mail of an id that was used again was parked.
 - [`restore_parks_sound_mail`](bug-restore-parks-sound-mail.md) After a plain restore, sound mail was parked.
 - [`restore_pays_twice`](bug-restore-pays-twice.md) After a restore, a message that was sent again paid twice.
@@ -535,18 +614,23 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`restored_machine_votes`](bug-restored-machine-votes.md) A reverted machine voted although its hypervisor had told it.
 - [`retired_rows_block_recovery`](bug-retired-rows-block-recovery.md) The rows of retired disks could stop a recovery of the directory.
 - [`retired_rows_outgrow_memory`](bug-retired-rows-outgrow-memory.md) The rows of retired disks are outside every budget.
+- [`retry_of_parked_call_stops_its_actor`](bug-retry-of-parked-call-stops-its-actor.md) The retry of a parked call stopped its actor.
 - [`retry_of_retired_message_says_not_applied`](bug-retry-of-retired-message-says-not-applied.md) The retry of an applied message got 404 after a release.
 - [`returned_node_replays_large_states`](bug-returned-node-replays-large-states.md) A shard waited while a returned node replayed turns on large states.
 - [`returned_shard_leaves_again`](bug-returned-shard-leaves-again.md) A shard that was given back left again 3 s later.
+- [`returned_shard_stays`](bug-returned-shard-stays.md) A shard that was given back stayed on a node that had become much busier.
 - [`returning_node_deletes_last_copy`](bug-returning-node-deletes-last-copy.md) A node that came back deleted the last copy of a shard.
 - [`retype_is_misread`](bug-retype-is-misread.md) A change from string to []byte, or within a binary form, misread stored values.
 - [`reused_address_takes_sends`](bug-reused-address-takes-sends.md) Another cluster at an old address acknowledged a client's sends.
 - [`reverted_after_it_was_heard`](bug-reverted-after-it-was-heard.md) A reverted machine voted beside a peer that had heard from it since.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
+- [`rewritten_path_reaches_another_actor`](bug-rewritten-path-reaches-another-actor.md) A proxy that tidied paths led requests to another actor.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
+- [`rollback_strands_new_actors`](bug-rollback-strands-new-actors.md) A rollback stops the actors that a release without its `Migrate` began.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
+- [`running_clients_are_cut_off_by_key_rotation`](bug-running-clients-are-cut-off-by-key-rotation.md) A rotation of the keys cut off running clients.
 - [`running_copy_diverges`](bug-running-copy-diverges.md) A running copy went on among the originals with another history.
 - [`running_copy_outruns_its_original`](bug-running-copy-outruns-its-original.md) A copy that had outrun its original went on among the originals.
 - [`running_node_is_never_checked`](bug-running-node-is-never-checked.md) A machine that was reverted with its memory voted at once.
@@ -558,20 +642,24 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
 - [`save_probe_hangs`](bug-save-probe-hangs.md) A save hangs if a marshaler loops on a value that the program never makes.
 - [`saved_floats_stop_their_actor`](bug-saved-floats-stop-their-actor.md) A state of tiny floats could be saved and never read.
+- [`scan_pays_between_many_items`](bug-scan-pays-between-many-items.md) A scan paid for deleted items between many that stayed.
 - [`scan_pays_for_deleted_items`](bug-scan-pays-for-deleted-items.md) A scan paid for deleted items.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
 - [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
+- [`second_digests_range_over_a_shared_map`](bug-second-digests-range-over-a-shared-map.md) The second digests ranged over a map that other goroutines write.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
 - [`second_recovery_repeats_tokens`](bug-second-recovery-repeats-tokens.md) A second forced recovery gave out the tokens of the first.
 - [`seized_child_fails_bystander`](bug-seized-child-fails-bystander.md) A sound call failed beside one that was overflowing its stack.
 - [`send_dies_of_a_closed_pipe`](bug-send-dies-of-a-closed-pipe.md) `keelhaul send` died of a closed pipe, and named no id.
 - [`send_passes_its_proxy_by`](bug-send-passes-its-proxy-by.md) `keelhaul send` and `get` passed the proxy by.
 - [`send_waits_for_input_after_a_signal`](bug-send-waits-for-input-after-a-signal.md) Send went on waiting for its input after a signal.
+- [`sequel_runs_the_wrong_method`](bug-sequel-runs-the-wrong-method.md) A message that was its own sequel called a service without end.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`short_number_stops_every_node`](bug-short-number-stops-every-node.md) A batch of 6 kB ended every node.
+- [`short_pause_on_slow_disks_starts_a_duel`](bug-short-pause-on-slow-disks-starts-a-duel.md) On slow disks, a short pause cost more than a kill.
 - [`silence_passes_for_a_narrow_link`](bug-silence-passes-for-a-narrow-link.md) After a long silence, a large message waited long past the heal.
 - [`silent_proxy_delays_sends`](bug-silent-proxy-delays-sends.md) A proxy that closes in silence delays a far Go client's sends.
 - [`silent_voter_commits_a_split`](bug-silent-voter-commits-a-split.md) A silent voter committed a split that the recovered table had not ordered.
@@ -581,14 +669,18 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`slow_answers_move_now`](bug-slow-answers-move-now.md) Slow answers hide a wrong clock from a turn.
 - [`slow_backup_overwrites_a_newer_one`](bug-slow-backup-overwrites-a-newer-one.md) A slow backup replaced a newer one in the same place.
 - [`slow_bodies_keep_out_batches`](bug-slow-bodies-keep-out-batches.md) One token's slow bodies kept out other tokens' large batches.
+- [`slow_catch_up_outlasts_a_failover`](bug-slow-catch-up-outlasts-a-failover.md) A node that fails while a very slow one catches up stops shards for over 15 s.
 - [`slow_deaths_warn_nobody`](bug-slow-deaths-warn-nobody.md) A message that killed slowly took node after node.
+- [`slow_disk_gets_its_snapshot_again`](bug-slow-disk-gets-its-snapshot-again.md) A very slow disk got its snapshot again and again.
 - [`slow_disk_outlasts_a_failover`](bug-slow-disk-outlasts-a-failover.md) One slow disk made a failover take half a minute.
 - [`slow_failure_is_never_told`](bug-slow-failure-is-never-told.md) A handler that failed slowly hung its sender.
+- [`slow_follower_fetches_for_ever`](bug-slow-follower-fetches-for-ever.md) An emptied node on a slow disk was never rebuilt under load.
 - [`slow_host_sheds_nothing`](bug-slow-host-sheds-nothing.md) Beside busy peers, a slow node shed no hosting.
 - [`slow_learner_is_never_promoted`](bug-slow-learner-is-never-promoted.md) A learner on a slow disk was never promoted.
 - [`slow_link_is_not_gone_round`](bug-slow-link-is-not-gone-round.md) A slow link was worse than a cut one.
 - [`slow_links_stop_shards`](bug-slow-links-stop-shards.md) On a slow network no failover ended.
 - [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox.
+- [`slow_reading_refuses_every_plan`](bug-slow-reading-refuses-every-plan.md) An operator who waited never got a plan.
 - [`slow_sandbox_proves_nothing`](bug-slow-sandbox-proves-nothing.md) A deadly handler returned to the node, because its sandbox was too slow to crash.
 - [`slow_setup_renews_a_probation_for_ever`](bug-slow-setup-renews-a-probation-for-ever.md) A slow set-up renewed a sound handler's probation for ever.
 - [`slow_setup_stalls_a_handler_after_two_kills`](bug-slow-setup-stalls-a-handler-after-two-kills.md) After two kills, a busy handler waited for a sandbox to start.
@@ -602,6 +694,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
 - [`sole_receivers_share_a_scope`](bug-sole-receivers-share-a-scope.md) After a forced recovery, the calls of two actors had one key.
+- [`sound_changes_are_newly_refused`](bug-sound-changes-are-newly-refused.md) A sound change is refused, since a fix for a loss.
+- [`spare_go_between_is_never_tried_again`](bug-spare-go-between-is-never-tried-again.md) A spare go-between counted after it had lost its link.
+- [`split_after_a_vouch_forks`](bug-split-after-a-vouch-forks.md) A shard that split after a vouch forked on the node that returned.
 - [`split_changes_host_four_times`](bug-split-changes-host-four-times.md) A stranded shard changed its host four times.
 - [`split_strands_actors`](bug-split-strands-actors.md) A split strands the actors whose replicas are on the smaller side.
 - [`spoiled_sector_takes_acknowledged_turn`](bug-spoiled-sector-takes-acknowledged-turn.md) A power cut in one write spoiled the acknowledged write before it.
@@ -620,25 +715,34 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`stranded_mail_throttles_others`](bug-stranded-mail-throttles-others.md) Mail for a stranded shard slowed all other mail.
 - [`stranger_memory`](bug-stranger-memory.md) A stranger took a node to 1.7 GiB in a second.
 - [`strangers_keep_their_places`](bug-strangers-keep-their-places.md) Strangers, or one token, could lock every new client out.
+- [`stray_crash_starts_a_sandbox_for_each`](bug-stray-crash-starts-a-sandbox-for-each.md) A crash that no call repeated started a sandbox for each handler.
 - [`stuck_actors_delay_a_go_clients_others`](bug-stuck-actors-delay-a-go-clients-others.md) Thousands of stuck actors delayed a Go client's other messages.
 - [`stuck_actors_hold_up_their_shard`](bug-stuck-actors-hold-up-their-shard.md) Stuck actors held up the healthy ones of their shard.
+- [`stuck_actors_stop_a_go_client`](bug-stuck-actors-stop-a-go-client.md) Messages to stuck actors filled a Go client, and stopped its others.
 - [`successor_of_repeat_overtakes`](bug-successor-of-repeat-overtakes.md) A message that names only a repeat can overtake what that comes after.
 - [`successor_replays_backlog`](bug-successor-replays-backlog.md) A replica with much left to apply took over, and stopped its shard.
+- [`superseded_disk_keeps_a_rebuild_out`](bug-superseded-disk-keeps-a-rebuild-out.md) A superseded disk kept a later rebuild out.
 - [`survey_counts_unsynced_entries`](bug-survey-counts-unsynced-entries.md) A survivor offered a forced recovery entries that it had not synced.
 - [`suspect_call_never_acquitted`](bug-suspect-call-never-acquitted.md) One kill kept a sound call from ever being made.
+- [`text_read_as_quoted_number_loses_its_zeros`](bug-text-read-as-quoted-number-loses-its-zeros.md) A text that was read as a quoted number lost its zeros.
 - [`time_loses_its_offset`](bug-time-loses-its-offset.md) A time lost its offset.
 - [`time_out_stalls_sound_shard`](bug-time-out-stalls-sound-shard.md) One caller's time-out stalled a sound shard for up to two seconds.
 - [`timer_name_pays_twice`](bug-timer-name-pays-twice.md) After a restore, a call behind a timer with a made-up name was paid twice.
 - [`timers_wait_behind_one_actors_backlog`](bug-timers-wait-behind-one-actors-backlog.md) Timers waited behind one actor's backlog.
 - [`tiny_floats_switch_to_a_decoder_that_differs`](bug-tiny-floats-switch-to-a-decoder-that-differs.md) Many tiny floats switched to a decoder that differs.
 - [`token_rotation_ends_watches`](bug-token-rotation-ends-watches.md) Rotating a token ended every watch.
+- [`topic_change_puts_off_a_time_out`](bug-topic-change-puts-off-a-time-out.md) A change of topic put a time-out off by an hour.
+- [`topic_changes_keep_mail_late`](bug-topic-changes-keep-mail-late.md) After an outage, a busy pair's mail stayed late.
 - [`torn_manifest_passes`](bug-torn-manifest-passes.md) A crafted key let a torn write of the manifest pass its checksum.
 - [`traded_pointers_pass_for_a_rename`](bug-traded-pointers-pass-for-a-rename.md) Two fields that trade a pointer pass for renamed ones.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
 - [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Both true disks were put back, and their shards stayed down.
+- [`trusting_drops_an_added_authority`](bug-trusting-drops-an-added-authority.md) An authority that a program added was no longer trusted.
+- [`tunnelled_peer_is_never_caught_up`](bug-tunnelled-peer-is-never-caught-up.md) A node that could dial all never said that it had caught up.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
 - [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) Two kills from outside fail a sound handler for an hour.
+- [`two_nodes_count_no_shard_short`](bug-two-nodes-count-no-shard-short.md) A cluster of two nodes counted no shard as under-replicated.
 - [`two_nodes_pass_the_check`](bug-two-nodes-pass-the-check.md) A cluster that had shrunk to two nodes passed `status --check`.
 - [`two_nodes_share_a_folder`](bug-two-nodes-share-a-folder.md) Two nodes of one process could share a data folder.
 - [`two_nodes_that_cannot_call_out_stop_shards`](bug-two-nodes-that-cannot-call-out-stop-shards.md) Two nodes that cannot call out stop the shards that they share.
@@ -667,16 +771,20 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
 - [`upgrade_parks_sound_mail`](bug-upgrade-parks-sound-mail.md) An upgrade from version 3 could have sound mail parked.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
+- [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
 - [`vouch_after_reboot_is_convicted`](bug-vouch-after-reboot-is-convicted.md) A node that returned convicted the disks that had been vouched for.
 - [`vouch_excuses_later_copies`](bug-vouch-excuses-later-copies.md) A vouch switched the stamps off for as long as the process ran.
 - [`vouch_on_a_running_node_disowns_its_syncs`](bug-vouch-on-a-running-node-disowns-its-syncs.md) After a needless vouch, a sound disk disowned its own syncs.
 - [`vouched_disk_is_convicted`](bug-vouched-disk-is-convicted.md) A disk that was vouched for was convicted by its only peer.
+- [`waiting_callers_fill_a_go_client`](bug-waiting-callers-fill-a-go-client.md) Callers who wait for stuck actors fill a Go client.
 - [`waiting_copy_is_overtaken`](bug-waiting-copy-is-overtaken.md) A copy that was waiting when its id was applied went on waiting, and was overtaken.
 - [`waiting_repeat_outlives_its_id`](bug-waiting-repeat-outlives-its-id.md) A repeat that waited outlived its id.
 - [`watch_asks_only_its_stopped_seed`](bug-watch-asks-only-its-stopped-seed.md) A watch asked only its stopped seed.
+- [`watch_from_a_lost_position_still_skips`](bug-watch-from-a-lost-position-still-skips.md) A watch whose last turn had outlived the retention skipped turns after a recovery.
 - [`watch_loses_its_advice`](bug-watch-loses-its-advice.md) A watch at a wrong address gave no advice.
 - [`watch_skips_turns_after_a_recovery`](bug-watch-skips-turns-after-a-recovery.md) A watch skipped new turns after a forced recovery.
 - [`watch_skips_turns_behind_a_paused_node`](bug-watch-skips-turns-behind-a-paused-node.md) A watch without a position began late, and skipped turns.
+- [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
 - [`wire_struct_hides_a_retype`](bug-wire-struct-hides-a-retype.md) A marshaler's second struct hides a retyped field.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
