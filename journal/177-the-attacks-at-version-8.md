@@ -14,12 +14,14 @@ Each has [its own entry](README.md#bugs), or is a [known issue](../README.md#kno
 | `a13e17a` | The fixes for recovery | 29 | 6: 2 lost data, both caused by the fixes |
 | `c4b1852` | The fixes for stored values | 27 | 7: 2 losses that the fixes had left, and a crash of all nodes and 4 stops or delays that they had caused. Upgrades from versions 6 and 7 under load held |
 | `8f2a2bb` | The fixes for parked messages, scans and histories | 25 | 3: a loop of crashes that version 7 has too, a wrong answer that a fix had left, and a delay |
+| `0b40e4a` | The fixes for slow disks | 26 | 1 stop of the cluster that a fix had caused |
 
 **Every attack found something again.** Faults under load showed no wrong answer. What was lost was lost in a deploy, or by a fix that acted where the system had waited.
 Two fixes were undone: [a recovery with no operator](bug-restart-during-init-needs-forced-recovery.md), and [the change of a busy pair's topic](bug-busy-pair-keeps-its-topic.md).
 
-**Not yet attacked** are the fixes for what these attacks on fixes found, but for those to slow disks.
+**Not yet attacked** are the fixes for what these attacks on fixes found, but for two on slow disks.
 
+At `645af15` we played again the scripts of the 121 first finds that are fixed, and all held.
 At `5666dae` we also played the 108 reproductions of the review before. 100 held, and 2 are open bugs. The other 6 could not be built or started.
 
 The simulator played 3,000 of the seeds that guard the vote, from 4,000,001, after the first fixes for elections and links and before the later ones. All kept every invariant.

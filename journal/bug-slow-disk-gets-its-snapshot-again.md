@@ -12,7 +12,7 @@
   Such misses also passed for a bad link, so the leader handed over, and the next began anew.
 - After a snapshot the log was kept only while the replica came ever closer to its end. One with a slow disk trails by a constant time. If that was more than the log's limit, it lost the log although it kept pace.
 
-**The fix.** The receiver says every second that its verdict is pending, unless it is itself waiting for the sender. So a dead receiver and a link that loses chunks time out as before, and a disk that hangs ends its node within a minute.
+**The fix.** The receiver says every second that its verdict is pending, unless it is itself waiting for the sender. The sender heeds that [while it has room for the log](bug-one-failing-disk-fills-the-sound-ones.md). So a dead receiver and a link that loses chunks time out as before, and a disk that hangs ends its node within a minute.
 The log is also kept while the replica keeps pace: it has 10 s more than its grace to reach where the log ended, again and again. One that is slower than the writes soon fails that.
 Only what that replica lacks is kept. Before, the whole log was, which would now let a dead third replica fill the disk.
 

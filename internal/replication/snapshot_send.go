@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -87,13 +88,13 @@ func (g *group) sendSnapshot(to ident.Node) error {
 	if err := st.write(&pb.Offer{Desc: rows.desc.proto(), Applied: rows.applied}); err != nil {
 		return err
 	}
-	if needless, err := awaitVerdict(st); err != nil || needless {
+	if needless, err := s.awaitVerdict(st); err != nil || needless {
 		return err
 	}
 	// The receiver may be slow to take the chunks, too, so it is heard meanwhile.
 	verdict := make(chan error, 1)
 	s.tasks.Go(func() {
-		_, err := awaitVerdict(st)
+		_, err := s.awaitVerdict(st)
 		verdict <- err
 	})
 
@@ -127,13 +128,17 @@ func (g *group) sendSnapshot(to ident.Node) error {
 	return <-verdict
 }
 
-// awaitVerdict waits for as long as the receiver says that it is at work.
-func awaitVerdict(st *stream) (needless bool, err error) {
+// awaitVerdict waits for as long as the receiver says that it is at work. But the log is kept meanwhile. Once
+// that has outgrown its room, a receiver that takes nothing gets no longer than one that is silent.
+func (s *Store) awaitVerdict(st *stream) (needless bool, err error) {
 	v := &pb.Verdict{Pending: true}
 	for v.Pending {
 		v = new(pb.Verdict)
 		if err := st.read(v, nil); err != nil {
 			return false, err
+		} else if v.Pending && s.overfull.Load() && time.Since(*st.wrote.Load()) > streamTimeout {
+			st.conn.Close() // which ends a write that waits
+			return false, errors.New("the receiver is slow, and there is no room to keep the log for it")
 		}
 	}
 	if v.Refusal != "" {

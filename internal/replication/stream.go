@@ -28,8 +28,9 @@ type stream struct {
 	conn   net.Conn
 	memory *memory
 
-	writing  chan struct{} // held for the whole of a frame
-	awaiting atomic.Bool   // a read waits for the other end
+	writing  chan struct{}             // held for the whole of a frame
+	wrote    atomic.Pointer[time.Time] // when the last write ended
+	awaiting atomic.Bool               // a read waits for the other end
 }
 
 func (s *Store) newStream(conn net.Conn) (st *stream, closeStream func()) {
@@ -46,7 +47,10 @@ func (st *stream) renewDeadline() error { return st.conn.SetDeadline(time.Now().
 func (st *stream) write(m codec.Message) error {
 	data := codec.Encode(m)
 	st.writing <- struct{}{}
-	defer func() { <-st.writing }()
+	defer func() {
+		st.wrote.Store(new(time.Now()))
+		<-st.writing
+	}()
 	if err := st.renewDeadline(); err != nil {
 		return err
 	}
