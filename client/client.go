@@ -66,7 +66,6 @@ type Client struct {
 	ownTransport   *http.Transport // nil if the caller brought one
 	credentials    atomic.Pointer[api.Credentials]
 	identity       identity
-	positions      positions
 	maxPending     int
 	attemptTimeout time.Duration
 	jitter         jitter

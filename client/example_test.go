@@ -116,7 +116,7 @@ func ExampleWatch() {
 }
 
 // A view of an account is kept up to date, with no turn missed in between.
-func ExampleClient_Watch() {
+func ExampleClient_WatchAfterRead() {
 	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:7700"}})
 	if err != nil {
 		log.Fatal(err)
@@ -129,7 +129,7 @@ func ExampleClient_Watch() {
 		log.Fatal(err)
 	}
 	fmt.Printf("so far: %s\n", account.State)
-	for turn, err := range c.Watch(ctx, "account", "acme", uint64(account.Position)+1) {
+	for turn, err := range c.WatchAfterRead(ctx, "account", "acme", account) {
 		if err != nil {
 			log.Fatal(err)
 		}

@@ -184,8 +184,8 @@ func (r watchedReader) Read(p []byte) (int, error) {
 }
 
 // getJSON makes one attempt to fetch a document.
-func (c *Client) getJSON(ctx context.Context, n *node, path string, document any, extra time.Duration) (retryAfter time.Duration, err error) {
-	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, extra, nil, func(answer []byte) error {
+func (c *Client) getJSON(ctx context.Context, n *node, path string, header http.Header, document any, extra time.Duration) (retryAfter time.Duration, err error) {
+	advice, err := c.exchange(ctx, n, http.MethodGet, path, nil, extra, header, func(answer []byte) error {
 		reflect.ValueOf(document).Elem().SetZero() // of whatever an earlier attempt left there
 		return api.DecodeAnswer(answer, document)
 	})

@@ -23,7 +23,7 @@ func (c *Client) List(ctx context.Context, actorType string) iter.Seq2[Listed, e
 	return pages(func(after string) ([]Listed, string, error) {
 		var page api.ActorList
 		path := "/v1/actors/" + url.PathEscape(actorType) + "?after=" + url.QueryEscape(after)
-		err := c.persist(ctx, 0, "listing "+actorType, c.fetch(path, &page))
+		err := c.persist(ctx, 0, "listing "+actorType, c.fetch(path, nil, &page))
 		return page.Actors, page.Next, err
 	})
 }

@@ -154,7 +154,7 @@ func (c *Client) probe(n *node, cluster string) {
 }
 
 func (c *Client) standing(n *node) (standing api.Standing, err error) {
-	_, err = c.getJSON(c.ctx, n, "/v1/cluster?brief=true", &standing, 0)
+	_, err = c.getJSON(c.ctx, n, "/v1/cluster?brief=true", nil, &standing, 0)
 	return standing, err
 }
 

@@ -20,8 +20,8 @@ const (
 	askAgainWithin, askAgainAfter = 250 * time.Millisecond, 50 * time.Millisecond
 )
 
-// nextTurn returns the position of an actor's next turn.
-func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (next uint64, err error) {
+// nextTurn returns the place of an actor's next turn.
+func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (next place, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil) // which ends the attempts that have lost
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
@@ -30,23 +30,23 @@ func (c *Client) nextTurn(ctx context.Context, of ident.Actor) (next uint64, err
 		return next, err
 	}
 	if ctx.Err() != nil {
-		return 0, fmt.Errorf("watching %v: %w", of, context.Cause(ctx))
+		return place{}, fmt.Errorf("watching %v: %w", of, context.Cause(ctx))
 	}
-	return 0, api.Errorf(api.CodeUnavailable, "no node said where %v is as the watch began, and to begin later could skip turns; "+
-		"read the actor, and watch from its position plus one (the last error: %v)", of, err)
+	return place{}, api.Errorf(api.CodeUnavailable, "no node said where %v is as the watch began, and to begin later could skip turns; "+
+		"read the actor, and watch after that read (the last error: %v)", of, err)
 }
 
 // askSeveral returns the first answer or verdict, or else the last failure.
-func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next uint64, err error) {
+func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next place, err error) {
 	type answer struct {
-		next uint64
+		next place
 		err  error
 	}
 	answers := make(chan answer, askedAtOnce)
 	c.mu.Lock()
 	if c.closed {
 		c.mu.Unlock()
-		return 0, ErrClosed
+		return place{}, ErrClosed
 	}
 	nodes := c.several(c.route(of.Slice()))
 	for _, n := range nodes {
@@ -71,14 +71,11 @@ func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next uint64, e
 }
 
 // ask has one node say where an actor is. It repeats its own attempts, so that a silent node holds up no other's.
-func (c *Client) ask(ctx context.Context, n *node, of ident.Actor) (next uint64, err error) {
+func (c *Client) ask(ctx context.Context, n *node, of ident.Actor) (next place, err error) {
 	for began := time.Now(); ; wake.After(ctx, askAgainAfter) {
 		w := &watch{Client: c, path: watchPath(of) + "?peek=true"}
 		if _, err := w.follow(ctx, n, false); err == nil || isVerdict(err) || ctx.Err() != nil || time.Since(began) > askAgainWithin {
-			if err == nil {
-				c.positions.note(of, w.next-1, w.recoveries)
-			}
-			return w.next, err
+			return w.place, err
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"net/http"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -22,11 +23,7 @@ type Turn = api.Turn
 // the call. It does not wait for messages that are still unanswered.
 func (c *Client) Read(ctx context.Context, actorType, key string) (State, error) {
 	var state State
-	of := ident.Actor{Type: actorType, Key: key}
-	err := c.get(ctx, of, "", &state)
-	if err == nil {
-		c.positions.note(of, uint64(state.Position), state.Recoveries)
-	}
+	err := c.get(ctx, ident.Actor{Type: actorType, Key: key}, "", &state)
 	return state, err
 }
 
@@ -43,12 +40,16 @@ func (c *Client) History(ctx context.Context, actorType, key string, from uint64
 		var last Turn
 		for next := max(from, 1); ; limit = min(2*limit, api.MaxHistory) {
 			var page api.History
+			header := http.Header{}
+			if last.Position > 0 {
+				header.Set(api.HeaderLastToken, fmt.Sprint(last.Token))
+			}
 			err := c.persist(ctx, of.Slice(), "reading "+of.String(), func(ctx context.Context, n *node, late bool) (time.Duration, error) {
 				path := fmt.Sprintf("%s/history?from=%d", api.ActorPath(of), next)
 				if limit < api.MaxHistory {
 					path += fmt.Sprint("&limit=", limit)
 				}
-				retryAfter, err := c.fetch(path, &page)(ctx, n, late)
+				retryAfter, err := c.fetch(path, header, &page)(ctx, n, late)
 				if err != nil { // the page may be too long for some link on its way
 					limit = max(limit/4, 1)
 				}
@@ -74,7 +75,7 @@ func (c *Client) History(ctx context.Context, actorType, key string, from uint64
 	}
 }
 
-// checkKept fails if a turn's position now belongs to another.
+// checkKept fails if a turn's position now belongs to another. Nodes of earlier releases do not check that themselves.
 func (c *Client) checkKept(ctx context.Context, of ident.Actor, turn Turn) error {
 	var now api.History
 	err := c.get(ctx, of, fmt.Sprintf("/history?from=%d&limit=1", turn.Position), &now)
@@ -89,7 +90,7 @@ func (c *Client) get(ctx context.Context, of ident.Actor, suffix string, documen
 	if !ident.ValidKey(of.Key) {
 		return errBadKey()
 	}
-	return c.persist(ctx, of.Slice(), "reading "+of.String(), c.fetch(api.ActorPath(of)+suffix, document))
+	return c.persist(ctx, of.Slice(), "reading "+of.String(), c.fetch(api.ActorPath(of)+suffix, nil, document))
 }
 
 // maxLateReads of the reads that have waited for a breaker go at a time. They cannot be
@@ -104,7 +105,7 @@ const maxExtraAttempts = 4
 
 // fetch makes attempts at getting a document. Each begins the work anew, and a large state can take seconds to
 // show. So they get longer once two have used up their time at nodes that were there to say so.
-func (c *Client) fetch(path string, document any) attempt {
+func (c *Client) fetch(path string, header http.Header, document any) attempt {
 	timedOut := 0
 	return func(ctx context.Context, n *node, late bool) (time.Duration, error) {
 		if late {
@@ -116,7 +117,7 @@ func (c *Client) fetch(path string, document any) attempt {
 			}
 		}
 		began := time.Now()
-		retryAfter, err := c.getJSON(ctx, n, path, document, time.Duration(min(max(timedOut-1, 0), maxExtraAttempts))*c.attemptTimeout)
+		retryAfter, err := c.getJSON(ctx, n, path, header, document, time.Duration(min(max(timedOut-1, 0), maxExtraAttempts))*c.attemptTimeout)
 		if api.HasCode(err, api.CodeUnavailable) && time.Since(began) >= c.attemptTimeout/2 {
 			timedOut++
 		}

@@ -78,7 +78,7 @@ func (c *Client) refreshRoutes() {
 
 func (c *Client) fetchRoutes(from *node) {
 	var table api.Routes
-	_, err := c.getJSON(c.ctx, from, "/v1/cluster/routes", &table, 0)
+	_, err := c.getJSON(c.ctx, from, "/v1/cluster/routes", nil, &table, 0)
 	if err == nil && c.identity.id() == "" { // a proxy may have dropped the header
 		var standing api.Standing
 		if standing, err = c.standing(from); err == nil && !c.identity.heard(standing.ID) {

@@ -24,7 +24,7 @@ const watchBeat = 3 * time.Second
 // Watch yields an actor's turns as they are committed, from the given position
 // on, or from its next turn if that is 0. Each comes once and in order, whatever
 // nodes fail meanwhile. To see a state and all that follows it, [Client.Read] it
-// and watch from its position plus one.
+// and use [Client.WatchAfterRead].
 //
 // The next turn is as the first node to answer sees it, a round trip after the iteration begins
 // as a rule. Several are asked at once. If none answers that attempt, the watch ends with an
@@ -33,31 +33,36 @@ const watchBeat = 3 * time.Second
 // The sequence ends only with an error: that of ctx, say, or one with
 // [CodeExpired] if the history no longer has the next turn, or a forced recovery has lost the last.
 //
-// A forced recovery or a restore gives positions out again. So once an actor's shard has had one, a position above 1 must come
-// from a recent [Client.Read] of this client, or the watch ends with [CodeExpired]. To go on from a turn, use [Client.WatchAfter].
+// A forced recovery or a restore gives positions out again. So once an actor's shard has had one, a watch from a position
+// above 1 ends with [CodeExpired]. [Client.WatchAfterRead] and [Client.WatchAfter] say which history they mean, and go on.
 func (c *Client) Watch(ctx context.Context, actorType, key string, from uint64) iter.Seq2[Turn, error] {
-	return c.watchFrom(ctx, ident.Actor{Type: actorType, Key: key}, from, "")
+	return c.watchFrom(ctx, ident.Actor{Type: actorType, Key: key}, place{next: from})
+}
+
+// WatchAfterRead is [Client.Watch] from the first turn that a read of the same actor did not reflect.
+// If its shard has been recovered by force or restored since that read, the watch ends with [CodeExpired].
+func (c *Client) WatchAfterRead(ctx context.Context, actorType, key string, read State) iter.Seq2[Turn, error] {
+	return c.watchFrom(ctx, ident.Actor{Type: actorType, Key: key}, place{next: uint64(read.Position) + 1, recoveries: read.Recoveries})
 }
 
 // WatchAfter is [Client.Watch] from the turn after the one that had this position and token, in a [Turn] or an [Ack].
 // A program that saves its place should save both. If that turn has been lost, the watch ends with [CodeExpired].
 func (c *Client) WatchAfter(ctx context.Context, actorType, key string, position, token uint64) iter.Seq2[Turn, error] {
-	return c.watchFrom(ctx, ident.Actor{Type: actorType, Key: key}, position+1, strconv.FormatUint(token, 10))
+	return c.watchFrom(ctx, ident.Actor{Type: actorType, Key: key}, place{next: position + 1, token: strconv.FormatUint(token, 10)})
 }
 
-func (c *Client) watchFrom(ctx context.Context, of ident.Actor, from uint64, token string) iter.Seq2[Turn, error] {
+func (c *Client) watchFrom(ctx context.Context, of ident.Actor, from place) iter.Seq2[Turn, error] {
 	return func(yield func(Turn, error) bool) {
 		if !ident.ValidKey(of.Key) {
 			yield(Turn{}, errBadKey())
 			return
 		}
-		w := &watch{Client: c, path: watchPath(of), next: from, token: token, yield: yield}
+		w := &watch{Client: c, path: watchPath(of), place: from, yield: yield}
 		var err error
-		if from == 0 {
-			w.next, err = c.nextTurn(ctx, of)
+		if from.next == 0 {
+			w.place, err = c.nextTurn(ctx, of)
 		}
 		if err == nil {
-			w.recoveries = c.positions.recoveries(of, w.next-1)
 			err = c.persist(ctx, of.Slice(), "watching "+of.String(), w.follow)
 		}
 		if err != nil {
@@ -68,15 +73,20 @@ func (c *Client) watchFrom(ctx context.Context, of ident.Actor, from uint64, tok
 
 func watchPath(of ident.Actor) string { return api.ActorPath(of) + "/watch" }
 
+// place is where a watch stands, and in which history.
+type place struct {
+	next       uint64 // if zero, the watch only asks where "now" is, and stops
+	token      string // of the turn before next, if that is known
+	recoveries uint32 // as of which next is meant, which counts if there is no token
+}
+
 // watch is one call of [Client.Watch], over all its connections.
 type watch struct {
 	*Client
-	path       string
-	next       uint64 // if zero, it only asks where "now" is, and stops
-	token      string // of the turn before next, if that is known
-	recoveries uint32 // as of which next is meant, which counts if there is no token
-	yield      func(Turn, error) bool
-	stopped    bool // by the caller
+	place
+	path    string
+	yield   func(Turn, error) bool
+	stopped bool // by the caller
 }
 
 // follow reads one connection to its end, which is an error unless the caller has

@@ -1,13 +1,19 @@
-# A watch from a bare position skips turns after a recovery
+# A watch from a bare position skipped turns after a recovery
 
-`bare_watch_skips_turns`. **Open.** It breaks P59, and is what [the fix for our clients](bug-watch-without-a-token-skips-turns.md) left.
+`bare_watch_skips_turns`. It is what [the fix for our clients](bug-watch-without-a-token-skips-turns.md) left.
 
 **Who found it.** One of our testers.
 
-**How it shows.** A caller that names neither a token nor a count of recoveries goes on from its position, though a forced recovery has given that to another turn.
+**How it showed.** A caller that named neither a token nor a count of recoveries went on from its position, though a forced recovery had given that to another turn.
 
-**The cause.** A node cannot tell such a position from one that was read a moment ago.
+**The cause.** A node cannot tell such a position from one that was read a moment ago, and took it for the second. The HTTP reference had come to say so, as if that were a rule.
 
-**The fix left to try.** Refuse it on a shard that was ever recovered or restored. That would also end every sound watch of an earlier client there, which is why it was not done.
+**The fix.** A request without a count now counts as from before the first recovery. So it gets 410 on a shard that has had one, or a restore, and the error says what to name. The reference promises again that nothing is missed.
+A count in the query now also holds when the request is resumed with `Last-Event-ID`.
 
-**Test.** `TestBugBareWatchSkipsTurns`, expected to fail.
+**Test.** `TestBugBareWatchSkipsTurns`.
+
+**Cost.** None on a shard that was never recovered or restored. On any other, for good, a sound watch from a bare position above 1 is refused too. That is `curl`, a client of version 7 until its watch has had a turn,
+and one of version 6 whenever it reconnects. Upgrade those first, or hold the cluster at version 7: below 8 a bare position is taken as before, since some nodes may give out no count.
+
+**Not taken.** To accept a position whose turn is older than the recovery. A restore can bring such a turn back, in place of one that the caller has seen.

@@ -1,14 +1,18 @@
-# A later read vouches for a position that a recovery has lost
+# A later read vouched for a position that a recovery had lost
 
-`later_read_vouches_for_a_lost_position`. **Open.** It breaks P59, and is what [the fix for watches](bug-watch-without-a-token-skips-turns.md) left.
+`later_read_vouches_for_a_lost_position`. It is what [the fix for watches](bug-watch-without-a-token-skips-turns.md) left.
 
 **Who found it.** One of our testers.
 
-**How it shows.** One part of a program reads an actor at position 8. A forced recovery loses turns 6 to 8, and three others take their place. Another part reads the actor through the same client, again at 8.
-The first then watches from 9, and never sees the new turns.
+**How it showed.** One part of a program read an actor at position 8. A forced recovery lost turns 6 to 8, and three others took their place. Another part read the actor through the same client, again at 8.
+The first then watched from 9, and never saw the new turns.
 
-**The cause.** A position is a bare number. The client remembers the count of recoveries of each read by its actor and position, so it cannot tell which of two reads a watch means.
+**The cause.** A position is a bare number. The client remembered the count of recoveries of each read by its actor and position, and so guessed which read a watch meant.
 
-**The fix left to try.** Let a watch take the read itself, which has the count, and stop remembering. To keep the lower of two counts would refuse the second reader too, and for as long as the actor stays there.
+**The fix.** That memory is gone from all three clients. A watch takes the read itself, which has the count: `WatchAfterRead` in Go, `watch(after=read)` in Python, and `watch({ after: read })` in TypeScript.
 
-**Test.** `TestBugLaterReadVouchesForALostPosition`, expected to fail.
+**Tests.** `TestBugLaterReadVouchesForALostPosition`, and "a watch says as of which recovery its position is" for Python and TypeScript.
+
+**Cost.** None on a shard that was never recovered or restored. On any other, a program that watches from a read's position plus one gets `expired` each time, until it is changed to pass the read.
+
+**Not taken.** To keep the lower of two counts. The position may also have come from another process, or from a read that has been forgotten.

@@ -8,7 +8,7 @@
 
 **The cause.** With a token, the count of recoveries was passed over, even when there was no turn to compare the token with.
 
-**The fix.** In that case the count decides, or the token's own if that is higher. The same tester's other case is [open](bug-later-read-vouches-for-a-lost-position.md).
+**The fix.** In that case the count decides, or the token's own if that is higher. The same tester's other case has [a file of its own](bug-later-read-vouches-for-a-lost-position.md).
 
 **Test.** `TestBugWatchFromALostPositionStillSkips`.
 

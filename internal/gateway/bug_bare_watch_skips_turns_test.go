@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package gateway_test
 
 import (
@@ -11,5 +9,16 @@ import (
 func TestBugBareWatchSkipsTurns(t *testing.T) {
 	if got := call(recoveredGateway(t, 8), beginWatch+"?from=9", ""); got.Code != http.StatusGone {
 		t.Errorf("a position that may be from before the recovery got %d", got.Code)
+	}
+}
+
+func TestAWatchThatSaysWhichHistoryItMeansGoesOn(t *testing.T) {
+	for _, query := range []string{"", "?from=9&recoveries=1"} {
+		if got := call(recoveredGateway(t, 8), beginWatch+query, ""); got.Code != http.StatusOK {
+			t.Errorf("%q got %d", query, got.Code)
+		}
+	}
+	if got := call(recoveredGateway(t, 8), beginWatch+"?from=9&recoveries=1", "", "Last-Event-ID", "9"); got.Code != http.StatusOK {
+		t.Errorf("the same request, resumed, got %d", got.Code)
 	}
 }

@@ -68,7 +68,7 @@ func (g *Gateway) readState(x *exchange) api.ReadResult {
 }
 
 // history serves GET /v1/actors/{type}/{key}/history. Pages join up without a
-// seam, because a committed turn never changes.
+// seam, because a committed turn never changes, unless a forced recovery loses it (rewound.go).
 func (g *Gateway) history(x *exchange) error {
 	if _, err := g.checkActor(x.actor); err != nil {
 		return err
@@ -76,6 +76,12 @@ func (g *Gateway) history(x *exchange) error {
 	from, limit, bad := historyQuery(x.r.URL.RawQuery)
 	if bad != nil {
 		return bad
+	}
+	token, bad := lastTokenOf(x.r.Header)
+	if bad != nil {
+		return bad
+	} else if token != 0 && from == 1 {
+		return invalid("%s needs a from above 1, since it is of the turn before that", api.HeaderLastToken)
 	}
 	if err := x.memory.grow(requestCost); err != nil {
 		return err
@@ -90,7 +96,7 @@ func (g *Gateway) history(x *exchange) error {
 	body := parts{last: []byte(`{"turns":[`)}
 	for n, size, large := 0, 0, false; n < limit && size < maxHistoryBytes; {
 		want := min(limit-n, api.MaxHistory)
-		page, err := g.Actors.History(ctx, x.actor, from, want)
+		page, err := g.historyAfter(ctx, x.actor, from-1, token, want)
 		// Large turns may take longer to gather than any attempt has, and their reader knows to read on.
 		if err != nil && !large && (n == 0 || problemOf(err).Code != api.CodeOverloaded) {
 			return err
@@ -105,7 +111,8 @@ func (g *Gateway) history(x *exchange) error {
 			body.last = append(body.last, ',')
 		}
 		body.addJSON(list[len("[") : len(list)-len("]\n")])
-		n, size, from = n+len(page.Turns), size+len(list), page.Turns[len(page.Turns)-1].Position+1
+		last := page.Turns[len(page.Turns)-1]
+		n, size, from, token = n+len(page.Turns), size+len(list), last.Position+1, last.Token
 		if large = page.Full; len(page.Turns) < want && !page.Full {
 			break
 		}

@@ -19,12 +19,17 @@ import (
 //
 // A position that comes from a read has no token, and an EventSource sends none. Those say instead how many recoveries
 // the shard had had when the position was given out. If it has had another since, the position may be lost, and is refused.
+// A request that says neither counts as from before the first.
 
-// anyRecoveries is the count of a request that names none. Its position is one of the history as that now is.
+// anyRecoveries is the count of a position in the history as that now is.
 const anyRecoveries = math.MaxUint32
 
-// countedIDsVersion is the cluster version from which an event's id may have that count.
-const countedIDsVersion = 8
+// countsVersion is the cluster version from which every node gives counts out and takes them. Before it a caller may have none to name.
+const countsVersion = 8
+
+func (g *Gateway) allNodesCount() bool {
+	return g.ClusterVersion == nil || g.ClusterVersion() >= countsVersion
+}
 
 func (g *Gateway) countRecoveries(a ident.Actor) uint32 {
 	if g.Recoveries == nil {
@@ -39,7 +44,7 @@ func recoveriesBefore(t ident.Token) uint32 { return uint32(t / api.TokensPerRec
 // isEventSource reports whether a request is like a browser's, which sends back the last event's id and nothing else. None counts as
 // one while the cluster may have nodes of earlier releases, which refuse an id with a count, and give ids without.
 func (g *Gateway) isEventSource(r *http.Request) bool {
-	return (g.ClusterVersion == nil || g.ClusterVersion() >= countedIDsVersion) && strings.Contains(r.Header.Get("Accept"), "text/event-stream")
+	return g.allNodesCount() && strings.Contains(r.Header.Get("Accept"), "text/event-stream")
 }
 
 // eventID is for an event that leaves the watcher after that position. Other clients read it as a number.
@@ -56,12 +61,10 @@ func (g *Gateway) recoveriesOf(r *http.Request) (uint32, *api.Error) {
 	if bad != nil {
 		return 0, bad
 	}
-	if id := r.Header.Get(api.HeaderLastEvent); id == "" {
-		text = cmp.Or(text, r.URL.Query().Get("recoveries"))
-	} else if _, count, ok := strings.Cut(id, "-"); ok || g.isEventSource(r) {
-		text = cmp.Or(count, text, "0")
-	}
-	if text == "" {
+	_, inID, _ := strings.Cut(r.Header.Get(api.HeaderLastEvent), "-")
+	if text = cmp.Or(inID, text, r.URL.Query().Get("recoveries")); text == "" && g.allNodesCount() {
+		return 0, nil
+	} else if text == "" {
 		return anyRecoveries, nil
 	}
 	count, err := strconv.ParseUint(text, 10, 32)
@@ -98,12 +101,8 @@ func (w *watcher) locate(ctx context.Context) (err error) {
 	if w.reached < last && w.token != 0 {
 		return w.errRewound()
 	} else if w.reached >= last && last > 0 {
-		page, err := w.Actors.History(ctx, w.x.actor, last, 1)
-		if err != nil {
+		if token, err = w.tokenAt(ctx, w.x.actor, last); err != nil {
 			return err
-		}
-		if len(page.Turns) > 0 && page.Turns[0].Position == last {
-			token = page.Turns[0].Token
 		}
 	}
 	recoveries = max(recoveries, recoveriesBefore(token)) // this node may not have heard yet
@@ -117,13 +116,47 @@ func (w *watcher) locate(ctx context.Context) (err error) {
 	return nil
 }
 
+// tokenAt returns the token of the turn at a position, or zero if the history has none there.
+func (g *Gateway) tokenAt(ctx context.Context, a ident.Actor, p ident.Position) (ident.Token, error) {
+	page, err := g.Actors.History(ctx, a, p, 1)
+	if err != nil || len(page.Turns) == 0 || page.Turns[0].Position != p {
+		return 0, err
+	}
+	return page.Turns[0].Token, nil
+}
+
+// historyAfter reads a page of a history, and fails if the turn before it, which had the given token, may have been lost.
+// An empty page needs that check too, or a reader of lost turns would take them for the whole history.
+func (g *Gateway) historyAfter(ctx context.Context, a ident.Actor, last ident.Position, token ident.Token, limit int) (api.History, error) {
+	page, err := g.Actors.History(ctx, a, last+1, limit)
+	if err != nil || token == 0 || len(page.Turns) > 0 && page.Turns[0].Token == token {
+		return page, err
+	}
+	now, err := g.tokenAt(ctx, a, last)
+	kept := now == token
+	if err == nil && now == 0 { // it is lost, or has only outlived the retention
+		var reached ident.Position
+		reached, err = g.Browser.Await(ctx, a, 0)
+		kept = reached >= last && g.countRecoveries(a) <= recoveriesBefore(token)
+	}
+	if err != nil {
+		return api.History{}, err
+	} else if !kept {
+		return api.History{}, api.Errorf(api.CodeExpired, "a forced recovery or a restore may have lost turn %d of %s, and earlier ones; read its history from the beginning", last, a)
+	}
+	return page, nil
+}
+
+// afterARead is advice that holds for the clients and for plain HTTP.
+const afterARead = "read the state and watch after that read, which takes its position and its count of recoveries"
+
 func (w *watcher) errMayBeRewound() error {
 	return api.Errorf(api.CodeExpired, "turn %d of %s may be from before a forced recovery or a restore, which gives positions out again; "+
-		"name that turn's token, or read the state and watch from its position on, or watch from 1", w.next-1, w.x.actor)
+		"name that turn's token, or "+afterARead+", or watch from 1", w.next-1, w.x.actor)
 }
 
 // errRewound has no position, since nothing says where the two histories part.
 func (w *watcher) errRewound() error {
 	return api.Errorf(api.CodeExpired, "a forced recovery or a restore has lost turn %d of %s, at which this watch stood, and perhaps earlier ones; "+
-		"their positions go to other turns, so read the state and watch from its position on, or watch from 1", w.next-1, w.x.actor)
+		"their positions go to other turns, so "+afterARead+", or watch from 1", w.next-1, w.x.actor)
 }

@@ -222,7 +222,7 @@ func (w *watcher) errOutlived(oldest ident.Position) error {
 	if w.recoveries > 0 {
 		advice = fmt.Sprintf("read the history from %d and watch on from its last turn, naming that turn's token", oldest)
 	}
-	expired := api.Errorf(api.CodeExpired, "turn %d of %s has outlived the retention; read the state and watch from its position on, or %s", w.next, w.x.actor, advice)
+	expired := api.Errorf(api.CodeExpired, "turn %d of %s has outlived the retention; %s, or %s", w.next, w.x.actor, afterARead, advice)
 	expired.Position = oldest
 	return expired
 }

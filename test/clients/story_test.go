@@ -49,6 +49,7 @@ func TestAllClientsAreToldTheTruth(t *testing.T) {
 			t.Run("behind a proxy that tidies paths", func(t *testing.T) { testTidiedPath(t, node, tell) })
 			t.Run("of a state that is slow to show", func(t *testing.T) { testSlowState(t, node, tell) })
 			t.Run("of a history across a recovery", func(t *testing.T) { testRecoveredHistory(t, tell) })
+			t.Run("of a history whose end is lost", func(t *testing.T) { testHistoryOfLostTurns(t, tell) })
 			t.Run("as a watch begins", func(t *testing.T) { testWatchStart(t, node, tell) })
 		})
 	}

@@ -1,10 +1,9 @@
-//go:build openbugs
-
 package memcluster_test
 
 import (
 	"context"
 	"fmt"
+	"iter"
 	"testing"
 	"time"
 
@@ -41,14 +40,24 @@ func TestBugLaterReadVouchesForALostPosition(t *testing.T) {
 		recoversTo(t, c, survivor, 1, 0)
 		twinsPay(t, c, survivor, 1, "new1")
 		twinsPay(t, c, survivor, 1, "new2")
-		_, err = reader.Read(ctx, "shipment", "1")
+		later, err := reader.Read(ctx, "shipment", "1")
 		c.Must(err)
 		twinsPay(t, c, survivor, 1, "new3")
 
-		for turn, err := range reader.Watch(ctx, "shipment", "1", uint64(before.Position)+1) {
-			if !api.HasCode(err, api.CodeExpired) {
-				c.Must(err)
-				t.Errorf("the watch skipped two new turns, and went on with %q", turn.ID)
+		for _, watch := range []iter.Seq2[client.Turn, error]{
+			reader.Watch(ctx, "shipment", "1", uint64(before.Position)+1), reader.WatchAfterRead(ctx, "shipment", "1", before),
+		} {
+			for turn, err := range watch {
+				if !api.HasCode(err, api.CodeExpired) {
+					c.Must(err)
+					t.Errorf("the watch skipped two new turns, and went on with %q", turn.ID)
+				}
+				break
+			}
+		}
+		for turn, err := range reader.WatchAfterRead(ctx, "shipment", "1", later) {
+			if turn.ID != "new3" {
+				t.Errorf("the later reader's watch went on with %q and %v", turn.ID, err)
 			}
 			break
 		}

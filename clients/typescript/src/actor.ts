@@ -82,23 +82,24 @@ export class Actor<T extends ActorType = ActorType> {
 
   /** Returns the state, with every turn that was committed before the call. */
   async read(options: CallOptions = {}): Promise<Snapshot<T["state"]>> {
-    const request = this.#get("", ["position", "state"]);
-    const read = await this.nodes.document<Snapshot<T["state"]>>(request, this.#limit(options));
-    this.nodes.positions.note(this.#path, read.position, read.recoveries);
-    return read;
+    return this.nodes.document(this.#get("", ["position", "state"]), this.#limit(options));
   }
 
-  /** Yields the turns that are still kept, from a position on. The time-out is for each page. */
+  /**
+   * Yields the turns that are still kept, from a position on. The time-out is for each page. It ends with the `Problem`
+   * "expired" if a forced recovery has replaced the turns that it has yielded.
+   */
   async *history({ from = 1, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
-    const page = async (query: string) => {
+    const page = async (query: string, last?: Turn) => {
       const request = this.#get(`/history?${query}`, ["turns"]);
+      if (last) request.headers = { [lastTokenHeader]: String(last.token) };
       return (await this.nodes.document<{ turns: Turn[] }>(request, this.#limit(options))).turns;
     };
     for (let last: Turn | undefined; ; ) {
-      const turns = await page(`from=${last ? last.position + 1 : from}`);
+      const turns = await page(`from=${last ? last.position + 1 : from}`, last);
       if (turns.length === 0) return;
       if (last && turns[0]!.token !== last.token) {
-        // Another host has taken over, and perhaps after a forced recovery.
+        // Another host has taken over, perhaps after a forced recovery. Nodes of earlier releases do not check that.
         const [now] = await page(`from=${last.position}&limit=1`);
         if (now?.position === last.position && now.token !== last.token) {
           throw new Problem(410, "expired", `a forced recovery has lost turn ${last.position}; begin again`);
@@ -112,28 +113,32 @@ export class Actor<T extends ActorType = ActorType> {
   /**
    * Yields turns as they are committed, each once and in order, whatever nodes fail meanwhile.
    *
-   * It starts at a position, or else with the actor's next turn. That is as the first node to answer sees it, a round
-   * trip after the iteration begins as a rule. Several are asked at once, and if none answers that attempt the watch
-   * fails, since to begin later could skip turns.
+   * It starts `after` a read of this actor, or at a position, or else with the actor's next turn. That is as the first
+   * node to answer sees it, a round trip after the iteration begins as a rule. Several are asked at once, and if none
+   * answers that attempt the watch fails, since to begin later could skip turns.
    *
    * It ends only with an error: `Unavailable` for that, or if no node can be reached within the time-out; the signal's;
    * or the `Problem` "expired", if the history no longer has the next turn, or a forced recovery has lost the last.
    *
    * A forced recovery or a restore gives positions out again. So once the actor's shard has had one, a `from` above 1
-   * must come from a recent `read` of this client, or with the token of the turn before it as `lastToken`. Otherwise
-   * the watch ends with "expired". A program that saves its place should save the token too.
+   * needs the token of the turn before it as `lastToken`, or the watch ends with "expired". So does one `after` a read
+   * from before the recovery. A program that saves its place should save the token too.
    */
   async *watch({
+    after,
     from,
     lastToken,
     ...options
-  }: CallOptions & { from?: number; lastToken?: number | bigint } = {}): AsyncGenerator<Turn, void> {
+  }: CallOptions & { after?: Snapshot; from?: number; lastToken?: number | bigint } = {}): AsyncGenerator<Turn, void> {
     if (from === undefined && lastToken) throw new TypeError("lastToken needs from");
-    if (from === undefined) from = await this.nodes.nextTurn(this.#get(peek), options.signal);
-    const recoveries = String(this.nodes.positions.recoveries(this.#path, Number(from) - 1));
+    if (after !== undefined && from !== undefined) throw new TypeError("give from or after, not both");
+    if (after !== undefined && after?.position === undefined) throw new TypeError("after is what read() has returned");
+    let recoveries = 0;
+    if (after) [from, recoveries] = [Number(after.position) + 1, after.recoveries ?? 0];
+    if (from === undefined) ({ next: from, recoveries } = await this.nodes.nextTurn(this.#get(peek), options.signal));
     for (let token = lastToken ? String(lastToken) : null; ; ) {
       const request = this.#get(`/watch?from=${from}`);
-      request.headers = { [recoveriesHeader]: recoveries, ...(token && { [lastTokenHeader]: token }) };
+      request.headers = { [recoveriesHeader]: String(recoveries), ...(token && { [lastTokenHeader]: token }) };
       const stream: Stream = await this.nodes.stream(request, from, this.#limit(options));
       token ??= stream.lastToken;
       for await (const { event, data = "" } of stream) {

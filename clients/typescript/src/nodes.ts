@@ -3,9 +3,8 @@
 import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
 import { answerWithin, nextNumber, type Node, type Patience, Rejected, type Request, timeDoubt } from "./exchange.js";
-import { Positions } from "./positions.js";
 import { type Host, type Routes, standingPath } from "./routes.js";
-import { peek, Stream } from "./stream.js";
+import { Stream } from "./stream.js";
 
 export const firstPauseMs = 25;
 const longestPauseMs = 1000;
@@ -42,8 +41,6 @@ type Attempt<T> = (host: Host, choose: () => Node, retry: boolean) => Promise<T>
 
 /** Any node answers for any actor, so a call goes to the host, and then round the others. */
 export class Nodes {
-  readonly positions = new Positions();
-
   constructor(
     private readonly routes: Routes,
     private readonly attemptTimeoutMs: number,
@@ -111,17 +108,16 @@ export class Nodes {
    * Returns where a watch without a position starts. Any turn before the answer is left out, and nothing shows it. So
    * this is not retried at leisure.
    */
-  async nextTurn(request: ActorRequest, signal?: AbortSignal): Promise<number> {
+  async nextTurn(request: ActorRequest, signal?: AbortSignal): Promise<{ next: number; recoveries: number }> {
     const over = new AbortController(); // for the attempts that have lost
     const end = () => over.abort();
     // Each node's attempts are repeated on their own, so that a silent node holds up no other's.
-    const ask = async (node: Node): Promise<number | Problem> => {
+    const ask = async (node: Node): Promise<Stream | Problem> => {
       for (const began = performance.now(); ; ) {
         try {
           const stream = await Stream.open(node, request, this.#heartbeat(over.signal));
           await stream.close();
-          this.positions.note(request.path.slice(0, -peek.length), stream.next - 1, stream.recoveries);
-          return stream.next;
+          return stream;
         } catch (error) {
           const failure = error instanceof Rejected ? error.failure : error;
           if (failure instanceof Problem && !retryable(failure) && this.routes.trusts(node)) return failure;
@@ -136,12 +132,12 @@ export class Nodes {
     try {
       const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
       const answer = await Promise.any(nodes.map(ask)).catch((all: AggregateError) => all);
-      if (typeof answer === "number") return answer;
+      if (answer instanceof Stream) return answer;
       if (answer instanceof Problem) throw answer;
       signal?.throwIfAborted();
       throw new Unavailable(
         "no node said where the actor is as the watch began, and to begin later could skip turns; " +
-          `read it, and watch from its position plus one: ${answer.errors[0]}`,
+          `read it, and watch after that read: ${answer.errors[0]}`,
         { cause: answer.errors[0] },
       );
     } finally {

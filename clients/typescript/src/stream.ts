@@ -4,7 +4,7 @@ import type { Node, Patience, Request } from "./exchange.js";
 
 type Event = Record<string, string | undefined>;
 
-/** Has the token of the turn before a stream, by which a node knows if that has been lost. */
+/** Has the token of the turn before a stream or a page, by which a node knows if that has been lost. */
 export const lastTokenHeader = "Keelhaul-Last-Token";
 /** Has the count of recoveries as of which a position is meant, which counts if there is no token. */
 export const recoveriesHeader = "Keelhaul-Recoveries";

@@ -83,9 +83,7 @@ class Actor:
 
     def read(self, *, timeout: float | None = None) -> Snapshot:
         """Return the state, with every turn that was committed before the call."""
-        read = self._document("", ("position", "state"), timeout)
-        self._process.get().nodes.positions.note(self._path, read["position"], read.get("recoveries", 0))
-        return decode(Snapshot, read)
+        return decode(Snapshot, self._document("", ("position", "state"), timeout))
 
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
         """Yield the turns that are still kept, from a position on. The time-out is for each page.
@@ -93,12 +91,13 @@ class Actor:
         It ends with the Problem "expired" if a forced recovery has replaced the turns that it has yielded.
         """
 
-        def page(query: str) -> list[Turn]:
-            return [decode(Turn, turn) for turn in self._document(f"/history?{query}", ("turns",), timeout)["turns"]]
+        def page(query: str, last: Turn | None = None) -> list[Turn]:
+            document = self._document(f"/history?{query}", ("turns",), timeout, last.token if last else 0)
+            return [decode(Turn, turn) for turn in document["turns"]]
 
         last: Turn | None = None
-        while turns := page(f"from={last.position + 1 if last else start}"):
-            if last and turns[0].token != last.token:
+        while turns := page(f"from={last.position + 1 if last else start}", last):
+            if last and turns[0].token != last.token:  # nodes of earlier releases do not check the token
                 for now in page(f"from={last.position}&limit=1"):
                     if now.position == last.position and now.token != last.token:
                         raise Problem(410, "expired", f"a forced recovery has lost turn {last.position}; begin again")
@@ -106,27 +105,35 @@ class Actor:
             last = turns[-1]
 
     def watch(
-        self, start: int | None = None, *, last_token: int | None = None, timeout: float | None = None
+        self,
+        start: int | None = None,
+        *,
+        after: Snapshot | None = None,
+        last_token: int | None = None,
+        timeout: float | None = None,
     ) -> Generator[Turn, None, None]:
         """Yield turns as they are committed, each once and in order, whatever nodes fail meanwhile.
 
-        It starts at a position, or else with the actor's next turn. That is as the first node to answer sees it,
-        a round trip after the iteration begins as a rule. Several are asked at once, and if none answers that
-        attempt the watch fails, since to begin later could skip turns.
+        It starts `after` a read of this actor, or at a position, or else with the actor's next turn. That is as the
+        first node to answer sees it, a round trip after the iteration begins as a rule. Several are asked at once,
+        and if none answers that attempt the watch fails, since to begin later could skip turns.
 
         It ends only with an error: Unavailable for that, or if no node can be reached within the time-out; or
         the Problem "expired", if the history no longer has the next turn, or a forced recovery has lost the last.
 
         A forced recovery or a restore gives positions out again. So once the actor's shard has had one, a `start`
-        above 1 must come from a recent `read` of this client, or with the token of the turn before it as `last_token`.
-        Otherwise the watch ends with "expired". A program that saves its place should save the token too.
+        above 1 needs the token of the turn before it as `last_token`, or the watch ends with "expired". So does one
+        `after` a read from before the recovery. A program that saves its place should save the token too.
         """
-        if start is None:
-            if last_token:
-                raise ValueError("last_token needs a start")
-            start = self._process.get().nodes.next_turn(self._get(PEEK))
-        token = str(last_token or "")
-        recoveries = self._process.get().nodes.positions.recoveries(self._path, start - 1)
+        if last_token and start is None:
+            raise ValueError("last_token needs a start")
+        if after is not None and start is not None:
+            raise ValueError("give a start or after, not both")
+        token, recoveries = str(last_token or ""), 0
+        if after is not None:
+            start, recoveries = after.position + 1, after.recoveries
+        elif start is None:
+            start, recoveries = self._process.get().nodes.next_turn(self._get(PEEK))
         while True:
             local, request = self._process.get(), self._get(f"/watch?from={start}")
             request.headers[RECOVERIES] = b"%d" % recoveries
@@ -150,8 +157,10 @@ class Actor:
             start = stream.next
             time.sleep(random.uniform(FIRST_PAUSE, 4 * FIRST_PAUSE))
 
-    def _document(self, view: str, members: tuple[str, ...], timeout: float | None) -> Any:
+    def _document(self, view: str, members: tuple[str, ...], timeout: float | None, last_token: int = 0) -> Any:
         request = Request(self._path + view, members=members, slice=self._slice)
+        if last_token:
+            request.headers[LAST_TOKEN] = b"%d" % last_token
         return self._process.get().nodes.document(request, self._deadline(timeout))
 
     def _get(self, view: str) -> Request:

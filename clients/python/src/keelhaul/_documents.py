@@ -18,10 +18,11 @@ class Ack:
 
 @dataclass(frozen=True)
 class Snapshot:
-    """An actor's state after the turn at `position`."""
+    """An actor's state after the turn at `position`, when its shard had had so many forced recoveries and restores."""
 
     position: int
     state: Any
+    recoveries: int = 0
 
 
 @dataclass(frozen=True)

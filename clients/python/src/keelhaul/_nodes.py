@@ -12,9 +12,8 @@ from typing import Any, TypeVar
 from ._batcher import Batcher
 from ._errors import Problem, Unavailable
 from ._exchange import ANSWER_WITHIN, BROKEN, Node, Rejected, Request
-from ._positions import Positions
 from ._routes import STANDING, Host, Routes
-from ._stream import PEEK, Stream
+from ._stream import Stream
 
 FIRST_PAUSE, LONGEST_PAUSE = 0.025, 1.0  # seconds
 BATCH_TIME = 0.5  # seconds for which a stuck actor holds up the first attempts in its batch
@@ -32,6 +31,7 @@ ASKED_AT_ONCE = 5  # nodes, for where a watch starts
 ASK_AGAIN_WITHIN = 0.25  # seconds, if they fail at once, as on a connection that was dead
 RETRYABLE = {"overloaded", "handler_failed", "unavailable", "minority"}
 
+Place = tuple[int, int]  # a position, and the count of recoveries as of which it is meant
 _T = TypeVar("_T")
 
 
@@ -59,7 +59,6 @@ class Nodes:
     def __init__(self, routes: Routes, attempt_timeout: float) -> None:
         self._routes, self._attempt_timeout = routes, attempt_timeout
         self._beat = max(attempt_timeout, 1.0)  # of a stream; nodes beat no faster
-        self.positions = Positions()
 
     def close(self) -> None:
         self._routes.close()
@@ -117,22 +116,21 @@ class Nodes:
             request, lambda call: Stream(call.choose(call.host()), request, self._beat, start), deadline
         )
 
-    def next_turn(self, request: Request) -> int:
+    def next_turn(self, request: Request) -> Place:
         """Return where a watch without a position starts.
 
         Any turn before the answer is left out, and nothing shows it. So this is not retried at leisure.
         """
-        answers: SimpleQueue[tuple[int | Exception, bool]] = SimpleQueue()  # each with whether it is final
+        answers: SimpleQueue[tuple[Place | Exception, bool]] = SimpleQueue()  # each with whether it is final
         over = threading.Event()
 
-        def ask(node: Node) -> tuple[int | Exception, bool]:
+        def ask(node: Node) -> tuple[Place | Exception, bool]:
             """Repeat one node's attempts on their own, so that a silent node holds up no other's."""
             began, trusted = time.monotonic(), self._routes.trusts(node)
             while True:
                 try:
                     with closing(Stream(node, request, self._beat, None)) as stream:
-                        self.positions.note(request.path.removesuffix(PEEK), stream.next - 1, stream.recoveries)
-                        return stream.next, True
+                        return (stream.next, stream.recoveries), True
                 except Exception as error:
                     failure = error.failure if isinstance(error, Rejected) else error
                     if isinstance(error, BROKEN):
@@ -148,7 +146,7 @@ class Nodes:
         try:
             for _ in nodes:
                 answer, final = answers.get()
-                if isinstance(answer, int):
+                if not isinstance(answer, Exception):
                     return answer
                 if final:
                     raise answer
@@ -157,7 +155,7 @@ class Nodes:
             over.set()
         raise Unavailable(
             "no node said where the actor is as the watch began, and to begin later could skip turns; "
-            f"read it, and watch from its position plus one: {last}"
+            f"read it, and watch after that read: {last}"
         ) from last
 
     def _batcher(self, host: Host, node: Node, retry: bool) -> Batcher:

@@ -7,7 +7,7 @@ from itertools import chain
 from ._exchange import BROKEN, Node, Request
 
 Event = dict[str, str]
-LAST_TOKEN = "Keelhaul-Last-Token"  # of the turn before a stream, by which a node knows if that has been lost
+LAST_TOKEN = "Keelhaul-Last-Token"  # of the turn before a stream or a page, by which a node knows if that has been lost
 RECOVERIES = "Keelhaul-Recoveries"  # as of which a position is meant, which counts if there is no token
 PEEK = "/watch?peek=true"
 
