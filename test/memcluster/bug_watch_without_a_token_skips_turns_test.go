@@ -65,7 +65,7 @@ func TestBugWatchWithoutATokenSkipsTurns(t *testing.T) {
 		}
 		state, err := watcher.Read(ctx, "shipment", "1")
 		c.Must(err)
-		turn := goesOn("after a read", watcher.Watch(ctx, "shipment", "1", uint64(state.Position)+1))
+		turn := goesOn("after a read", watcher.WatchAfterRead(ctx, "shipment", "1", state))
 		goesOn("after a turn", watcher.WatchAfter(ctx, "shipment", "1", uint64(turn.Position), uint64(turn.Token)))
 		goesOn("from now", watcher.Watch(ctx, "shipment", "1", 0))
 

@@ -232,11 +232,12 @@ class ClientTest(unittest.TestCase):
             said.append((h.headers["Keelhaul-Recoveries"], h.headers["Keelhaul-Last-Token"]))
             h.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n{event(7)}".encode())
 
-        actor = self.serve(stream, stream, answer(200, '{"position": 6, "recoveries": 2, "state": {}}'), stream)
+        actor = self.serve(stream, stream, answer(200, '{"position": 6, "recoveries": 2, "state": {}}'), stream, stream)
         next(actor.watch(7))
         next(actor.watch(7, last_token=5))
-        next(actor.watch(actor.read().position + 1))
-        self.assertEqual(said, [("0", None), ("0", "5"), ("2", None)])
+        next(actor.watch(after=actor.read()))
+        next(actor.watch(7))  # which need not mean that read
+        self.assertEqual(said, [("0", None), ("0", "5"), ("2", None), ("0", None)])
 
     def test_retry_after_is_spread_up_to_twice_as_long(self) -> None:
         actor = self.serve(*[problem(429, "overloaded", "3")] * 30, OK)

@@ -142,11 +142,11 @@ class HostsTest(unittest.TestCase):
                 stranger_asked.set()
                 raise Rejected(401, keelhaul.Problem(401, "unauthenticated", ""), 0)
             stranger_asked.wait()
-            return mock.Mock(next=7)
+            return mock.Mock(next=7, recoveries=0)
 
         with mock.patch.object(Routes, "_probe"), mock.patch("keelhaul._nodes.Stream", stream):
             until(lambda: actor.read() and len(nodes._routes._nodes) == 3)
-            self.assertEqual(nodes.next_turn(actor._get("/watch?peek=true")), 7)
+            self.assertEqual(nodes.next_turn(actor._get("/watch?peek=true")), (7, 0))
 
     def test_calls_find_the_host_and_follow_it(self) -> None:
         seed, other = self.node(), self.node()

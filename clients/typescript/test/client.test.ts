@@ -195,11 +195,12 @@ test("a watch says as of which recovery its position is", async (t) => {
     response.writeHead(200).end(event(7));
   };
   const read = answer(200, `{"position": 6, "recoveries": 2, "state": {}}`);
-  const { actor } = await serve(t, [stream, stream, read, stream]);
+  const { actor } = await serve(t, [stream, stream, read, stream, stream]);
   for await (const _ of actor.watch({ from: 7 })) break;
   for await (const _ of actor.watch({ from: 7, lastToken: 5 })) break;
-  for await (const _ of actor.watch({ from: (await actor.read()).position + 1 })) break;
-  assert.deepEqual(said, [["0", undefined], ["0", "5"], ["2", undefined]]);
+  for await (const _ of actor.watch({ after: await actor.read() })) break;
+  for await (const _ of actor.watch({ from: 7 })) break; // which need not mean that read
+  assert.deepEqual(said, [["0", undefined], ["0", "5"], ["2", undefined], ["0", undefined]]);
 });
 
 /** A client whose requests stay under way until the test answers them. */
