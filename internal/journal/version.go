@@ -95,7 +95,7 @@ const (
 	DeletingVersion = 8
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 8
+	Version = 9
 )
 
 // speaks reports whether the cluster has reached a version.
