@@ -114,6 +114,15 @@ func (d *Directory) call(ctx context.Context, to ident.Node, request *pb.Request
 }
 
 func (d *Directory) callOnce(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
+	a, err := d.ask(ctx, to, request)
+	if err == nil {
+		d.Heard(to, a.Version)
+	}
+	return a, err
+}
+
+// ask makes one call, and does not take the answer for news of a later table.
+func (d *Directory) ask(ctx context.Context, to ident.Node, request *pb.Request) (*pb.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout+2*d.Transport.Slack())
 	defer cancel()
 	payload, err := d.Transport.Call(ctx, to, transport.KindDirectory, codec.Encode(request))
@@ -127,7 +136,6 @@ func (d *Directory) callOnce(ctx context.Context, to ident.Node, request *pb.Req
 	if a.Code != "" {
 		return nil, api.Errorf(api.Code(a.Code), "%s", a.Detail)
 	}
-	d.Heard(to, a.Version)
 	return &a, nil
 }
 

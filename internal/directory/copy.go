@@ -168,11 +168,17 @@ func (d *Directory) pull(ctx context.Context, peer ident.Node) error {
 // fetch returns the newer of have, which may be nil, and the peer's table.
 func (d *Directory) fetch(ctx context.Context, peer ident.Node, have *placement.Table) (*placement.Table, error) {
 	a, err := d.call(ctx, peer, &pb.Request{Kind: &pb.Request_Pull{Pull: versionOf(have)}, Page: new(pb.Cursor)})
+	if err == nil && a.Update != nil && !a.Update.Whole && mayBeRival(have, peer) {
+		a, err = d.call(ctx, peer, &pb.Request{Kind: &pb.Request_Pull{}, Page: new(pb.Cursor)})
+	}
 	switch {
 	case err != nil:
 		return nil, err
 	case a.Update != nil:
 		t, err := patch(have, a.Update)
+		if err == nil && mayBeRival(have, peer) && areRivals(have, t) {
+			err = errRival
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnfit, err)
 		}

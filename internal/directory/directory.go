@@ -109,6 +109,7 @@ type Directory struct {
 	governor atomic.Pointer[governor] // while this node leads the directory
 	leader   atomic.Uint64            // the node that last answered as its leader
 	refusal  atomic.Pointer[string]   // why this node was last refused admission
+	rivalry  atomic.Pointer[string]   // why it withholds its lease, if it does; see rivals.go
 
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -147,6 +148,7 @@ func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.Env.Metrics.MustRegister(collector{d})
 	d.running.Go(d.follow)
 	d.running.Go(d.watchAbsences)
+	d.running.Go(d.watchRivals)
 	d.running.Go(d.tidy)
 	d.running.Go(d.askForLeap)
 	d.running.Go(d.supersedeSetAside)

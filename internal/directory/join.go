@@ -80,8 +80,11 @@ func (d *Directory) refused(err error) {
 	log("not admitted to the cluster yet", "reason", reason)
 }
 
-// Waiting says why this node has no seat in a cluster. It is empty if it has one.
+// Waiting says why this node has no seat in a cluster, or one in a cluster with two histories. It is empty otherwise.
 func (d *Directory) Waiting() string {
+	if reason := d.rivalry.Load(); reason != nil {
+		return *reason
+	}
 	if t := d.Table(); t != nil && t.Seated(d.Self.ID) {
 		return ""
 	} else if t != nil {

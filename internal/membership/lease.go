@@ -77,13 +77,21 @@ func (m *Membership) SetRetired(nodes []ident.Node) {
 	m.retired = slices.Sorted(slices.Values(nodes))
 }
 
+// WithholdLease ends the lease at once, and keeps it from being renewed, or allows it again.
+func (m *Membership) WithholdLease(withheld bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.withheld = withheld
+	m.renew(m.clock.now())
+}
+
 // renew extends the lease as far as the contacts allow, and signals any change.
 // The caller holds mu.
 func (m *Membership) renew(now instant) {
 	end := instant(m.leaseEnd.Load())
 	lapsed := end <= now
 	switch {
-	case !m.contacts.seated():
+	case !m.contacts.seated() || m.withheld:
 		end = never
 	case m.cfg.NoLease:
 		end = now.add(24 * time.Hour)

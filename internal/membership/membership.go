@@ -123,6 +123,7 @@ type Membership struct {
 	retired   []ident.Node  // sorted
 	roundTrip time.Duration // of our questions, smoothed
 	held      bool          // the lease, as last signalled
+	withheld  bool          // see [Membership.WithholdLease]
 	atOdds    instant       // since when every peer's census has differed from ours, or never
 
 	stirred   chan struct{}       // wakes run, for a rumour

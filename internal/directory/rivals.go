@@ -1,0 +1,150 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	pb "github.com/keelhaul/keelhaul/internal/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/membership"
+	"github.com/keelhaul/keelhaul/internal/placement"
+)
+
+// Two forced recoveries that know nothing of each other, as on both sides of a cut, give their tables the same
+// lineage. The tables are rivals. Each has a quorum of its own, and nothing in them says which history is wanted.
+//
+// So neither wins. A node never takes a rival's table, and it gives up its lease for as long as it can reach a quorum
+// of a rival. The other side does the same. An operator chooses by stopping one side, and nothing is changed on any disk.
+
+var errRival = errors.New("it is of another forced recovery")
+
+// areRivals reports whether two tables of one lineage began with different rosters. It is never true of one history.
+func areRivals(a, b *placement.Table) bool {
+	if lineage(a.Version) != lineage(b.Version) || lineage(a.Version) == 0 {
+		return false
+	}
+	recovery := lineage(a.Version) << lineageShift
+	hadSeat := func(m *placement.Member) bool {
+		return m != nil && (m.State != placement.Retired || m.Stamp > recovery)
+	}
+	for _, t := range []*placement.Table{a, b} {
+		for _, m := range slices.Concat(t.Members, t.Retired) {
+			inA, inB := a.Member(m.ID), b.Member(m.ID)
+			// The row of one that was admitted since, or admitted again, does not say how it stood.
+			later := inA != nil && inA.Admitted > recovery || inB != nil && inB.Admitted > recovery
+			if !later && hadSeat(inA) != hadSeat(inB) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// mayBeRival reports whether a peer's table must be seen whole before it is taken. A difference in rows would not show a rival.
+func mayBeRival(own *placement.Table, peer ident.Node) bool {
+	return own != nil && lineage(own.Version) > 0 && !own.Seated(peer)
+}
+
+// An outsider is a living node of this cluster that has no seat in this node's table.
+type outsider struct {
+	table *placement.Table // its own, if that was of this node's lineage
+	// mayServe says that its disk is trusted. One that waits, as a node does that returns with the older table, harms nobody.
+	mayServe bool
+}
+
+// watchRivals withholds the lease while a rival could serve. It calls nobody in a cluster that was never recovered.
+func (d *Directory) watchRivals() {
+	for changed := d.Changed(); lineage(versionOf(d.Table())) == 0; changed = d.Changed() {
+		select {
+		case <-changed:
+		case <-d.ctx.Done():
+			return
+		}
+	}
+	for known := map[ident.Node]outsider{}; d.ctx.Err() == nil; {
+		t, changed := d.Table(), d.members.Changed()
+		known = d.askOutsiders(t, known)
+		d.setRivals(servingRivals(t, known))
+		pause(d.ctx, askInterval/10, nil, nil) // gossip may change all the time
+		pause(d.ctx, d.Env.Pulse.Until(askInterval), changed, nil)
+	}
+}
+
+func (d *Directory) askOutsiders(t *placement.Table, known map[ident.Node]outsider) map[ident.Node]outsider {
+	members := slices.DeleteFunc(d.members.View().Members(), func(m membership.Member) bool {
+		return !m.Enrolled() || !mayBeRival(t, m.ID) || !t.Seated(d.Self.ID)
+	})
+	answers := make([]outsider, len(members))
+	var all sync.WaitGroup
+	for i, m := range members {
+		all.Go(func() { answers[i] = d.askOutsider(t, m, known[m.ID]) })
+	}
+	all.Wait()
+	found := make(map[ident.Node]outsider)
+	for i, m := range members {
+		found[m.ID] = answers[i]
+	}
+	return found
+}
+
+// askOutsider keeps what was known of a node that does not answer, for as long as gossip shows it alive.
+func (d *Directory) askOutsider(t *placement.Table, m membership.Member, known outsider) outsider {
+	a, err := d.ask(d.ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
+	if err != nil {
+		return known
+	} else if lineage(a.Version) != lineage(t.Version) {
+		return outsider{}
+	}
+	if a.Version != versionOf(known.table) {
+		a, err = inPages(new(pb.Cursor), func(from *pb.Cursor) (*pb.Answer, error) {
+			return d.ask(d.ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{}, Page: from})
+		})
+		if err != nil || a.Update == nil {
+			return known
+		}
+		known.table, _ = patch(nil, a.Update) // nil if it is unsound
+	}
+	if known.table == nil || !areRivals(t, known.table) {
+		return outsider{table: known.table}
+	}
+	// Gossip does not tell, once that node withholds its lease too. But only a trusted disk answers a survey.
+	_, err = d.ask(d.ctx, m.ID, &pb.Request{Kind: &pb.Request_Survey{Survey: true}, OnlyRunning: true})
+	if err == nil || !transient(err) {
+		known.mayServe = err == nil
+	}
+	known.mayServe = known.mayServe || m.Willing
+	return known
+}
+
+// servingRivals names the outsiders that have a rival's table, and are a quorum of it.
+func servingRivals(t *placement.Table, outsiders map[ident.Node]outsider) (rivals []string) {
+	for id, o := range outsiders {
+		if o.mayServe && areRivals(t, o.table) && o.table.Seated(id) && o.table.Quorum(func(n ident.Node) bool { return outsiders[n].mayServe }) {
+			rivals = append(rivals, o.table.Member(id).Name+" at "+o.table.Member(id).Addr)
+		}
+	}
+	slices.Sort(rivals)
+	return rivals
+}
+
+func (d *Directory) setRivals(rivals []string) {
+	var reason *string
+	if len(rivals) > 0 {
+		reason = new(fmt.Sprintf("the cluster has two histories, since it was recovered by force both here and on the side of %s; neither side serves while they meet. "+
+			"Stop every node of the side that is to be given up, and keep its data folders, which may have turns that the other lacks", strings.Join(rivals[:min(len(rivals), maxListed)], ", ")))
+	}
+	before := d.rivalry.Swap(reason)
+	if (before == nil) == (reason == nil) {
+		return
+	}
+	d.members.WithholdLease(reason != nil)
+	if reason != nil {
+		d.Env.Log.Error(*reason)
+	} else {
+		d.Env.Log.Warn("the other history is out of reach, so this side serves again; see that its nodes stay stopped")
+	}
+}
