@@ -51,9 +51,8 @@ It now waits 250 ms after an answer that does not fit (`TestBugUnfitTableIsPulle
 
 ## What is left
 
-- **Both sides of a cut are recovered** (`make bugs BUGS=recovered_on_both_sides`), as above. That breaks P9, P13, P15 and P41. A fix needs a rule for which side stops, and no table says which history is wanted.
-  By reading, the same holds if a recovered node comes back after another was recovered in its place, and that has not grown. Wipe the first.
-- A node that comes back so beside a cluster that has grown says that it is fetching the roster until it is stopped. It no longer keeps a processor busy: see below.
+- Two sides that were both recovered [now both refuse](bug-recovered-on-both-sides.md) once they meet.
+- A recovered node that comes back beside a cluster which was recovered in its place, and has grown, says that it is fetching the roster until it is stopped. It no longer keeps a processor busy: see below.
 - The sides meet only if gossip joins them, as through `--join`. With 9946fe3 as the directory's leader nobody asks.
 
 ## Attacked

@@ -1060,6 +1060,13 @@ var safeguards = []safeguard{
 		unseen: "no simulated node is recovered after its removal",
 	},
 	{
+		name: "recovery: two sides that were both recovered refuse once they meet",
+		file: "internal/directory/rivals.go",
+		find: "d.members.WithholdLease(reason != nil)", put: "d.members.WithholdLease(!BROKEN && reason != nil)",
+		pkg: "test/memcluster", test: "TestBugRecoveredOnBothSides",
+		unseen: "no simulated cluster is recovered on both sides of a cut",
+	},
+	{
 		name: "old disk: no table is taken from a disk that is being checked",
 		file: "internal/directory/copy.go",
 		find: "if unchecked &&", put: "if !BROKEN && unchecked &&",
