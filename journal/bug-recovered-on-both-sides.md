@@ -19,9 +19,10 @@ The operator chooses by stopping one side. The other then serves by itself. Noth
 
 **Tests.** `TestBugRecoveredOnBothSides`, `TestBugRecoveredOnBothSidesFromOneSeat`, and `TestOperatorChoosesBetweenTwoRecoveries`, which keeps each side in turn.
 `TestFirstRecoveredNodeReturnsAndUndoesNothing` and `TestRecoveryThatNobodyHeardOfUndoesNothing` still pass: a node that cannot serve stops nobody.
+On real processes, a side of three and a side of one both refused within 2 s of meeting, also after a restart on either side, and the three served within 3 s of the other's end.
 
 **Cost.** No format changes, and nothing in a cluster that was never recovered. In one that was, each node makes a small call a second to each removed node that still runs.
-An old machine that was once recovered alone, and boots beside the cluster that was recovered in its place, now stops that cluster for as long as it runs, if its table's version is no lower. Before, it served its old history beside it.
+An old machine that was once recovered alone, and boots beside the cluster that was recovered in its place, now stops that cluster for as long as it runs, unless it has to wait for its witnesses. Before, it served its old history beside it.
 
 **Limits.** Both sides serve until gossip has joined them, and for up to a second more. A side that is cut off again, down or waiting for its witnesses looks like one that the operator has stopped, so the other serves.
 Nodes of earlier releases do not refuse. If one side was recovered more often than the other, its lineage is later, and the other stops as removed, as before.

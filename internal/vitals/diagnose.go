@@ -116,7 +116,7 @@ func (d *diagnosis) shards() {
 	switch {
 	case !c.InMajority:
 		d.add("minority", api.Critical, nil, fmt.Sprintf("Node %s is not in touch with a majority of the cluster, and refuses work.", c.Node),
-			"Ask a node that it takes for dead. If that one is well, mend the network between them; otherwise start the nodes that are down.")
+			"Ask a node that it takes for dead. If that one is well, mend the network between them; otherwise start the nodes that are down. If none is dead, `keelhaul status` says why it refuses.")
 	case c.Shards.Unavailable > 0:
 		d.add("unavailable", api.Critical, nil, fmt.Sprintf("Most replicas are out of reach, or wait, for %d of %d shards, whose actors wait.", c.Shards.Unavailable, c.Shards.Total),
 			"Start the nodes that are down, or mend the network. A node that waits says why. Nothing is lost while their disks are whole.")
