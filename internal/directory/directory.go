@@ -63,7 +63,7 @@ type Config struct {
 	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
 	MostReplicas int
 	// DeletingVersion is the cluster version from which every vouch leaves a mark that shows it. A store from before
-	// then may have the only copy of turns that a vouch gave up, so it is never deleted for its room.
+	// then may have the only copy of turns that a vouch gave up, so it is neither superseded nor deleted for its room.
 	DeletingVersion uint32
 	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom] and [placement.Shard.Promised].
 	ReplayVersion uint32

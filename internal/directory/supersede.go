@@ -15,7 +15,7 @@ import (
 
 // A store that was set aside is let go on the word of its shards' voters, which say how far their logs have come.
 // Raft sees to it that they then have all that the store had committed, unless a forced recovery or a vouch has
-// come between. After either, only an operator can let it go.
+// come between. After either, only an operator can let it go. So too if it is from before [Config.DeletingVersion], when a vouch might leave no mark.
 //
 // Usually the node waits until every shard has all its replicas. But those may need the store's room.
 // It then deletes a store whose files are damaged, as soon as two other disks have each of its shards.
@@ -77,9 +77,9 @@ func (d *Directory) supersedeSetAside() {
 // letGo supersedes a store if the cluster is whole, or else deletes it, if it may. It reports false if it should be tried again.
 func (d *Directory) letGo(t *placement.Table, store *oldStore, whole bool) (settled bool, _ error) {
 	switch {
-	case whole && store.Superseded || !descendsFrom(t, store):
+	case whole && store.Superseded || store.table.ClusterVersion < d.DeletingVersion || !descendsFrom(t, store):
 		return true, nil
-	case !whole && (store.Stale() || store.table.ClusterVersion < d.DeletingVersion || !store.damaged()):
+	case !whole && (store.Stale() || !store.damaged()):
 		return false, nil
 	}
 	copies, vouched := d.askVoters(t, store)

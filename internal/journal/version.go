@@ -91,7 +91,7 @@ const (
 	// FullStampsVersion has a value's stamp name the forms that its writer converted from, the zeros of its omitted enums, and a binary state's hidden fields.
 	FullStampsVersion = 8
 
-	// DeletingVersion lets a node delete a damaged disk that it has set aside, if a rebuild needs the room.
+	// DeletingVersion lets a node supersede a disk that it has set aside, or delete a damaged one if a rebuild needs the room.
 	DeletingVersion = 8
 
 	// Version is the newest cluster version that this program speaks.
