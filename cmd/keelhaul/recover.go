@@ -123,6 +123,9 @@ func writeRecovery(w io.Writer, plan api.Recovery) {
 			if s.Unconfirmed > 0 {
 				keeps += fmt.Sprintf("; its last %d may never have been committed", s.Unconfirmed)
 			}
+			if s.Replanned {
+				keeps += "; NOT what an earlier plan gave up, since which it has not started"
+			}
 			if s.PartOf != 0 {
 				keeps += fmt.Sprintf("; it is a part of what was shard %d", s.PartOf)
 			}

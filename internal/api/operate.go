@@ -58,6 +58,8 @@ type ShardRecovery struct {
 	Empty     bool     `json:"empty"`      // no replica is left: all its actors start afresh
 	// SplitFrom, unless zero, is the shard of that replica, which missed a split and has this one's rows too.
 	SplitFrom ident.Shard `json:"split_from,omitempty"`
+	// Replanned says that it has not started since an earlier plan, which chose the same log. What that plan gave up is not listed again.
+	Replanned bool `json:"replanned,omitempty"`
 	// LogFrom, unless empty, has a damaged replica that goes further. Its log is replayed on the keeper's rows.
 	LogFrom string `json:"log_from,omitempty"`
 	// Forgone is how many entries further, at most, a damaged replica goes, which would cost whole actors.

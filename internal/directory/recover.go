@@ -318,7 +318,8 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []str
 				shard.SetAside = &api.Salvaged{Cut: r.From.Cut, Slices: int(all.End - all.Start), Unreadable: r.From.Lost(all)}
 				fmt.Fprint(digest, *shard.SetAside)
 			}
-			if log := cmp.Or(r.Donor, r.From); log.Shard != cmp.Or(r.PartOf, r.Shard) {
+			shard.Replanned = r.Replanned // it may be a part of that plan's making, which has missed no split
+			if log := cmp.Or(r.Donor, r.From); log.Shard != cmp.Or(r.PartOf, r.Shard) && !r.Replanned {
 				shard.SplitFrom = log.Shard
 				fmt.Fprint(digest, shard.SplitFrom)
 			}

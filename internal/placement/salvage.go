@@ -38,6 +38,8 @@ type Rescue struct {
 	LogFrom ident.Node
 	// PartOf, unless zero, is a shard that is restarted in several parts. See [sources].
 	PartOf ident.Shard
+	// Replanned says that an earlier plan chose the same shard's log, and that its keeper has never started from it.
+	Replanned bool
 	// Forgone is how many entries further, at most, the log of a replica goes that has unreadable slices.
 	Forgone uint64
 	// CutShort are the nodes with another replica than From that lacks its last writes. There is no telling how far that went.
@@ -119,6 +121,9 @@ func (t *Table) Salvage(survivors map[ident.Node][]Holding, coordinator ident.No
 				if slices.Contains(returning, n) && !slices.Contains(plan.Readmit, n) {
 					plan.Readmit = append(plan.Readmit, n)
 				}
+			}
+			if log := cmp.Or(r.Donor, r.From); log != nil && s.Recovering && survives(s.Replicas[0]) {
+				r.Replanned = log.Shard == s.Promised.Shard && s.awaitsWhatIsLost(usable)
 			}
 			if len(parts) > 1 {
 				r.PartOf = s.ID
