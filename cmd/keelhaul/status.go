@@ -74,6 +74,8 @@ func health(cluster api.Cluster) string {
 		return "short of disk space: see `keelhaul doctor`"
 	case len(cluster.Nodes) == 2 && alive(cluster) == 2: // a majority of two is both
 		return "serving, but would stop without either of its two nodes: add a third"
+	case cluster.OneReplica && alive(cluster) == len(cluster.Nodes):
+		return "serving, but keeps one replica of each shard: drain a node before you stop it"
 	case cluster.Shards.UnderReplicated > 0 || alive(cluster) < len(cluster.Nodes):
 		return "serving, but degraded"
 	case cluster.IndispensableMachine != "":

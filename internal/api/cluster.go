@@ -30,6 +30,8 @@ type Cluster struct {
 	IndispensableZone    string `json:"indispensable_zone,omitempty"`
 	// ThinRoster says that so many members are dead that the loss of one more would leave no majority.
 	ThinRoster bool `json:"thin_roster,omitempty"`
+	// OneReplica says that a shard counts as under-replicated only because the cluster has several nodes and keeps one replica, so that none can be spared.
+	OneReplica bool `json:"one_replica,omitempty"`
 	// Emptied names the members that are back without their disks, and have not been admitted again.
 	Emptied []string `json:"emptied,omitempty"`
 	// Awaited is the id of the cluster that a node without a table remembers, or sees its

@@ -46,6 +46,9 @@ func (d *Directory) Status() api.Cluster {
 	if slices.ContainsFunc(view.Members(), func(m membership.Member) bool { return m.Reliant }) { // its go-between must not be stopped
 		status.Shards.UnderReplicated = max(status.Shards.UnderReplicated, 1)
 	}
+	if t.Replicas == 1 && len(t.Members) > 1 && status.Shards.UnderReplicated == 0 {
+		status.OneReplica, status.Shards.UnderReplicated = true, 1
+	}
 	exposure := t.Exposure(view.Alive)
 	status.IndispensableMachine, status.IndispensableZone = exposure.Machine(), exposure.Zone()
 

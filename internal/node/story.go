@@ -55,7 +55,7 @@ func (s *story) review() {
 	if !s.warm.Load() { // then it is this node that is amiss, or all are just starting
 		s.healthAt = now
 	} else if now.Sub(s.healthAt) >= tellWithin { // seldom, as it looks at every shard
-		s.tellHealth(s.directory.Status().Shards)
+		s.tellHealth(s.directory.Status())
 		s.healthAt = now
 	}
 }
@@ -120,8 +120,11 @@ func (x *tale) tell(log *slog.Logger, msg, role string, hosting int) {
 	log.Info(msg, append(attrs, "hosting", hosting)...)
 }
 
-func (s *story) tellHealth(now api.ShardCounts) {
-	log := s.cfg.Env.Log
+func (s *story) tellHealth(status api.Cluster) {
+	log, now := s.cfg.Env.Log, status.Shards
+	if status.OneReplica { // it has all that it asked for
+		now.UnderReplicated = 0
+	}
 	switch {
 	case now.Unavailable > 0 && s.health.Unavailable == 0:
 		log.Error("shards are unavailable until more of their replicas are back", "count", now.Unavailable, "of", now.Total)

@@ -125,6 +125,8 @@ func (d *diagnosis) shards() {
 			"A failover takes seconds, so look again. If it lasts, check that the replicas reach each other on the port after --listen.")
 	case c.Shards.UnderReplicated == 1 && len(c.Nodes) == 2:
 		d.add("under_replicated", api.Warning, nil, "The cluster has two nodes, and would stop without either.", "Add a third node before you stop one.")
+	case c.OneReplica:
+		d.add("under_replicated", api.Warning, nil, "The cluster keeps one replica of each shard, so a node's actors stop with it.", "Drain a node before you stop it, or restore a backup with --replicas 3.")
 	case c.Shards.UnderReplicated > 0:
 		d.add("under_replicated", api.Warning, nil, fmt.Sprintf("A replica is missing for %d of %d shards.", c.Shards.UnderReplicated, c.Shards.Total),
 			"Stop no other node now. A replica that is behind, or shares a machine or zone with another, counts too; both mend by themselves, unless a disk lacks room. So does one on a disk that is nearly full. Replicas are rebuilt after --repair-after, if there is a node to take them.")
