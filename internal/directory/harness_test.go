@@ -329,7 +329,7 @@ func (l *life) leading(s ident.Slice) *replication.Lead {
 
 func (n *testNode) whole(version uint64) error {
 	t, status := n.Table(), n.Status()
-	if t != nil && len(t.Members) == 2 { // the status never counts zero there, since neither node can be spared
+	if t != nil && len(t.Members) == 2 || status.OneReplica { // the status never counts zero there, since no node can be spared
 		view := n.members.View()
 		status.Shards = countShards(t, view, status.InMajority, func(id ident.Node) bool { return nearlyFull(view, id) })
 	}
