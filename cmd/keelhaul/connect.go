@@ -19,6 +19,8 @@ const (
 	defaultAddress = "127.0.0.1:7700"
 	// tokenVariable has no flag, since other users can read a command line.
 	tokenVariable = "KEELHAUL_TOKEN"
+	// offline annotates a command that calls no node, and so needs no credentials.
+	offline = "offline"
 )
 
 var errUnreachable = errors.New("no answer")

@@ -38,6 +38,7 @@ func (c *cli) newKeysCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:               "new DIR",
 		Short:             "Make everything that a new cluster needs",
+		Annotations:       map[string]string{offline: "yes"},
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: completeFolder,
 		RunE: func(_ *cobra.Command, args []string) error {
@@ -67,7 +68,7 @@ func (c *cli) checkKeysCommand() *cobra.Command {
 		ValidArgsFunction: completeFolder,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			nodes, err := c.surveyKeys(cmd.Context(), keys.Folder(args[0]))
-			if err != nil {
+			if nodes == nil {
 				return err
 			}
 			return errors.Join(c.print(nodes, func(w io.Writer) {
@@ -75,7 +76,7 @@ func (c *cli) checkKeysCommand() *cobra.Command {
 				for _, n := range nodes {
 					row(w, n.Name, n.Verdict)
 				}
-			}), nodes.err())
+			}), nodes.err(), err)
 		},
 	}
 }
@@ -135,6 +136,7 @@ func (s keysSurvey) err() error {
 	return nil
 }
 
+// surveyKeys returns a survey together with an error if it may lack a node.
 func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, error) {
 	want, err := folder.Fingerprint()
 	if err != nil {
@@ -163,6 +165,9 @@ func (c *cli) surveyKeys(ctx context.Context, folder keys.Folder) (keysSurvey, e
 		default:
 			survey[i] = nodeKeys{n.Name, true, "current"}
 		}
+	}
+	if cluster.Initialized && !cluster.InMajority || !cluster.Initialized && cluster.Awaited != "" {
+		return survey, fmt.Errorf("node %s is not with a majority of its cluster, and may not know every node; ask another with --url", cluster.Node)
 	}
 	return survey, nil
 }

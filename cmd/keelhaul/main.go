@@ -95,7 +95,10 @@ func (c *cli) run(ctx context.Context, args []string) int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
-			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), program.Settle(cmd.Root().PersistentFlags()), c.connect())
+			err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), program.Settle(cmd.Root().PersistentFlags()))
+			if cmd.Annotations[offline] == "" {
+				err = errors.Join(err, c.connect())
+			}
 			parsed = err == nil
 			return err
 		},

@@ -80,8 +80,19 @@ func (b bucket) put(ctx context.Context, name string, data []byte, options minio
 	// One request, checked by the store: an upload in pieces that is cut short
 	// would leave them behind, unseen and paid for.
 	options.DisableMultipart, options.SendContentMd5 = true, true
-	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
-	return err
+	stored, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	if err != nil {
+		return err
+	}
+	// The library takes any 200 for the store's, although a proxy may have sent a page of its own.
+	found, err := b.client.StatObject(ctx, b.name, path.Join(b.prefix, name), minio.StatObjectOptions{})
+	if err != nil {
+		return fmt.Errorf("%s was sent, but the store does not show it: %w", name, err)
+	}
+	if found.Size != stored.Size {
+		return fmt.Errorf("%s was sent with %d bytes, but the store has %d", name, stored.Size, found.Size)
+	}
+	return nil
 }
 
 func (b bucket) Open(ctx context.Context, name string) (io.ReadCloser, error) {

@@ -88,17 +88,14 @@ func (f Folder) Fingerprint() (string, error) {
 // contents are the bytes of the files that a node reads.
 type contents struct{ cluster, tokens, apiCert, apiKey string }
 
+// read leaves out the API's own certificate.
 func (f Folder) read(readFile func(string) ([]byte, error)) (contents, error) {
-	var first error
-	text := func(file string, optional bool) string {
-		b, err := readFile(f.Path(file))
-		if first == nil && !(optional && errors.Is(err, fs.ErrNotExist)) {
-			first = err
-		}
-		return string(b)
+	cluster, err := readFile(f.Path(ClusterFile))
+	if err != nil {
+		return contents{}, err
 	}
-	c := contents{text(ClusterFile, false), text(TokensFile, false), text(APICertFile, true), text(APIKeyFile, true)}
-	return c, first
+	tokens, err := readFile(f.Path(TokensFile))
+	return contents{cluster: string(cluster), tokens: string(tokens)}, err
 }
 
 // fingerprint leaves out the API's own certificate, which may differ by node.

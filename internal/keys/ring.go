@@ -1,6 +1,7 @@
 package keys
 
 import (
+	"cmp"
 	"context"
 	"crypto/hkdf"
 	"crypto/rand"
@@ -8,8 +9,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -65,7 +68,11 @@ func (r *Ring) Follow(ctx context.Context) {
 			said = ""
 		} else if err.Error() != said {
 			said = err.Error()
-			r.env.Log.Error("cannot load the changed keys; keeping the old ones, and any token that was to be revoked", "folder", r.folder, "err", err)
+			if errors.Is(err, errCertificate) {
+				r.env.Log.Error("cannot load the API's changed certificate; keeping the old one", "folder", r.folder, "err", err)
+			} else {
+				r.env.Log.Error("cannot load the changed keys; keeping the old ones, and any token that was to be revoked", "folder", r.folder, "err", err)
+			}
 		}
 	}
 }
@@ -75,6 +82,39 @@ func (r *Ring) reread() error {
 	if err != nil {
 		return err
 	}
+	old := r.state.Load()
+	var unusable error
+	if c.apiCert, c.apiKey, unusable = r.readCertificate(old); unusable != nil {
+		unusable = fmt.Errorf("%w: %w", errCertificate, unusable)
+		if old == nil {
+			return unusable
+		}
+		// Others renew these files, and a mistake there must not hold back a revocation.
+		c.apiCert, c.apiKey = old.apiCert, old.apiKey
+	}
+	return cmp.Or(r.take(c), unusable)
+}
+
+var errCertificate = errors.New("cannot use " + APICertFile + " and " + APIKeyFile)
+
+// readCertificate reads the API's own certificate, if it has one, and checks a new one against its key.
+func (r *Ring) readCertificate(old *state) (cert, key string, err error) {
+	var texts [2][]byte
+	for i, file := range []string{APICertFile, APIKeyFile} {
+		if texts[i], err = r.readFile(r.folder.Path(file)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", "", err
+		}
+	}
+	cert, key = string(texts[0]), string(texts[1])
+	if cert == "" && key == "" || old != nil && cert == old.apiCert && key == old.apiKey {
+		return cert, key, nil
+	}
+	_, err = tls.X509KeyPair(texts[0], texts[1])
+	return cert, key, err
+}
+
+// take puts the files' contents in force.
+func (r *Ring) take(c contents) error {
 	old, now := r.state.Load(), r.env.Now().Round(0) // by the wall clock, as certificates are
 	same := old != nil && old.contents == c
 	if same && now.Sub(old.loaded).Abs() < apiRenewal {

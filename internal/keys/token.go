@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"regexp"
 	"slices"
@@ -53,6 +54,9 @@ func parseTokens(text []byte) (tokens []Token, _ error) {
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&tokens); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", TokensFile, err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, fmt.Errorf("%s is damaged: something follows its list", TokensFile)
 	}
 	for _, t := range tokens {
 		if err := t.check(); err != nil {
