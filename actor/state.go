@@ -127,7 +127,10 @@ func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}
 	if in.FullStamps {
-		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, func() { renewFor(state, data, in) })
+		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, in.DigestStamps, func() { renewFor(state, data, in) })
+	}
+	if in.DigestStamps {
+		data = schema.WithHeldValues(data, state)
 	}
 	if in.State.Version == c.version() {
 		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())

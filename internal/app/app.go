@@ -77,6 +77,8 @@ type Input struct {
 	Stamp bool
 	// FullStamps says that those stamps may have the parts that cluster version 8 has added.
 	FullStamps bool
+	// DigestStamps says the same of cluster version 9.
+	DigestStamps bool
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool

@@ -42,7 +42,8 @@ func EncodeState(state any) ([]byte, error) {
 	if !binary {
 		return Encode(state)
 	}
-	return encodeBinary(b, reflect.New(reflect.TypeOf(b).Elem()))
+	data, _, err := encodeBinary(b, reflect.New(reflect.TypeOf(b).Elem()))
+	return data, err
 }
 
 // EncodeStateStamped is to [EncodeState] what [EncodeStamped] is to [Encode].
@@ -52,32 +53,33 @@ func EncodeStateStamped(state any) ([]byte, error) {
 		return EncodeStamped(state)
 	}
 	back := reflect.New(reflect.TypeOf(b).Elem())
-	data, err := encodeBinary(b, back)
+	data, in, err := encodeBinary(b, back)
 	if err != nil {
 		return nil, err
 	}
-	st := stamp{occupied: occupiedIn(back.Elem())}
-	st.originals, err = originalsOf(reflect.ValueOf(b).Elem(), back.Elem(), true) // the form may be JSON
+	st := stamp{occupied: occupiedIn(back.Elem(), in)}
+	st.originals, err = originalsOf(reflect.ValueOf(b).Elem(), back.Elem(), scope{true, in.shared}) // the form may be JSON
 	return st.on(data), err
 }
 
-// encodeBinary also reads the form back, into what a pointer points to.
-func encodeBinary(b Binary, back reflect.Value) ([]byte, error) {
+// encodeBinary also reads the form back, into what a pointer points to, and returns the sight in which that may be walked.
+func encodeBinary(b Binary, back reflect.Value) (_ []byte, in sight, _ error) {
 	data, err := marshalBinary(b)
 	if err != nil {
-		return nil, err
+		return nil, in, err
 	}
 	v := reflect.ValueOf(b).Elem()
 	if err := decodeForm(data, back.Interface().(Binary)); err != nil {
-		return nil, fmt.Errorf("it cannot be read back from its own binary form: %v", err)
+		return nil, in, fmt.Errorf("it cannot be read back from its own binary form: %v", err)
 	}
 	if shown, err := Show(back.Interface()); err != nil {
-		return nil, fmt.Errorf("readers could not be given it as JSON: %w", err)
+		return nil, in, fmt.Errorf("readers could not be given it as JSON: %w", err)
 	} else if len(shown) > limits.Answer {
-		return nil, fmt.Errorf("readers could not be given its %d bytes of JSON: move what grows into an actor.Collection", len(shown))
+		return nil, in, fmt.Errorf("readers could not be given its %d bytes of JSON: move what grows into an actor.Collection", len(shown))
 	}
-	data = withDigests(data, v, back.Elem())
-	return data, (&comparison{binary: true}).check(v, back.Elem())
+	in = sightOf(v.Type())
+	in.shared = sharedBy(v, back.Elem())
+	return withDigests(data, v, back.Elem(), in), in, (&comparison{binary: true}).check(v, back.Elem())
 }
 
 // marshalBinary returns bytes that are the caller's own. The type may use its buffer again,
@@ -103,15 +105,19 @@ func DecodeState(data []byte, state any) error {
 	if err := decodeForm(form, b); err != nil {
 		return err
 	}
+	own := sightOf(v.Type())
+	if len(form) < len(data) {
+		own.shared = sharedIn(v, form)
+	}
 	asItsWriterSaw := func(in sight) bool { return checkFields(b, in, form, digests, st.occupied) == nil }
-	if err := checkFields(b, sightOf(v.Type()), form, digests, st.occupied); err != nil &&
-		!slices.ContainsFunc(formerSights(v.Type(), digests, st.occupied), asItsWriterSaw) {
+	if err := checkFields(b, own, form, digests, st.occupied); err != nil &&
+		!slices.ContainsFunc(formerSights(own, digests, st.occupied), asItsWriterSaw) {
 		return err
 	}
-	if err := cmp.Or(checkHidden(b, form, st.hidden), checkProgramDigests(b, form, st.program)); err != nil {
+	if err := cmp.Or(checkHidden(b, form, st.hidden), checkProgramDigests(b, form, digests, st)); err != nil {
 		return err
 	}
-	return restoreOriginals(st.originals, v, true)
+	return restoreOriginals(st.originals, v, scope{true, own.shared})
 }
 
 // checkFields holds a state that has been decoded to what its writer said of its fields.

@@ -38,6 +38,8 @@ const (
 	textKey = math.MaxUint32 - 1
 	// wasNil is no digest, since it is even. In those of binary_program.go, a pointer that is nil somewhere has an entry with it before its own.
 	wasNil = 2
+	// heldNil is the same, from cluster version 9, for a list or a map with an element that is a nil pointer.
+	heldNil = 4
 	// notNil is the digest of a pointer itself.
 	notNil = math.MaxUint32 + 1
 )
@@ -104,7 +106,9 @@ type column struct {
 
 	unexported bool
 	opaque     bool // it holds something that its digest leaves out: see [hasOpaqueValue]
+	shared     bool // it leads to what must not be entered, and so is ignored and loose
 	hasNil     bool // it is a pointer, and is nil somewhere
+	holdsNil   bool // one of its elements is a nil pointer
 	nullable   bool
 
 	integer bool
@@ -125,6 +129,15 @@ func (c *column) child(key uint32, name string) *column {
 		c.within[key] = &column{id: mix(c.id, uint64(key)), name: strings.TrimPrefix(c.name+"."+name, ".")}
 	}
 	return c.within[key]
+}
+
+func (c *column) noteElement(v reflect.Value) {
+	c.holdsNil = c.holdsNil || v.Kind() == reflect.Pointer && v.IsNil()
+}
+
+// keepsNil reports whether an entry is for a nil, and the column, which may be lacking, does not take that for a zero.
+func (c *column) keepsNil(digest uint32) bool {
+	return digest == wasNil && (c == nil || c.nullable) || digest == heldNil && (c == nil || c.holdsNil)
 }
 
 func (c *column) digest() uint32 { return digestOfSum(c.sum) }
@@ -196,19 +209,25 @@ func (c *column) stepTo(digest uint32) int64 {
 }
 
 // entries appends the stored form of a column, and of those within it.
-func (c *column) entries(to []byte, key uint32, depth int, nils bool) []byte {
+func (c *column) entries(to []byte, key uint32, depth int, in sight) []byte {
 	if c.ignored || c.loose || depth > math.MaxUint8 {
 		return to
 	}
-	if nils && c.hasNil {
-		to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), wasNil)
+	entry := func(digest uint32) {
+		to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), digest)
 	}
-	to = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(to, byte(depth)), key), c.digest())
+	if in.program && c.hasNil {
+		entry(wasNil)
+	}
+	if in.nilElements && c.holdsNil {
+		entry(heldNil)
+	}
+	entry(c.digest())
 	if c.vacancy && depth < math.MaxUint8 {
 		to = append(to, vacancyEntry(depth)...)
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.within)) {
-		to = c.within[key].entries(to, key, depth+1, nils)
+		to = c.within[key].entries(to, key, depth+1, in)
 	}
 	return to
 }
@@ -299,6 +318,7 @@ type digester struct {
 	nonzero int  // counts what has been added to digests
 	bare    int  // counts the interfaces that hold a zero
 	numbers bool // columns are to list their integers
+	foreign bool // they are to be opaque wherever they would be to a state of another package, as its writer's may have been
 
 	target    *column // if not nil, the walk is to disturb each of its values
 	disturbed int     // how many of those it has
@@ -344,14 +364,16 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		return
 	}
 	if d.sight.program && digestedByText(v.Type()) {
-		if d.add(c.child(textKey, "text"), place, digestOfText(v)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
+		if hasVastText(v) {
+			c.ignored = true
+		} else if d.add(c.child(textKey, "text"), place, digestOfText(v)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
 			c.pointees += mix(place, notNil)
 		}
 		return
 	}
 	kind, before, shared, lax := v.Kind(), d.nonzero, d.shared, d.lax
-	if (kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map) && d.sight.shared[v.UnsafePointer()] {
-		c.ignored = true
+	if d.sight.shared.has(v) {
+		c.ignored, c.loose, c.shared = true, true, true
 		return
 	}
 	d.lax = lax || comparesItself(v.Type())
@@ -380,12 +402,14 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 			d.add(c, d.placeFor(reflect.Slice, place), uint64(v.Len()))
 		}
 		for i := range v.Len() {
+			c.noteElement(v.Index(i))
 			d.walk(v.Index(i), c, mix(place, uint64(i)), depth+1)
 		}
 	case kind == reflect.Map:
 		for key, value := range v.Seq2() {
 			at, value, before := mix(place, d.whole(withAddress(key), c, depth+1)), withAddress(value), d.disturbed
 			d.add(c, ^at, 1)
+			c.noteElement(value)
 			if d.walk(value, c, at, depth+1); d.disturbed > before && !d.shared {
 				v.SetMapIndex(key, value)
 			}
@@ -407,7 +431,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 			}
 		}
 	case kind == reflect.Struct:
-		c.opaque = c.opaque || hasOpaqueValue(v, d.sight)
+		c.opaque = c.opaque || hasOpaqueValue(v, d.sight) || d.foreign && hasOpaqueValue(v, sight{})
 		outer := d.open[v.Type()]
 		d.open[v.Type()] = cmp.Or(outer, c)
 		parts := partsOf(v, d.sight)
@@ -488,8 +512,8 @@ func (d *digester) of(p part, key uint32) *column {
 }
 
 // withDigests appends to a form the digests of the value that it was made from, and that it has been read back as.
-func withDigests(form []byte, was, is reflect.Value) []byte {
-	digests := digestsOf(form, was, is, sightOf(was.Type()))
+func withDigests(form []byte, was, is reflect.Value, in sight) []byte {
+	digests := digestsOf(form, was, is, in)
 	return append(binary.BigEndian.AppendUint16(append(form, digests...), uint16(len(digests)/digestEntry)), digestMagic...)
 }
 
@@ -507,7 +531,7 @@ func digestsOf(form []byte, was, is reflect.Value, in sight) (digests []byte) {
 			continue
 		}
 		c.noteVacancies(was.Type(), in, form, i)
-		if more := c.entries(digests, key, 0, in.program); len(more)/digestEntry <= math.MaxUint16 {
+		if more := c.entries(digests, key, 0, in); len(more)/digestEntry <= math.MaxUint16 {
 			digests = more
 		}
 	}
@@ -556,7 +580,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		}
 		if c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
 			continue
-		} else if in.program && (c == nil && (want == wasNil || !lostItsStruct(chain, depth)) || c != nil && want == wasNil && c.nullable) {
+		} else if in.program && (c.keepsNil(want) || c == nil && !lostItsStruct(chain, depth)) {
 			continue
 		} else if c == nil && want == 0 {
 			lacksZero = lacksZero || key != vacancyKey && len(chain) == depth && (depth == 0 || chain[depth-1].within != nil)
@@ -571,7 +595,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		}
 		if derived := derivedIn(chain, v.Type(), in, form, index, vacancy, toStored); derived != nil {
 			derived.ignored = true
-		} else if want == wasNil && c != nil {
+		} else if (want == wasNil || want == heldNil) && c != nil {
 			return &UnknownField{Name: c.name, In: v.Type(), because: fmt.Sprintf(readsNilAsZero, c.name)}
 		} else if c != nil {
 			return fmt.Errorf("UnmarshalBinary reads the field %q of %v as another value than was stored, as if the binary form had changed", c.name, v.Type())

@@ -10,12 +10,18 @@ const maxGobHeader = 8
 // The rest describes types, and numbers them in the order in which the process first used them. So the
 // same program writes the same value in other bytes after a restart. But it takes as many of these, unless it has lost some.
 func gobValueBytes(form []byte) int {
+	_, size := cutGob(form)
+	return size
+}
+
+// cutGob returns the gob in a form, and its [gobValueBytes].
+func cutGob(form []byte) (stream []byte, size int) {
 	for header := range min(maxGobHeader+1, len(form)) {
 		if size := valuesOfGob(form[header:]); size > 0 {
-			return size
+			return form[header:], size
 		}
 	}
-	return 0
+	return nil, 0
 }
 
 // valuesOfGob reads a stream of messages. Each has its length, and then a type's number, which is negative for a description.

@@ -8,7 +8,6 @@ import (
 	"reflect"
 	"slices"
 	"sync"
-	"unsafe"
 
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
@@ -32,7 +31,8 @@ type hiddenField struct {
 
 // WithHiddenFields returns what [EncodeStateStamped] has made of a state, with that list, and with the digests of binary_program.go.
 // Either may take as long as the rest of a save, so it calls renew before each.
-func WithHiddenFields(data []byte, state any, renew func()) []byte {
+// From cluster version 9 those digests may also note nil elements.
+func WithHiddenFields(data []byte, state any, nilElements bool, renew func()) []byte {
 	t := reflect.TypeOf(state).Elem()
 	if _, binary := state.(Binary); !binary {
 		return data
@@ -45,9 +45,11 @@ func WithHiddenFields(data []byte, state any, renew func()) []byte {
 		r = readTwice(t, form)
 	} else if unmarshalBinary(bytes.Clone(form), r.state.Addr().Interface()) != nil {
 		return data
+	} else {
+		r.shared = sharedBy(r.state, r.twin)
 	}
 	renew()
-	st.hidden, st.program = r.fields.entries(0), programDigests(form, r)
+	st.hidden, st.program = r.fields.entries(0), programDigests(form, r, nilElements)
 	return st.on(slices.Clip(value))
 }
 
@@ -152,10 +154,8 @@ func writesAgain(state Binary, form []byte) bool {
 	again, err := marshalBinary(state)
 	if err != nil {
 		return false
-	} else if bytes.HasPrefix(again, form) || census(again) == census(form) {
+	} else if bytes.HasPrefix(again, form) || census(again) == census(form) || gobKeeps(again, form) {
 		return true
-	} else if stored := gobValueBytes(form); stored > 0 && gobValueBytes(again) >= stored {
-		return true // a gob grows by each array or struct that has been added, though it is zero
 	}
 	// One that is never the same twice, as when it is encrypted, has only its length to go by.
 	third, err := marshalBinary(state)
@@ -170,13 +170,13 @@ type reading struct {
 	state  reflect.Value
 	twin   reflect.Value // the second reading. The handler's own state may stand in for it only if no field is hidden.
 	fields *hiddenField
-	shared map[unsafe.Pointer]bool
+	shared sharing
 }
 
 // readTwice takes a form that is known to be readable.
 func readTwice(t reflect.Type, form []byte) reading {
 	state, twin := reflect.New(t), reflect.New(t)
-	r := reading{state.Elem(), twin.Elem(), new(hiddenField), map[unsafe.Pointer]bool{}}
+	r := reading{state.Elem(), twin.Elem(), new(hiddenField), sharing{}}
 	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
 		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, shared: r.shared, open: map[reflect.Type]*hiddenField{}}
 		w.walk(state.Elem(), twin.Elem(), r.fields, false, 0)
@@ -188,7 +188,7 @@ type twinWalk struct {
 	own    sight
 	budget int
 	seen   visits
-	shared map[unsafe.Pointer]bool
+	shared sharing
 	open   map[reflect.Type]*hiddenField // as in [digester]
 }
 

@@ -24,8 +24,8 @@ const (
 )
 
 // occupiedIn returns that list for a state.
-func occupiedIn(state reflect.Value) (list []byte) {
-	d := digester{sight: sightOf(state.Type()), lax: comparesItself(state.Type())}
+func occupiedIn(state reflect.Value, in sight) (list []byte) {
+	d := digester{sight: in, lax: comparesItself(state.Type())}
 	parts := partsOf(state, d.sight)
 	for i, key := range keysOf(parts) {
 		entries, _ := d.of(parts[i], key).occupied(key, 0, len(parts), false)
@@ -36,11 +36,11 @@ func occupiedIn(state reflect.Value) (list []byte) {
 
 // occupied returns the entries for a column and those within it, and whether it has [occupiedBit].
 func (c *column) occupied(key uint32, depth, siblings int, loose bool) (entries []byte, occupied bool) {
-	if c.ignored || depth > math.MaxUint8 {
+	if c.ignored && !c.shared || depth > math.MaxUint8 {
 		return nil, false
 	}
 	loose = loose || c.loose
-	occupied = c.opaque || loose && c.sum != 0
+	occupied = c.opaque || c.shared || loose && c.sum != 0
 	for _, key := range slices.Sorted(maps.Keys(c.within)) {
 		inner, within := c.within[key].occupied(key, depth+1, len(c.within), loose)
 		entries, occupied = append(entries, inner...), occupied || within
@@ -108,7 +108,7 @@ func checkFilled(state Binary, in sight, form, list []byte) error {
 		return nil
 	}
 	v := reflect.ValueOf(state).Elem()
-	d := digester{sight: in}
+	d := digester{sight: in, foreign: true}
 	root, parts := &column{within: map[uint32]*column{}}, partsOf(v, d.sight)
 	for i, key := range keysOf(parts) {
 		root.within[key] = d.of(parts[i], key)

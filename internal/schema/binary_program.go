@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"encoding"
 	"encoding/binary"
+	"math/big"
 	"reflect"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
-	"unsafe"
 )
 
 // The digests that follow a form leave out the unexported fields of the program's other packages, and the values of libraries' types,
@@ -23,20 +23,27 @@ import (
 // A reader may lack one of these fields, which binary_hidden.go then judges.
 
 // programDigests returns that part of the stamp.
-func programDigests(form []byte, r reading) []byte {
-	return append(layoutOf(r.state.Type()), digestsOf(form, r.twin, r.state, programSight(r.state.Type(), r.shared))...)
+func programDigests(form []byte, r reading, nilElements bool) []byte {
+	in := programSight(r.state.Type(), r.shared)
+	in.nilElements = nilElements
+	return append(layoutOf(r.state.Type()), digestsOf(form, r.twin, r.state, in)...)
 }
 
-// checkProgramDigests reports a field that has not been read as it was stored.
-func checkProgramDigests(state Binary, form, part []byte) error {
+// checkProgramDigests reports a field that has not been read as it was stored. It also takes the digests that follow the form.
+func checkProgramDigests(state Binary, form, first []byte, st stamp) error {
 	t := reflect.TypeOf(state).Elem()
-	own := layoutOf(t)
+	own, part := layoutOf(t), st.program
 	if len(part) == 0 || bytes.HasPrefix(part, own) {
 		return nil
 	} else if len(part)%digestEntry != len(own) {
 		return errBadStamp
 	}
-	return checkDigests(state, programSight(t, readTwice(t, form).shared), form, part[len(own):])
+	r := readTwice(t, form)
+	in := programSight(t, r.shared)
+	if err := checkDigests(state, in, form, part[len(own):]); err != nil {
+		return err
+	}
+	return checkGained(r.state, in, form, part[len(own):], first, st.occupied, st.hidden)
 }
 
 // renamedPart returns the index of a state's only new field, if it also lacks just one, and otherwise -1. That is taken
@@ -64,7 +71,7 @@ func renamedPart(parts []part, in sight, digests []byte) int {
 }
 
 // programSight sees no unexported field in a key, so that those may be renamed or moved.
-func programSight(state reflect.Type, shared map[unsafe.Pointer]bool) sight {
+func programSight(state reflect.Type, shared sharing) sight {
 	return sight{pkg: state.PkgPath(), program: true, shared: shared, keys: &sight{}}
 }
 
@@ -154,6 +161,15 @@ func digestedByText(t reflect.Type) bool {
 		textual, _ = textualTypes.LoadOrStore(t, opaque && writes && !t.ConvertibleTo(timeType) && !inProgram(t.PkgPath()))
 	}
 	return textual.(bool)
+}
+
+// maxTextBits bounds the exponent and the precision of a big.Float that has a digest. The time to write it out grows with their squares.
+const maxTextBits = 1 << 13
+
+// hasVastText takes an addressable value of such a type.
+func hasVastText(v reflect.Value) bool {
+	f, is := v.Addr().Interface().(*big.Float)
+	return is && (f.Prec() > maxTextBits || max(f.MantExp(nil), -f.MantExp(nil)) > maxTextBits)
 }
 
 // digestOfText is that of an addressable value of such a type. It is 0 for one that is written as the zero value is.

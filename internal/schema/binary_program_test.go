@@ -33,7 +33,7 @@ func TestChangedLayoutStopsNoSoundState(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	data = WithHiddenFields(data, state, func() {})
+	data = WithHiddenFields(data, state, true, func() {})
 	money.Today, money.Rates[1] = money.Today+1, 2
 	if err := DecodeState(data, new(gobbed[money.Live[string]])); err != nil {
 		t.Errorf("fields from the clock and from a shared table stop a state: %v", err)
@@ -96,7 +96,7 @@ func TestLoadDecodesAnUnchangedStateOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if before, after := readings(data), readings(WithHiddenFields(data, state, func() {})); after != before {
+	if before, after := readings(data), readings(WithHiddenFields(data, state, true, func() {})); after != before {
 		t.Errorf("its hidden fields make a load decode a state %d times, and not %d", after, before)
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
-	"unsafe"
 )
 
 // sight says which unexported fields of a binary state have digests. A writer sees those of the state's own package.
@@ -13,12 +12,14 @@ import (
 // A type may have moved to another package since, or the state may have. Nothing stored names a package,
 // so a reader that finds a fault also tries the [formerSights], and accepts a state that is whole in any of them.
 type sight struct {
-	pkg     string                  // the state's
-	all     bool                    // it sees those of every package
-	program bool                    // it sees those of the program's packages, for the digests of binary_program.go
-	stored  map[uint32]bool         // it also sees those whose names have these checksums
-	shared  map[unsafe.Pointer]bool // it sees nothing of what these lead to: see [reading]
-	keys    *sight                  // within the keys of maps, if that differs
+	pkg     string          // the state's
+	all     bool            // it sees those of every package
+	program bool            // it sees those of the program's packages, for the digests of binary_program.go
+	stored  map[uint32]bool // it also sees those whose names have these checksums
+	shared  sharing         // it sees nothing of what these lead to: see binary_shared.go
+	keys    *sight          // within the keys of maps, if that differs
+
+	nilElements bool // its digests are to say where there is one: see [heldNil]
 }
 
 func sightOf(state reflect.Type) sight { return sight{pkg: state.PkgPath()} }
@@ -43,15 +44,15 @@ func (s sight) inKey() sight {
 
 // formerSights returns those that the writer of some lists of entries may have had. It saw the fields that it listed.
 // The fields of a map's key are not listed, and its type may have stayed, left the state's package, or entered it.
-func formerSights(state reflect.Type, lists ...[]byte) (sights []sight) {
-	own, stored := sightOf(state), map[uint32]bool{}
+func formerSights(own sight, lists ...[]byte) (sights []sight) {
+	stored := map[uint32]bool{}
 	for _, list := range lists {
 		for entry := range slices.Chunk(list[:len(list)-len(list)%digestEntry], digestEntry) {
 			stored[binary.BigEndian.Uint32(entry[1:])] = true
 		}
 	}
 	for _, keys := range []sight{own, {all: true}, {}} {
-		sights = append(sights, sight{pkg: own.pkg, stored: stored, keys: &keys})
+		sights = append(sights, sight{pkg: own.pkg, stored: stored, shared: own.shared, keys: &keys})
 	}
 	return sights
 }

@@ -139,7 +139,7 @@ func TestDigestsNeverChange(t *testing.T) {
 	back.Field(5).Set(reflect.ValueOf([]*fee{nil, {}, {1, "n"}}))
 	back.Field(6).Set(reflect.ValueOf(map[string]any{"a": 1, "b": nil}))
 	const want = "0071c644a4f82e275f007808a3d2f9b215070008647191b587248f009bb908f9553d96e500ffd3d99ee7157f9700e4fa5726573bf17901159fa8ebb731153701cfbdfa14c28efd7500d8c5865e913f7a250011d3633ac570cf8d000aff6b68fe64696701"
-	if got := hex.EncodeToString(withDigests(nil, value, back)); got != want {
+	if got := hex.EncodeToString(withDigests(nil, value, back, sightOf(value.Type()))); got != want {
 		t.Errorf("got %s", got)
 	}
 }

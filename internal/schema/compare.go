@@ -150,7 +150,7 @@ func (c *comparison) compareElements(was, is reflect.Value) *difference {
 		return c.differs(was.Len() != is.Len())
 	case kind == reflect.Slice && was.Type().Elem().Kind() == reflect.Uint8:
 		return c.differs(!bytes.Equal(was.Bytes(), is.Bytes()))
-	case kind != reflect.Array && c.revisits(was, is, was.Len()):
+	case kind != reflect.Array && (was.UnsafePointer() == is.UnsafePointer() || c.revisits(was, is, was.Len())): // other goroutines may use the very same one
 		return nil
 	case kind == reflect.Map:
 		for key, value := range was.Seq2() {

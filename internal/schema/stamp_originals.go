@@ -43,20 +43,20 @@ var floatType = reflect.TypeFor[big.Float]()
 func isAltered(t reflect.Type) bool { return t == rawType || t == numberType || t == floatType }
 
 // originalsOf returns that part of the stamp, and gives the originals to the value that was read back.
-func originalsOf(was, back reflect.Value, binaryForm bool) (stored []byte, err error) {
+func originalsOf(was, back reflect.Value, in scope) (stored []byte, err error) {
 	originals, altered := map[uint64]original{}, false
-	eachAltered(was, binaryForm, func(v reflect.Value, place uint64) bool {
+	eachAltered(was, in, func(v reflect.Value, place uint64) bool {
 		text, written := textAndJSON(v)
 		originals[place], altered = original{text: text, json: written}, altered || !bytes.Equal(text, written)
 		return false
 	})
 	if altered {
-		stored = packEntries(entriesFor(originals, back, binaryForm))
+		stored = packEntries(entriesFor(originals, back, in))
 	}
-	if err := restoreOriginals(stored, back, binaryForm); err != nil || len(originals) == 0 {
+	if err := restoreOriginals(stored, back, in); err != nil || len(originals) == 0 {
 		return nil, err
 	}
-	return stored, (&comparison{binary: binaryForm, exact: true}).check(was, back)
+	return stored, (&comparison{binary: in.binaryForm, exact: true}).check(was, back)
 }
 
 // original is what one part of a value held, and how it came back.
@@ -66,9 +66,9 @@ type original struct {
 }
 
 // entriesFor takes the originals by their places, and returns edits by their keys.
-func entriesFor(originals map[uint64]original, back reflect.Value, binaryForm bool) map[uint64][]byte {
+func entriesFor(originals map[uint64]original, back reflect.Value, in scope) map[uint64][]byte {
 	twins := map[uint64][]original{}
-	eachAltered(back, binaryForm, func(v reflect.Value, place uint64) bool {
+	eachAltered(back, in, func(v reflect.Value, place uint64) bool {
 		text, written := textAndJSON(v)
 		o := original{text, written, text, place}
 		if was, found := originals[place]; found && bytes.Equal(was.json, written) {
@@ -95,7 +95,7 @@ func entriesFor(originals map[uint64]original, back reflect.Value, binaryForm bo
 	return entries
 }
 
-func restoreOriginals(stored []byte, whole reflect.Value, binaryForm bool) error {
+func restoreOriginals(stored []byte, whole reflect.Value, in scope) error {
 	if len(stored) == 0 {
 		return nil
 	}
@@ -103,7 +103,7 @@ func restoreOriginals(stored []byte, whole reflect.Value, binaryForm bool) error
 	if err != nil {
 		return err
 	}
-	eachAltered(whole, binaryForm, func(v reflect.Value, place uint64) bool {
+	eachAltered(whole, in, func(v reflect.Value, place uint64) bool {
 		read, written := textAndJSON(v)
 		key := keyOf(v, written)
 		edits, found := entries[mix(place, key)]
@@ -201,23 +201,29 @@ func edited(written, edits []byte) (text []byte, ok bool) {
 
 // eachAltered visits the parts of an addressable value whose type [isAltered]. visit reports whether it has changed one.
 // A place is a hash of the names, indexes and keys that lead there, and is part of the disk format.
-func eachAltered(v reflect.Value, binaryForm bool, visit func(v reflect.Value, place uint64) bool) {
+func eachAltered(v reflect.Value, in scope, visit func(v reflect.Value, place uint64) bool) {
 	if reaches(v.Type(), true) {
-		(&search{visit: visit, binaryForm: binaryForm, open: map[unsafe.Pointer]bool{}, budget: limits.Output}).within(v, 0, maxSteps)
+		(&search{visit: visit, scope: in, open: map[unsafe.Pointer]bool{}, budget: limits.Output}).within(v, 0, maxSteps)
 	}
 }
 
+// scope says which parts of a value are searched.
+type scope struct {
+	binaryForm bool // so json tags excuse no field
+	shared     sharing
+}
+
 type search struct {
-	visit      func(reflect.Value, uint64) bool
-	binaryForm bool                    // so json tags excuse no field
-	open       map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
-	budget     int
+	visit func(reflect.Value, uint64) bool
+	scope
+	open   map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
+	budget int
 }
 
 func (s *search) within(v reflect.Value, place uint64, steps int) (changed bool) {
 	if s.budget--; isAltered(v.Type()) {
 		return s.visit(v, place)
-	} else if s.budget < 0 || steps == 0 || !reaches(v.Type(), true) {
+	} else if s.budget < 0 || steps == 0 || !reaches(v.Type(), true) || s.shared.has(v) {
 		return false
 	}
 	switch v.Kind() {

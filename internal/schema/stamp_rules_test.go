@@ -23,7 +23,7 @@ func fate(t *testing.T, value, into any) (int, error) {
 	if err != nil {
 		t.Fatalf("saving %#v: %v", value, err)
 	}
-	data = WithHiddenFields(data, pointer.Interface(), func() {})
+	data = WithHiddenFields(data, pointer.Interface(), true, func() {})
 	booksDays++
 	if err := DecodeState(data, reflect.New(pointer.Type().Elem()).Interface()); err != nil {
 		t.Errorf("%T cannot read what it has saved: %v", value, err)
@@ -286,7 +286,7 @@ func FuzzStamp(f *testing.F) {
 	f.Add(ShapeIn(data), editsFor([]byte("null"), []byte(" null")), make([]byte, digestEntry))
 	f.Add([]byte{byte(kindPointer), byte(kindEarlier), 0}, []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, shape, originals, occupied []byte) {
-		data := stamp{shape, originals, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied}.on([]byte(`{"V":[{"k":{"Fee":{"Cents":1,"x":null}}}]}`))
+		data := stamp{shape, originals, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied}.on([]byte(`{"V":[{"k":{"Fee":{"Cents":1,"x":null}}}]}`))
 		types := []reflect.Type{reflect.TypeFor[of[[]own[map[string]*plain]]](), reflect.TypeFor[of[json.RawMessage]]()}
 		for _, t := range types {
 			_, _ = Decode(data, reflect.New(t).Interface()), Covers(t, shape)

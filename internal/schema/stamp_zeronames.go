@@ -58,7 +58,19 @@ func (f *slot) renamesZero(name string) bool {
 	case name == `""`:
 		return f.hasNamedZero() && f.zeroName() != name
 	}
-	return f.zeroName() != name && f.zeroName() != "null"
+	return f.zeroName() != name && f.zeroName() != "null" && !f.onlyReadsZeroAs(name)
+}
+
+// onlyReadsZeroAs reports whether an enum that cannot write its zero still reads a name as that, and not merely as it would any unknown one.
+func (f *slot) onlyReadsZeroAs(name string) bool {
+	defer func() { _ = recover() }() // its marshaler need not expect a zero that is always omitted
+	t := f.inArrays().typ
+	read := reflect.New(t)
+	if _, err := json.Marshal(read.Interface()); err == nil || json.Unmarshal([]byte(name), read.Interface()) != nil || !read.Elem().IsZero() {
+		return false
+	}
+	unknown := reflect.New(t)
+	return json.Unmarshal([]byte(name[:len(name)-1]+`x"`), unknown.Interface()) != nil || !unknown.Elem().IsZero()
 }
 
 // namedZeros adds the enums that a field's zero is or holds.
@@ -125,7 +137,7 @@ func checkZeroNames(list []byte, writer, reader *shape) (err error) {
 	}
 	eachPair(writer, reader, func(p pair) {
 		if name := names[p.was]; name != "" && p.is != nil && p.is == namesake(p.was, p.writer, p.reader) && p.is.renamesZero(name) {
-			err = &UnknownField{Name: p.was.name, In: reader.typ, because: fmt.Sprintf("has another name for the zero that is stored for %.64q, as if its enum were renumbered", p.was.name)}
+			err = &UnknownField{Name: p.was.name, In: reader.typ, because: fmt.Sprintf("has another name, or none, for the zero that is stored for %.64q, as if its enum were renumbered: it was %s", p.was.name, name)}
 		}
 	})
 	return err

@@ -1,0 +1,254 @@
+package schema
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/binary"
+	"encoding/gob"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
+)
+
+// Digests show that the stored fields are read as they were. A field that the reader has gained has none. If it has a value, that
+// is a default, or else it has been read from the bytes of another field. The digest of that one need not show it: what
+// is empty may well be read as empty from the wrong place. So a gained field with a value is refused if both of these hold:
+//
+//   - The stored form has the bytes that now lead up to it. It has not if a name, a tag or a new version is among them.
+//   - It is written before a stored field, or its struct lacks one.
+//
+// Where a field is written shows in the bytes that change with it. UnmarshalBinary is never given anything but the stored form.
+
+// storedField is one that a stamp lists, in all the elements of the lists and maps that it lies in.
+type storedField struct {
+	within   map[uint32]*storedField
+	digested bool // it has one of the digests of binary_program.go
+	filled   bool // that, or one within it, is of a value
+}
+
+// note adds the fields of a list of entries.
+func (f *storedField) note(list []byte, digests bool) {
+	chain := []*storedField{f}
+	for entry := range slices.Chunk(list[:len(list)-len(list)%digestEntry], digestEntry) {
+		depth, key, digest := int(entry[0]), binary.BigEndian.Uint32(entry[1:]), binary.BigEndian.Uint32(entry[5:])
+		if depth >= len(chain) || key == vacancyKey {
+			continue
+		}
+		outer := chain[depth]
+		if outer.within[key] == nil {
+			outer.within[key] = newStoredField()
+		}
+		chain = append(chain[:depth+1], outer.within[key])
+		for _, in := range chain {
+			in.digested, in.filled = in.digested || digests, in.filled || digests && digest%2 == 1
+		}
+	}
+}
+
+func newStoredField() *storedField { return &storedField{within: map[uint32]*storedField{}} }
+
+// checkGained takes a reading that is the caller's own, with the second digests, and the other lists in which its writer has named fields.
+func checkGained(state reflect.Value, in sight, form, digests []byte, lists ...[]byte) error {
+	root := newStoredField()
+	root.note(digests, true)
+	for _, list := range lists {
+		root.note(list, false)
+	}
+	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{}, judged: map[gainBeside]bool{}}
+	w.sameSize = func() bool {
+		again, err := marshalBinary(state.Addr().Interface())
+		return err == nil && len(again) == len(form) || isSameGob(state.Addr().Interface(), form)
+	}
+	if w.walk(state, root, nil, func() {}, 0); w.doubted != "" {
+		return &UnknownField{Name: w.doubted, In: state.Type(), because: fmt.Sprintf(
+			"has a new field %q that may have been read from the stored bytes of another: a binary form may gain fields only at its end", w.doubted)}
+	}
+	return nil
+}
+
+type gainWalk struct {
+	in      sight
+	form    []byte
+	budget  int
+	open    map[reflect.Type]*storedField // as in [digester]
+	judged  map[gainBeside]bool           // a form has its fields in one order, so one element of a list stands for the rest
+	doubted string
+	// sameSize reports whether the state takes no more bytes than it did. A gained field then only holds what was there already, such as a version.
+	sameSize func() bool
+}
+
+// gainBeside is a gained field, and a stored one whose bytes it may have read.
+type gainBeside struct {
+	gained string
+	in     *storedField
+	stored *storedField
+}
+
+// ownForm is a value that writes itself, with one of each of the fields that it writes directly.
+type ownForm struct {
+	write  func() ([]byte, error)
+	whole  bool // it is the state
+	gained []formField
+	stored []formField
+}
+
+type formField struct {
+	part
+	of    *storedField // for a gained field, its struct
+	lacks bool         // that lacks a stored field
+	store func()       // carries a change of it into the maps and interfaces that it lies in
+}
+
+func writerOf(v reflect.Value) func() ([]byte, error) {
+	switch own := v.Addr().Interface().(type) {
+	case encoding.BinaryMarshaler:
+		return own.MarshalBinary
+	case gob.GobEncoder:
+		return own.GobEncode
+	}
+	return nil
+}
+
+// walk takes an addressable value, what is stored of it, and the form that it lies in.
+func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store func(), depth int) {
+	kind := v.Kind()
+	if w.budget--; w.budget < 0 || depth > maxDigestDepth || w.doubted != "" || kind < reflect.Array || kind == reflect.String || isTime(v) || digestedByText(v.Type()) ||
+		w.in.shared.has(v) || guarded(v.Type()) {
+		return
+	}
+	if write := writerOf(v); write != nil {
+		in, store = &ownForm{write: write, whole: in == nil}, func() {}
+		defer w.judge(in)
+	}
+	switch kind {
+	case reflect.Pointer, reflect.Interface:
+		if !v.IsNil() {
+			inner := withAddress(v.Elem())
+			w.walk(inner, stored, in, func() {
+				if kind == reflect.Interface {
+					v.Set(inner)
+				}
+				store()
+			}, depth+1)
+		}
+	case reflect.Slice, reflect.Array:
+		for i := 0; i < v.Len() && v.Type().Elem().Kind() >= reflect.Array; i++ {
+			w.walk(v.Index(i), stored, in, store, depth+1)
+		}
+	case reflect.Map:
+		for key, value := range v.Seq2() {
+			value := withAddress(value)
+			w.walk(value, stored, in, func() { v.SetMapIndex(key, value); store() }, depth+1)
+		}
+	case reflect.Struct:
+		outer := w.open[v.Type()]
+		if outer != nil {
+			stored = outer
+		}
+		w.open[v.Type()] = stored
+		w.walkFields(partsOf(v, w.in), stored, in, store, depth)
+		w.open[v.Type()] = outer
+	}
+}
+
+func (w *gainWalk) walkFields(parts []part, stored *storedField, in *ownForm, store func(), depth int) {
+	keys := keysOf(parts)
+	var known, lacks, renamed bool
+	for key, f := range stored.within {
+		known = known || f.digested
+		if f.digested && !slices.Contains(keys, key) {
+			lacks, renamed = true, renamed || f.filled
+		}
+	}
+	for i, p := range parts {
+		switch f := stored.within[keys[i]]; {
+		case p.ignored || !known:
+		case f != nil:
+			if f.digested && !slices.ContainsFunc(in.stored, func(other formField) bool { return other.of == f }) {
+				in.stored = append(in.stored, formField{p, f, false, store})
+			}
+			w.walk(p.value, f, in, store, depth+1)
+		case renamed: // that is judged by its values: see binary_hidden.go
+		case !slices.ContainsFunc(in.gained, func(other formField) bool { return other.of == stored && other.name == p.name }) && w.hasValue(p):
+			in.gained = append(in.gained, formField{p, stored, lacks, store})
+		}
+	}
+}
+
+func (w *gainWalk) hasValue(p part) bool {
+	return !vacant(p.value) && (p.value.Kind() != reflect.Struct || (&digester{sight: w.in}).of(p, 0).total() != 0)
+}
+
+// judge holds the rule against the gained fields of one form.
+func (w *gainWalk) judge(form *ownForm) {
+	for _, gained := range form.gained {
+		others := slices.DeleteFunc(slices.Clone(form.stored), func(f formField) bool { return !w.firstTime(gained, f.of) })
+		lacks := gained.lacks && w.firstTime(gained, nil)
+		if w.doubted != "" || len(others) == 0 && !lacks {
+			continue
+		}
+		written := form.with(gained, func(reflect.Value) {})
+		start, end := changedBytes(written, form.with(gained, reflect.Value.SetZero))
+		if start < 0 || !w.hasBytesUpTo(written[:start], form.whole) {
+			continue
+		}
+		follows := func(f formField) bool {
+			start, _ := changedBytes(written, form.with(f, func(v reflect.Value) { disturb(v, maxDisturbDepth) }))
+			return start >= end
+		}
+		if lacks || slices.ContainsFunc(others, follows) && !w.sameSize() {
+			w.doubted = gained.name
+		}
+	}
+}
+
+func (w *gainWalk) firstTime(gained formField, stored *storedField) bool {
+	key := gainBeside{gained.name, gained.of, stored}
+	first := !w.judged[key]
+	w.judged[key] = true
+	return first
+}
+
+// hasBytesUpTo reports whether the stored form has those that lead up to a field, and more.
+func (w *gainWalk) hasBytesUpTo(before []byte, whole bool) bool {
+	if len(w.form) == 0 {
+		return false
+	} else if whole {
+		return bytes.HasPrefix(w.form[:len(w.form)-1], before)
+	}
+	return bytes.Contains(w.form[:len(w.form)-1], before)
+}
+
+// with returns the form while a field is changed, or nil if it cannot be written so.
+func (o *ownForm) with(f formField, change func(reflect.Value)) []byte {
+	was := reflect.New(f.value.Type()).Elem()
+	was.Set(f.value)
+	defer func() {
+		_ = recover() // a marshaler need not expect the value
+		f.value.Set(was)
+		f.store()
+	}()
+	change(f.value)
+	f.store()
+	if form, err := o.write(); err == nil {
+		return bytes.Clone(form)
+	}
+	return nil
+}
+
+// changedBytes returns the span of a form that differs in another. It is -1 to -1 if either is nil, or if they have the same bytes in any order.
+func changedBytes(form, other []byte) (start, end int) {
+	if form == nil || other == nil || census(form) == census(other) {
+		return -1, -1
+	}
+	for start < min(len(form), len(other)) && form[start] == other[start] {
+		start++
+	}
+	end = len(form)
+	for last := len(other); end > start && last > start && form[end-1] == other[last-1]; last-- {
+		end--
+	}
+	return start, end
+}
