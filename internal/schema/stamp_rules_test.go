@@ -23,7 +23,7 @@ func fate(t *testing.T, value, into any) (int, error) {
 	if err != nil {
 		t.Fatalf("saving %#v: %v", value, err)
 	}
-	data = WithHiddenFields(data, pointer.Interface(), true, func() {})
+	data = WithHiddenFields(WithHeldValues(data, pointer.Interface()), pointer.Interface(), true, func() {})
 	booksDays++
 	if err := DecodeState(data, reflect.New(pointer.Type().Elem()).Interface()); err != nil {
 		t.Errorf("%T cannot read what it has saved: %v", value, err)
