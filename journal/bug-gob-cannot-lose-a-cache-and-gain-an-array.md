@@ -10,4 +10,4 @@
 
 **Test.** `TestBugGobCannotLoseACacheAndGainAnArray`.
 
-**Cost.** This undoes a part of that check: [a gob that grows can hide a lost field](bug-grown-gob-hides-a-lost-field.md), as it could in version 7.
+**Cost.** This undid a part of that check, until [gobs were measured by their fields](bug-grown-gob-hides-a-lost-field.md).

@@ -1,14 +1,13 @@
-# A gob that grows hides a lost field
-
-`grown_gob_hides_a_lost_field`. **Open.**
+# A gob that grew hid a lost field
 
 **Who found it.** A test, written with [the fix that reopened it](bug-gob-cannot-lose-a-cache-and-gain-an-array.md).
 
-**How it shows.** A reader lacks a hidden field that a gob holds, such as an unexported one of another package's type. It also has an array or a struct that the writer had not, and which takes as many bytes or more. The field's value is dropped without an error. So it was in version 7.
+**How it showed.** A reader lacked a hidden field that a gob held, such as an unexported one of another package's type. It also had an array or a struct that the writer had not, and which took as many bytes or more. The field's value was dropped without an error.
 
-**The cause.** The stamp does not say whether a [hidden field](bug-old-host-erases-field-of-another-package.md) is in the form, or is only a cache. The reader goes by whether the gob has shrunk.
+**The cause.** The stamp does not say whether a [hidden field](bug-old-host-erases-field-of-another-package.md) is in the form, or is only a cache. The reader went by whether the gob had shrunk as a whole.
 
-**What was tried.** To demand the very same size caught this, but stopped the actors of a sound release that removed a cache and added a UUID, so it was undone.
-The writer should find out which hidden fields its form holds, or the reader should measure a gob without its zeros. Neither has been built.
+**The fix.** A gob describes itself, so the reader measures it field by field, and any gob within it too (`binary_gob_fields.go`). Each stored field must be written again with as many bytes, or with all of its bytes and more.
 
-**Test.** `TestBugGrownGobHidesALostField`, which is expected to fail.
+**Tests.** `TestBugGrownGobHidesALostField` and `TestGobIsMeasuredByItsFields`.
+
+**Cost.** Two passes over the form, only for a reader that lacks a hidden field. No format has changed. Such a reader now waits if a type within the gob has also changed its own form, other than by adding bytes.

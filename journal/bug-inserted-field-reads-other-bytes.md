@@ -1,20 +1,26 @@
 # A field in the middle of a handwritten form may read the bytes of others
 
-`inserted_field_reads_other_bytes`. **Open.**
+`inserted_field_reads_other_bytes`. **Open,** in a small part.
 
-**Who found it.** A test: [the generator of pairs](pairs-of-releases.md), in about one of two hundred with handwritten forms.
+**Who found it.** A test: [the generator of pairs](pairs-of-releases.md), in about one of 300 with handwritten forms.
 
-**How it shows.** A release puts a fee into the middle of a form, against the documents, and declares no `Migrate`. In some stored state all that follows is empty, and begins with its length.
-The fee is read from that length, and the rest as empty still, since `UnmarshalBinary` accepts a form that ends early.
+**How it showed.** A release puts a fee into the middle of a form, against the documents, and declares no `Migrate`. In some stored state all that follows is empty, and begins with its length.
+The fee was read from that length, and the rest as empty still, since `UnmarshalBinary` accepts a form that ends early. So it was for an old host whose successor had removed a field.
 
-A nil that is renamed and moved in the form may be given a value too, unless it is [the only one of the state's own fields that is renamed](bug-renamed-field-escapes-its-digests.md). The new name has no digest either.
+**The cause.** Every field that was stored has its digest. A new field has none, and its value may as well be a default.
 
-**The cause.** Every field that was stored has its digest. A new field has none.
+**The fix.** A new field with a value is refused if the stored form has the bytes that now lead up to it, and it is written before a stored field, or in a struct that lacks one (`binary_gained.go`).
+A name, a tag or a new version before it clears it. Its place shows in the bytes that change when it is set to zero. `UnmarshalBinary` is given nothing new.
 
-**Why it is not fixed.** A new field may have a default, and a reader cannot tell that from this value. Both are the same at each reading, and both are written into a form that differs from the stored one,
-if the field was rightly appended to a struct within the state. To refuse both would stop what the documents allow. To learn where the value comes from takes a changed form, [which has ended the process](bug-binary-enum-passes-for-derived.md).
-This is argued, and nothing was built.
+To refuse every new field with a value would stop a default at the end of a form, which the documents allow. So would going by the order of the Go fields, which need not be that of the form.
 
-**The way out.** Add fields at the end, or have `UnmarshalBinary` refuse a form that is too short. A state with any value after the new field is nearly always refused, which shows the mistake.
+**Tests.** `TestBugInsertedFieldReadsOtherBytes`, `TestGainedFieldMayNotReadAnothersBytes` and `TestGainedFieldMayHaveADefault`.
 
-**Test.** `TestBugInsertedFieldReadsOtherBytes` is expected to fail.
+**Cost.** Only a state of another layout pays: one more walk, and two writes of a form for each new field with a value. If its leading bytes are stored, add one for each other field.
+A field with a default in the middle of a form now needs a `Migrate` if the two forms are told apart by their length alone. So may one in a struct within the state, if little but a version comes before it.
+
+**What is left.** The rule needs to see both things, and the second digests of cluster version 8. It misses a form with a checksum or a cipher, where every field changes the same bytes, and one whose earlier part has changed in the same release.
+To refuse those would stop a checksummed form that gains a default at its end, and any form with a new version. It passes over a struct that also lacks a field with a value, as after a rename.
+`TestBugInsertedFieldBeforeAChecksum` and `TestBugInsertedFieldBesideAnotherChange` are expected to fail.
+
+**The way out.** Add fields at the end, or have `UnmarshalBinary` refuse a form that is too short.

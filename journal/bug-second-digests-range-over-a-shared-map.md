@@ -12,4 +12,4 @@
 
 **Cost.** A hidden field that the unmarshaler fills in, and the handler had left otherwise, now has a digest. A later layout must excuse it as derived.
 
-**What is left.** By reading, the first digests still enter such a field in the state's own package, unless it is tagged `json:"-"` or lies behind a pointer to a struct with a lock.
+**What was left.** The first digests did so too, in the state's own package. That [was mended later](bug-first-digests-range-over-a-shared-map.md).

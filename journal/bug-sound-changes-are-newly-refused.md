@@ -1,15 +1,16 @@
-# A sound change is refused, since a fix for a loss
+# A sound change was refused, since a fix for a loss
 
-`sound_changes_are_newly_refused`. **Open.**
+**Who found it.** One of our testers, with [a second case](bug-gob-cannot-lose-a-cache-and-gain-an-array.md) and [a third](bug-enum-cannot-stop-writing-its-zero.md).
 
-**Who found it.** One of our testers, with [a second case that is fixed](bug-gob-cannot-lose-a-cache-and-gain-an-array.md).
+**How it showed.** A type began to store an unexported field that it always had, with a default for older values. Actors got 503 until the program was changed. Nothing was lost.
 
-**How it shows.** A type begins to store an unexported field that it always had, with a default for older values. Actors get 503 until the program is changed. Nothing is lost.
+**The cause.** It looked just like [a new default for an omitted zero](bug-new-default-replaces-a-stored-zero.md): the stamp did not say that the field held the default.
 
-**The cause.** It looks just like [a new default for an omitted zero](bug-new-default-replaces-a-stored-zero.md): the stamp does not say that the field held the default.
+**The fix.** From cluster version 9 the stamp has a digest of each field that a `MarshalJSON` may leave out (`stamp_held.go`). A default is accepted if the field is then read with that digest. Any other still waits.
 
-**Why it is not fixed.** To undo that check brings back a silent loss. The stamp should say which hidden fields were zero. That has not been built.
+**Test.** `TestBugSoundChangesAreNewlyRefused`.
 
-**The way out.** Give the unexported field a new name in Go.
+**Cost.** A new part of the stamp: some 5 bytes for each such field that is not zero, and a walk of the value at each save, for types with a marshaler and unexported or omitted fields.
 
-**Test.** `TestBugSoundChangesAreNewlyRefused`, which is expected to fail.
+**What is left.** A value that was last saved before version 9 still waits, and so does a field with a map, an interface or a time.
+For the first no fix exists: its bytes are those of a value that would be misread, as `TestEarlierStampsDoNotTellADefaultFromAZero` shows. Give the field a new name in Go.

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package schema
 
 import (
@@ -32,8 +30,10 @@ func (p *euroPrice) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func (p *anyPrice) UnmarshalJSON(data []byte) error {
-	w := anyPriceWire{Currency: "EUR"}
+func (p *anyPrice) UnmarshalJSON(data []byte) error { return p.read(data, "EUR") }
+
+func (p *anyPrice) read(data []byte, currency string) error {
+	w := anyPriceWire{Currency: currency}
 	err := json.Unmarshal(data, &w)
 	*p = anyPrice{w.Cents, w.Currency}
 	return err
@@ -43,4 +43,47 @@ func TestBugSoundChangesAreNewlyRefused(t *testing.T) {
 	if _, err := fate(t, euroPrice{900, "EUR"}, new(anyPrice)); err != nil {
 		t.Errorf("a sound change is refused: %v", err)
 	}
+	prices := map[string][]sparingPrice{"Oslo": {{900, "EUR"}, {5, "NOK"}}, "Kiel": {{7, "EUR"}}}
+	wantFate(t, fits, prices, new(map[string][]anyPrice))
+
+	// The default must be what the field held, in every element.
+	wantFate(t, added, euroPrice{900, "EUR"}, new(dollarPrice))
+	wantFate(t, added, []sparingPrice{{900, "EUR"}, {5, "USD"}}, new([]dollarPrice))
+	wantFate(t, added, []blankPrice{{900, "EUR"}, {5, ""}}, new([]anyPrice))
 }
+
+// No reader can serve the first of these and refuse the second.
+func TestEarlierStampsDoNotTellADefaultFromAZero(t *testing.T) {
+	euros, _ := EncodeStamped(euroPrice{900, "EUR"})
+	blank, _ := EncodeStamped(blankPrice{900, ""})
+	if len(euros) == 0 || string(euros) != string(blank) {
+		t.Errorf("%q and %q differ", euros, blank)
+	}
+}
+
+// A sparingPrice leaves out euros, a blankPrice leaves out a zero, and a dollarPrice has another default.
+type (
+	sparingPrice anyPrice
+	blankPrice   anyPrice
+	dollarPrice  anyPrice
+)
+
+func (p sparingPrice) MarshalJSON() ([]byte, error) {
+	if p.currency == "EUR" {
+		return euroPrice(p).MarshalJSON()
+	}
+	return anyPrice(p).MarshalJSON()
+}
+
+func (p blankPrice) MarshalJSON() ([]byte, error) {
+	if p.currency == "" {
+		return euroPrice(p).MarshalJSON()
+	}
+	return anyPrice(p).MarshalJSON()
+}
+
+func (p dollarPrice) MarshalJSON() ([]byte, error) { return anyPrice(p).MarshalJSON() }
+
+func (p *sparingPrice) UnmarshalJSON(data []byte) error { return (*anyPrice)(p).read(data, "EUR") }
+func (p *blankPrice) UnmarshalJSON(data []byte) error   { return (*anyPrice)(p).read(data, "") }
+func (p *dollarPrice) UnmarshalJSON(data []byte) error  { return (*anyPrice)(p).read(data, "USD") }

@@ -1,0 +1,15 @@
+# The first digests ranged over a map that other goroutines write
+
+**Who found it.** A test, written from [the same fault in the second digests](bug-second-digests-range-over-a-shared-map.md).
+
+**How it showed.** A binary state had an unexported field for a table of tariffs, which another goroutine kept up to date under a lock of its own. The process died of a concurrent map iteration.
+
+**The cause.** The digests, the list of occupied fields, the search for raw JSON and the comparison all entered the state's own unexported fields. They learnt that a map was shared only while they ranged over it.
+
+**The fix.** Two copies of the state are first walked side by side (`binary_shared.go`). A map that both have, or that only one has, is no part of the form, and none of those enters it.
+
+**Test.** `TestBugFirstDigestsRangeOverASharedMap`.
+
+**Cost.** A state with an unexported map, or with an interface, is decoded once more at each load. No format has changed, but an empty shared map no longer has a digest.
+
+**What is left.** By reading, a JSON type with methods may still have such a map entered, if its unmarshaler attaches it and its elements are structs, pointers or interfaces. Keep it behind a pointer to a struct with its lock.
