@@ -8,7 +8,7 @@ import (
 // magnified keeps a big.Float that readers are not shown.
 type magnified[More any] struct {
 	factor big.Float
-	more   More
+	More   More
 }
 
 func (s *magnified[_]) MarshalBinary() ([]byte, error)    { return s.factor.GobEncode() }
