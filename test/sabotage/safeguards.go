@@ -82,7 +82,7 @@ var safeguards = []safeguard{
 	{
 		name: "schema: binary round trip",
 		file: "internal/schema/binary.go",
-		find: "return data, (&comparison{binary: true})", put: "if BROKEN { return data, nil }\nreturn data, (&comparison{binary: true})",
+		find: "return withDigests(data, v, back.Elem(), in), in, (", put: "if BROKEN { return withDigests(data, v, back.Elem(), in), in, nil }\nreturn withDigests(data, v, back.Elem(), in), in, (",
 		test:   "TestBinaryStateThatWouldNotComeBackIsRefused",
 		unseen: soundValues,
 	},
