@@ -1,14 +1,22 @@
-# A late panic beside busy handlers is never contained
+# A late panic beside busy handlers was never contained
 
-`late_panic_beside_busy_handlers_kills_for_ever`. **Open.** It breaks P72 and P85, and loses nothing. `379c13b` contained it, so it is a cost of sandboxes that only rehearse.
+`late_panic_beside_busy_handlers_kills_for_ever`. It came with [rehearsals](bug-sandbox-refusal-is-final.md): `379c13b` took a suspect's turns in the sandbox, so the node never ran its timer.
 
 **Who found it.** One of our testers.
 
-**How it shows.** A handler leaves a `time.AfterFunc` that panics after 1.5 s, and one sound handler is busy too. The three nodes died 39 times in 70 s. Without the sound load they died four times.
+**How it showed.** A handler leaves a `time.AfterFunc` that panics after 1.5 s, and one sound handler is busy too. The three nodes died 39 times in 70 s.
 
-**The cause,** by reading. Both handlers are suspects, and share a sandbox. The culprit passes its rehearsal, and runs in the node. The sandbox's crash proves nothing against either, so they are to be rehearsed apart.
-But that is kept only in memory, and the node dies of its own copy of the timer a second later.
+**The cause.** The node runs each call a second after its sandbox, and so dies a second after it. What the sandbox's crash had shown was lost twice over.
+The division of its code among several sandboxes was only in memory. And nothing was concluded until its calls had been repeated, which takes more than that second.
 
-**The fix left to try.** Have a node begin with its suspects apart after two deaths that no call explains, or save the division with the deaths. None has been tried.
+**The fix.** In `internal/quarantine/groups.go`. A sandbox's crash goes into the history as a clue, which lists the code that ran there, and peers are told. The groups are worked out from the clues, so the next process carries on with the search.
+After a node's crash outside any call, the clue is written at once. It then counts only if a node dies before a repeat has explained it, so a panic on a call's own goroutine starts no more sandboxes than before.
 
-**Test.** `test/bugs/real/late_panic_beside_busy_handlers_kills_for_ever/run.py`, expected to fail.
+A timer of over 10 s outlasted the hold, and so killed again even once its handler was known. Such relapses now lengthen the hold, as other crashes do.
+
+Go's report cannot name the handler: the function of a timer gets no profiling labels, and is "created by time.goFunc".
+
+**Test.** `TestBugLatePanicBesideBusyHandlersKillsForEver`. The tester's script now has 7 deaths beside one sound handler and 6 beside twenty, and then none.
+
+**Cost.** That is more than the 3 deaths of `379c13b`: each round of the search can kill the nodes that host the handler, and narrows the suspects to an eighth. It is the price of saving nothing that a sandbox returns.
+The history has no new field. An older release takes a clue for a kill at which that code was busy, and rehearses it for 10 s.

@@ -20,6 +20,7 @@ const longestDoubt = probation * growth * growth
 func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 	deaths := s.unexplained(s.calls[id.call])
 	crashes := streak(blamedOn(s.unexplained(s.crashes[id.code]), callID{code: id.code}))
+	relapses := streak(s.relapses(id.code))
 	switch own := blamedOn(deaths, id); {
 	case len(own) > 0 && s.bears(own[0]): // one is enough, since the news of a second may come only after a third
 		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node, though it crashes no sandbox, and is not run again until this node has been restarted")
@@ -31,6 +32,8 @@ func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 		return sandbox.Failuref(sandbox.Held, "its code has crashed %d nodes, though it crashes no sandbox, and is held for now", len(crashes))
 	case s.strayProof(id.code) != nil && s.onProbation(id.code):
 		return sandbox.Failuref(sandbox.Held, "its code crashes a sandbox by two calls at once, or by a goroutine that it leaves behind, and is held until that stops")
+	case serving(relapses, refuseDeaths, now) && s.bears(relapses[0]):
+		return sandbox.Failuref(sandbox.Held, "its code crashes a sandbox long after a call, has since crashed %d nodes, and is held for now", len(relapses))
 	case s.breakers[id.code].stops(id):
 		return sandbox.Failuref(sandbox.Held, "%d calls of its code have never returned, and it is held until one does", s.abandoned[id.code])
 	}
@@ -95,7 +98,25 @@ func (s *suspects) strayProof(code uint64) *pb.Death {
 			return d
 		}
 	}
-	return nil
+	return s.alone[code]
+}
+
+// relapses are the crashes outside any call that some code has been at since its first hold for stray crashes
+// could end. A goroutine that sleeps for longer than the probation lets each such hold end before it crashes.
+func (s *suspects) relapses(code uint64) []*pb.Death {
+	first := s.alone[code]
+	if first == nil {
+		return nil
+	}
+	return slices.DeleteFunc(s.ownerless(s.crashes[code]), func(d *pb.Death) bool { return d.TimeMs <= first.TimeMs+probation.Milliseconds() })
+}
+
+// ownerless returns the crashes that neither Go's report nor a rehearsal has traced to a call.
+func (s *suspects) ownerless(deaths []*pb.Death) []*pb.Death {
+	return slices.DeleteFunc(s.unexplained(deaths), func(d *pb.Death) bool {
+		_, known := culprit(d)
+		return known || !d.Crashed
+	})
 }
 
 // mayStray reports whether a call may leave a goroutine behind that crashes, so that its rehearsal must wait for that.
@@ -105,12 +126,6 @@ func (s *suspects) mayStray(id callID, now time.Time) bool {
 	} else if s.killed[id.code] && len(s.unexplained(s.codes[id.code])) >= 2 {
 		return true // the goroutine may eat memory, for which the kernel kills
 	}
-	ownerless := func(deaths []*pb.Death) []*pb.Death {
-		return slices.DeleteFunc(s.unexplained(deaths), func(d *pb.Death) bool {
-			_, known := culprit(d)
-			return known || !d.Crashed
-		})
-	}
-	crashes := ownerless(s.crashes[id.code])
-	return len(ownerless(s.calls[id.call])) > 0 || len(crashes) >= 2 && s.bears(crashes[0]) && s.onProbation(id.code)
+	crashes := s.ownerless(s.crashes[id.code])
+	return len(s.ownerless(s.calls[id.call])) > 0 || len(crashes) >= 2 && s.bears(crashes[0]) && s.onProbation(id.code)
 }

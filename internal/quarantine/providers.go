@@ -27,11 +27,11 @@ const (
 // no turn waits for a slow service. The first few that get a full rehearsal are set apart, so that a crash names them.
 // The caller holds q.mu.
 func (q *Quarantine) providerPool(c sandbox.Code, inFull bool) *sandbox.Pool {
-	if inFull && q.pool != nil && q.apart[c] == nil && q.providersApart < maxProvidersApart && q.life.Err() == nil {
+	group := q.groupPool(codeID(c))
+	if inFull && group == nil && q.pool != nil && q.apart[c] == nil && len(q.apart) < maxProvidersApart && q.life.Err() == nil {
 		q.apart[c] = q.newPool()
-		q.providersApart++
 	}
-	return cmp.Or(q.apart[c], q.providers)
+	return cmp.Or(q.apart[c], group, q.providers)
 }
 
 // giveHeadStart waits for that, and then for the provider's full rehearsals, but no longer than its

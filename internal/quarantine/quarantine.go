@@ -143,11 +143,9 @@ type Quarantine struct {
 	crashes  map[sandbox.Code]crash // the latest that this process has seen of each
 	inquests inquests
 	inFull   map[uint64]int                 // by provider, the rehearsals under way that may reach its service
-	apart    map[sandbox.Code]*sandbox.Pool // for a few providers, and for code that has shared a crash which no call explains
-	groups   []*sandbox.Pool                // those of the second kind, the oldest first; see [Quarantine.divide]
+	apart    map[sandbox.Code]*sandbox.Pool // for a few providers
+	groups   map[groupID]*sandbox.Pool      // for code that has shared a crash which no call explains
 	fickle   bool                           // this program's sandboxes end by themselves, so such a crash says nothing
-
-	providersApart int // how many have been set apart on suspicion alone
 }
 
 // crash is a call that has ended a sandbox of its own.
@@ -162,7 +160,7 @@ type crash struct {
 func Open(c Config) *Quarantine {
 	metrics := promauto.With(c.Env.Metrics)
 	q := &Quarantine{
-		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, apart: map[sandbox.Code]*sandbox.Pool{}, inFull: map[uint64]int{},
+		env: c.Env, program: c.Program, suspects: newSuspects(), crashes: map[sandbox.Code]crash{}, apart: map[sandbox.Code]*sandbox.Pool{}, groups: map[groupID]*sandbox.Pool{}, inFull: map[uint64]int{},
 		overran: make(chan struct{}, 1), proved: make(chan struct{}, 1), hung: make(chan struct{}, 1),
 		launch: c.Launch, inquiring: make(chan struct{}, 1), comparing: make(chan struct{}, 1), inquests: inquests{settled: map[callID]int64{}, queued: map[uint64]int{}},
 		complaint: rate.Sometimes{Interval: time.Minute}, crashComplaint: rate.Sometimes{Interval: time.Minute},
@@ -219,6 +217,9 @@ func (q *Quarantine) Close() {
 	for _, pool := range q.apart {
 		pool.Close()
 	}
+	for _, pool := range q.groups {
+		pool.Close()
+	}
 	q.mu.Unlock()
 	if q.pool != nil {
 		q.pool.Close()
@@ -231,6 +232,7 @@ func (q *Quarantine) learn(deaths ...*pb.Death) {
 	defer q.mu.Unlock()
 	q.suspects.learn(deaths, q.env.Now())
 	q.recorder.save(q.suspects.history)
+	q.closeEmptyGroups()
 	q.wary.Store(q.suspects.any())
 }
 

@@ -46,6 +46,8 @@ type suspects struct {
 	crashes   map[uint64][]*pb.Death // those of codes that were surely no kills
 	explained map[*pb.Death]bool     // a rehearsal has found its culprit
 	repeated  map[uint64]*pb.Death   // by code, the older of two deaths that one of its calls was running at
+	groups    map[uint64]groupID     // by code; see groups.go
+	alone     map[uint64]*pb.Death   // by code, the oldest clue that names no other
 	onTrial   map[uint64]time.Time   // code on probation, and since when; zero before its first call
 	postponed map[uint64]time.Time   // when that was first put off, for want of a sandbox
 	killed    map[uint64]bool        // code whose sandbox has been killed during that
@@ -86,6 +88,9 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 
 	s.calls, s.codes, s.crashes = map[uint64][]*pb.Death{}, map[uint64][]*pb.Death{}, map[uint64][]*pb.Death{}
 	for _, d := range s.history.Deaths {
+		if isClue(d) {
+			continue
+		}
 		for i := range d.Calls {
 			s.calls[d.Calls[i]] = appendOnce(s.calls[d.Calls[i]], d)
 			s.codes[d.Codes[i]] = appendOnce(s.codes[d.Codes[i]], d)
@@ -103,6 +108,7 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 			}
 		}
 	}
+	s.followClues()
 	// A bug seldom has one victim. If each of a thousand timers had to kill a node before
 	// it was suspected, the cluster would be down for hours.
 	for _, d := range fresh {

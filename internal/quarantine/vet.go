@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
@@ -128,7 +129,7 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 	if c.Role == sandbox.Provider {
 		f.pool = q.providerPool(c.Code, f.reachesService)
 	} else {
-		f.pool = cmp.Or(q.apart[c.Code], q.pool)
+		f.pool = cmp.Or(q.groupPool(id.code), q.pool)
 	}
 	return f
 }
@@ -166,6 +167,7 @@ func (q *Quarantine) newPool() *sandbox.Pool {
 	pool := sandbox.NewPool(q.launch)
 	pool.Crashed = func(ran []sandbox.Code, end *sandbox.Failure) {
 		q.sandboxCrashed(ran, end)
+		q.noteClue(ran, end)
 		if len(ran) == 1 {
 			q.blameProvider(ran[0], end)
 		}
@@ -185,6 +187,29 @@ func (q *Quarantine) sandboxCrashed(ran []sandbox.Code, end *sandbox.Failure) {
 	q.wary.Store(q.suspects.any())
 }
 
+// noteClue records a crash before its calls are repeated, if the node may not live to see the end of that: when
+// nodes have crashed outside any call, or when providers were there, whose repeats wait for a service.
+func (q *Quarantine) noteClue(ran []sandbox.Code, end *sandbox.Failure) {
+	q.mu.Lock()
+	urgent := !end.Killed && !q.fickle && slices.ContainsFunc(ran, func(c sandbox.Code) bool {
+		return c.Role == sandbox.Provider && len(ran) > 1 || len(q.suspects.ownerless(q.suspects.crashes[codeID(c)])) > 0
+	})
+	q.mu.Unlock()
+	if urgent {
+		q.addClue(newClue(ran, false, q.env.Now().UnixMilli()))
+	}
+}
+
+// addClue keeps the first that names some code alone, since relapses are counted from that.
+func (q *Quarantine) addClue(clue *pb.Death) {
+	q.mu.Lock()
+	first := q.suspects.alone[clue.Codes[0]]
+	q.mu.Unlock()
+	if first == nil || first.Id != clue.Id {
+		q.tell(clue)
+	}
+}
+
 // postponeProbation keeps one from passing before there is a sandbox to spend it in.
 func (q *Quarantine) postponeProbation(code uint64) {
 	q.mu.Lock()
@@ -197,11 +222,11 @@ func (q *Quarantine) postponeProbation(code uint64) {
 func (q *Quarantine) strayCrash(pool *sandbox.Pool, ran []sandbox.Code, age time.Duration) {
 	q.mu.Lock()
 	fickle := q.fickle
-	if len(ran) > 1 && !fickle && q.life.Err() == nil {
-		q.divide(pool, ran)
-	}
 	q.mu.Unlock()
-	if fickle || len(ran) > 1 {
+	if fickle {
+		return
+	}
+	if q.addClue(newClue(ran, true, q.env.Now().UnixMilli())); len(ran) > 1 {
 		return
 	}
 	code := codeID(ran[0])
@@ -217,7 +242,9 @@ func (q *Quarantine) strayCrash(pool *sandbox.Pool, ran []sandbox.Code, age time
 				q.mu.Lock()
 				q.fickle = true
 				q.mu.Unlock()
-				q.tell(&pb.Death{Id: strayID(code), TimeMs: q.env.Now().UnixMilli()})
+				for _, id := range []uint64{strayID(code), settledID(code), ^settledID(code)} {
+					q.tell(&pb.Death{Id: id, TimeMs: q.env.Now().UnixMilli()})
+				}
 			}
 		}()
 	default:
