@@ -114,6 +114,7 @@ type Host struct {
 	relay    *relay
 
 	nRetryingTurns, nRetryingCalls atomic.Int64 // actors; see [retries]
+	crashWindow                    crashWindow
 	workers                        workers
 	hung                           hung
 	plodders                       plodders

@@ -86,8 +86,8 @@ func (r *retries) retry(actor ident.Actor) {
 	for from, more := "", true; more; more = from != "" {
 		var page []*pb.Stuck
 		page, from, _ = r.session.ParkedOf(actor, from, parkedPage) // an error ends the session
-		for _, id := range idsToRetry(page, r.ofCalls) {
-			if !r.retryOne(actor, id) {
+		for _, stuck := range toRetry(page, r.ofCalls) {
+			if !r.retryOne(actor, stuck) {
 				return
 			}
 		}
@@ -95,13 +95,21 @@ func (r *retries) retry(actor ident.Actor) {
 }
 
 // retryOne reports false if the session ends first. To be refused for memory is no try.
-func (r *retries) retryOne(actor ident.Actor, id string) bool {
-	ctx, tried := r.session.Context(), make(chan error, 1)
+func (r *retries) retryOne(actor ident.Actor, stuck *pb.Stuck) bool {
+	ctx, tried, harmless := r.session.Context(), make(chan error, 1), false
+	if stuck.Crash != "" && !r.ofCalls { // a call is retried outside its actor's turns
+		if !r.crashWindow.enter(ctx) {
+			return false
+		}
+		defer func() { r.crashWindow.leave(harmless) }()
+	}
 	for {
-		r.accept(actor, admission.Promised, &job{order: &order{id: id}, done: func(_ api.Ack, err error) { tried <- err }})
+		j := &job{order: &order{id: idOf(stuck)}, done: func(_ api.Ack, err error) { tried <- err }}
+		r.accept(actor, admission.Promised, j)
 		select {
 		case err := <-tried:
 			if !errors.Is(err, admission.ErrMemory) {
+				harmless = j.crash == ""
 				return true
 			}
 		case <-ctx.Done():
@@ -113,16 +121,16 @@ func (r *retries) retryOne(actor ident.Actor, id string) bool {
 	}
 }
 
-// idsToRetry picks the calls, or all the rest. It puts answers first, since an earlier release may have parked a time-out beside its answer.
-func idsToRetry(page []*pb.Stuck, calls bool) []string {
-	var answers, others []string
+// toRetry picks the calls, or all the rest. It puts answers first, since an earlier release may have parked a time-out beside its answer.
+func toRetry(page []*pb.Stuck, calls bool) []*pb.Stuck {
+	var answers, others []*pb.Stuck
 	for _, stuck := range page {
 		switch r := stuck.Record; {
 		case stuck.Doubtful, calls != (r.Service != "" && r.Result == nil):
 		case r.From != "" && r.Result != nil:
-			answers = append(answers, idOf(stuck))
+			answers = append(answers, stuck)
 		default:
-			others = append(others, idOf(stuck))
+			others = append(others, stuck)
 		}
 	}
 	return append(answers, others...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/disk"
@@ -86,7 +87,7 @@ func (a *Actor) Parked(id string) (*pb.Stuck, error) {
 	return p, err
 }
 
-// ParkedOf reads a page of an actor's committed parked messages, without their data. It begins at the row
+// ParkedOf reads a page of an actor's committed parked messages, without their data, and with only the first byte of a crash's report. It begins at the row
 // with that name, and returns the name at which the next page does, or "" if there is none.
 func (s *Session) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.Stuck, next string, err error) {
 	own := ownerOf(a).all(kindParked)
@@ -102,7 +103,7 @@ func (s *Session) ParkedOf(a ident.Actor, from string, limit int) (page []*pb.St
 			} else if p.Record == nil {
 				return malformed(it.Key())
 			}
-			if p.Record.Body, p.Crash = nil, ""; p.Record.Result != nil {
+			if p.Record.Body, p.Crash = nil, strings.Clone(p.Crash[:min(len(p.Crash), 1)]); p.Record.Result != nil {
 				p.Record.Result.Data = nil
 			}
 			page = append(page, p)

@@ -124,6 +124,7 @@ type Quarantine struct {
 	readers *readers // nil if bodies are not vetted
 
 	providers *sandbox.Pool // in place of pool; see [Quarantine.providerPool]
+	crashers  *sandbox.Pool // likewise, for other calls that are known to crash, so that no sound one is repeated behind them
 	launch    sandbox.Launch
 	inquiring chan struct{}   // held by the inquest that is under way
 	comparing chan struct{}   // held while an idle child is watched after a stray crash
@@ -169,7 +170,7 @@ func Open(c Config) *Quarantine {
 	}
 	q.life, q.end = context.WithCancel(context.Background())
 	if c.Launch != nil {
-		q.pool, q.providers = q.newPool(), q.newPool()
+		q.pool, q.providers, q.crashers = q.newPool(), q.newPool(), q.newPool()
 		q.readers = newReaders(c.Cores)
 	}
 	q.recorder = newRecorder(mapFile(c))
@@ -224,6 +225,7 @@ func (q *Quarantine) Close() {
 	if q.pool != nil {
 		q.pool.Close()
 		q.providers.Close()
+		q.crashers.Close()
 	}
 }
 

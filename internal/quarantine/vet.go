@@ -126,9 +126,12 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 	f.grave = grave && s.onProbation(id.code)
 	f.rehearsesProvider = singledOut || f.reachesService || f.grave
 
-	if c.Role == sandbox.Provider {
+	switch {
+	case c.Role == sandbox.Provider:
 		f.pool = q.providerPool(c.Code, f.reachesService)
-	} else {
+	case c.Crashed:
+		f.pool = q.crashers
+	default:
 		f.pool = cmp.Or(q.groupPool(id.code), q.pool)
 	}
 	return f

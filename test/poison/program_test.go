@@ -52,6 +52,9 @@ func (b Bug) bite() error {
 		if time.Now().Before(mendedAt) {
 			fatal.Die()
 		}
+	case "die slowly":
+		time.Sleep(time.Second)
+		fatal.Die()
 	case "slow":
 		time.Sleep(1500 * time.Millisecond)
 	case "hang":

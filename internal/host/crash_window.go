@@ -1,0 +1,62 @@
+package host
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// minCrashWindow is as many as the sandbox repeats at a time after a crash.
+const minCrashWindow = 2
+
+// crashWindow limits how many messages that were parked for a crash a node retries at once. Each that crashes again costs
+// a start of the program, so a crowd of them would queue in the sandbox, each in a turn for which its actor's sound
+// messages wait. Here they hold up nothing. Like TCP's slow start, the window grows with each retry that does not
+// crash, so that it doubles in each round after a fix.
+type crashWindow struct {
+	mu      sync.Mutex
+	waiting []chan struct{} // the oldest first; no more than there are actors that are retrying
+	running int
+	earned  int // places beyond the minimum
+}
+
+// enter waits for a place, and reports false if ctx ends first. Otherwise the caller must leave.
+func (w *crashWindow) enter(ctx context.Context) bool {
+	admitted := make(chan struct{})
+	w.mu.Lock()
+	w.waiting = append(w.waiting, admitted)
+	w.admit()
+	w.mu.Unlock()
+	select {
+	case <-admitted:
+		return true
+	case <-ctx.Done():
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i := slices.Index(w.waiting, admitted); i >= 0 {
+		w.waiting = slices.Delete(w.waiting, i, i+1)
+	} else {
+		w.running--
+		w.admit()
+	}
+	return false
+}
+
+// leave is told whether the retry has ended, and without a crash.
+func (w *crashWindow) leave(harmless bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.running--
+	if w.earned++; !harmless || w.running+len(w.waiting) == 0 {
+		w.earned = 0
+	}
+	w.admit()
+}
+
+func (w *crashWindow) admit() {
+	for ; len(w.waiting) > 0 && w.running < minCrashWindow+w.earned; w.running++ {
+		close(w.waiting[0])
+		w.waiting = w.waiting[1:]
+	}
+}
