@@ -10,5 +10,5 @@
 
 **Test.** `TestBugBodiesWaitForASandboxToStart`.
 
-**Cost.** While a sandbox starts slowly, one read may hang for each handler, beside those with places, which [can end a small node](bug-hanging-unmarshaler-ends-a-node.md).
+**Cost.** While a sandbox starts slowly, one read may hang for each handler, beside those with places, which [can end a node with two processors](bug-hanging-unmarshaler-ends-a-node.md).
 The handler whose read hangs still waits for the sandbox, as does a body with vast numbers.

@@ -17,7 +17,8 @@ import (
 // in the sandbox first, where it can be killed. If it ends there it will end in the node, and needs no place.
 //
 // A program may take long to start, and sound bodies must not wait for that. So until the sandbox is ready they go on
-// trying for a place, and a handler may read one body at a time without any: it is not to blame for those that are held.
+// trying for a place, and a handler may read one body at a time in a spare one: it is not to blame for those that are held.
+// The spares leave one processor over, so that the node lives if all hang. Only a node with two has none to leave.
 
 const (
 	// readPatience is how long a body waits for a place. That is far longer than a sound body takes to read.
@@ -29,6 +30,7 @@ const (
 // readers has the places.
 type readers struct {
 	places    chan struct{}
+	spares    chan struct{}
 	jammed    atomic.Bool // a wait has been in vain, and no place has been given back since
 	byHandler sync.Map    // of *atomic.Int32, by *app.Handler: its reads that are under way
 }
@@ -37,7 +39,8 @@ func newReaders(cores int) *readers {
 	if cores == 0 {
 		return nil
 	}
-	return &readers{places: make(chan struct{}, max(cores/2, 1))}
+	places := max(cores/2, 1)
+	return &readers{places: make(chan struct{}, places), spares: make(chan struct{}, max(cores-places-1, 1))}
 }
 
 func (r *readers) readsOf(h *app.Handler) *atomic.Int32 {
@@ -66,10 +69,20 @@ func (r *readers) retry(h *app.Handler) (leave func()) {
 		return r.placed(h)
 	default:
 	}
-	if reads := r.readsOf(h); reads.CompareAndSwap(0, 1) {
-		return func() { reads.Add(-1) }
+	reads := r.readsOf(h)
+	if !reads.CompareAndSwap(0, 1) {
+		return nil
 	}
-	return nil
+	select {
+	case r.spares <- struct{}{}:
+		return func() {
+			reads.Add(-1)
+			<-r.spares
+		}
+	default:
+		reads.Add(-1)
+		return nil
+	}
 }
 
 // enter reports whether it has got a place.

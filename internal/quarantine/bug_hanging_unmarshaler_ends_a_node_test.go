@@ -38,3 +38,9 @@ func TestBugHangingUnmarshalerEndsANode(t *testing.T) {
 		})
 	}
 }
+
+func TestBugHangingUnmarshalersEndANodeOfTwoProcessors(t *testing.T) {
+	if endlessWhileStarting(t, 2) >= 2 {
+		t.Error("while the sandbox starts, endless bodies take all of 2 processors")
+	}
+}

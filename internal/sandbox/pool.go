@@ -194,12 +194,16 @@ func (p *Pool) Ready(ctx context.Context, patience time.Duration) error {
 	if unready {
 		return ErrUnavailable
 	}
+	left := patience - time.Since(s.born)
+	if left <= 0 {
+		return ErrStarting
+	}
 	select {
 	case <-s.ready:
 		return nil
 	case <-s.ended:
 		return ErrUnavailable
-	case <-time.After(patience - time.Since(s.born)):
+	case <-time.After(left):
 		return ErrStarting
 	case <-ctx.Done():
 		return ctx.Err()
