@@ -31,11 +31,13 @@ It costs 9 to 14 bytes for each hop, a second look-up and row for each at the re
 
 The receiver sees nothing amiss in two cases, which are open as `recovery_repeats_mail_off_its_trail`.
 
-**The lost turn is no longer on the trail.** That keeps the first hop and the last three. A turn with over 4,096 messages and timers drops the second ids, and one with over 16,384 keeps only the first hop and the last. `TestBugRecoveryRepeatsMailOffItsTrail` shows it.
-The first play's mail must name the lost turn before anybody knows which that will be, so it must name them all, and mail can go to and fro for ever. A longer trail only moves the limit, at two look-ups a hop for every piece.
-To doubt all mail that has dropped a hop of a recovered shard would park sound mail for good, in workflows that begin long after the recovery.
+**The lost turn is no longer on the trail, and the work takes another course.** A trail keeps the first hop and the last three. From cluster version 9 [an outline](bug-recovery-repeats-mail-of-a-dropped-hop.md) stands for the rest,
+but only while the mail has the same types, names and order as before. A turn with over 4,096 messages and timers drops that and the second ids, and one with over 16,384 keeps only the first hop and the last.
+To know the lost turn whatever follows it, the first play's mail must name it before anybody knows which that will be. So it must name them all, and mail can go to and fro for ever.
 
-**The recovered actor takes more turns with mail before this one,** so that both its numbers are new. A hop could say at which number its epoch began, and the receiver would then know that it has had a lost turn's mail.
-But it would not know which later piece is the repeat, or whether one comes. It would have to park all that the scope ever leads to again, such as every beat of a timer. Neither was built.
+**The recovered actor takes more turns with mail before this one,** so that both its numbers are new. `TestBugRecoveryRepeatsMailOffItsTrail` shows it. No receiver can tell that from sound mail.
+Let turn 0 have been lost, whose mail reached the ledger by way of a made-up actor. After the recovery turn 0 mails elsewhere, and turn n mails the ledger in that way. In one program this is the lost fee, made late.
+In another the first fee is now waived, and this is a second one. Both send the same bytes, so whatever the mail carries, the ledger must do the same with both. That holds for every n.
+So the only rule that never books twice parks all that the scope ever leads to again, such as every beat of a repeating timer, each for an operator to retry. We did not take that.
 
 The calls of an actor with a made-up key still [get new keys](bug-generated-key-pays-twice.md).

@@ -36,6 +36,8 @@ type outgoing struct {
 	// wide says that the turn's hops get an AnyId. anyKind has that once the turn is counted.
 	wide    bool
 	anyKind *pb.Hop
+	// outline is that of the turn's scope, or 0 if its effects get none.
+	outline uint64
 }
 
 func (d *Draft) outgoingOf(t *Turn) *outgoing {
@@ -45,6 +47,9 @@ func (d *Draft) outgoingOf(t *Turn) *outgoing {
 	}
 	if t.Output.HasRoomForWideTrails() {
 		o.wide = d.actor.s.speaks(anyKindVersion)
+		if d.actor.s.speaks(outlinesVersion) {
+			o.outline = outlineOf(t.Scope)
+		}
 	} else if o.scope != nil {
 		o.scope = &pb.Scope{Id: o.scope.Id, Trail: narrowed(o.scope.Trail)}
 	}
@@ -66,7 +71,7 @@ func (o *outgoing) stays() *pb.Scope {
 	if o.scope == nil {
 		return nil
 	}
-	return &pb.Scope{Id: o.scope.Id, Trail: o.scope.Trail}
+	return &pb.Scope{Id: o.scope.Id, Trail: o.scope.Trail, Outline: o.outline}
 }
 
 // mail has a scope for each of the turn's messages. An answer needs none, since its sequel has one.
@@ -77,6 +82,7 @@ func (o *outgoing) mail() ([]*pb.Scope, error) {
 	}
 	tallies := &tallies{actor: o.d.actor, none: o.opens}
 	o.trails = map[string][]*pb.Hop{}
+	ranks := map[string]uint64{}
 	for i := range o.sends {
 		m := &o.sends[i]
 		if m.Ending != 0 {
@@ -88,6 +94,8 @@ func (o *outgoing) mail() ([]*pb.Scope, error) {
 		keyless := app.Cause(o.scope.Id).Then(0, "scope", m.To.Type, m.Message)
 		scopes[i] = tallies.countSent(keyless.Then(0, m.To.Key), m)
 		scopes[i].Trail = o.trailFor(tallies, keyless)
+		scopes[i].Outline = o.outlineFor(m, scopes[i].Trail, ranks[string(keyless)])
+		ranks[string(keyless)]++
 	}
 	if !o.opens || o.continues { // or else no turn will read them
 		tallies.save(o.d)

@@ -75,7 +75,7 @@ func (a *Actor) ScopeOf(p Piece) (*pb.Scope, error) {
 		return p.Scope, nil
 	}
 	tallies := &tallies{actor: a}
-	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(p.gap(tallies.get(p.tallyName()))), Trail: p.Scope.Trail}, tallies.err
+	return &pb.Scope{Id: app.Cause(p.Scope.Id).Nth(p.gap(tallies.get(p.tallyName()))), Trail: p.Scope.Trail, Outline: p.Scope.Outline}, tallies.err
 }
 
 // arrival is how a piece stands with the tally of its scope. It is zero for one that has no scope.

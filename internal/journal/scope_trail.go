@@ -137,9 +137,9 @@ func (ts *tallies) noteStandIn(p Piece, all *pb.Tally) {
 	}
 }
 
-// overlaps reports whether a hop of the piece's trail has a number that another epoch has used.
+// overlaps reports whether a hop of the piece's trail has a number that another epoch has used, or its outline shows that of an earlier hop.
 func (ts *tallies) overlaps(p Piece) bool {
-	return ts.reused(p.numberings()) || ts.reused(p.anyNumberings(p.earlierHops(), directRoute)) || ts.cameIndirectly(p)
+	return ts.reused(p.numberings()) || ts.reused(p.anyNumberings(p.earlierHops(), directRoute)) || ts.cameIndirectly(p) || ts.outlineTaken(p)
 }
 
 // cameIndirectly reports whether the sender's own turn has the number of one in another epoch, whose work came by way of others.
@@ -161,6 +161,7 @@ func (ts *tallies) reused(numberings []numbering) bool {
 
 // noteHops remembers the trail of a piece that is consumed or parked.
 func (ts *tallies) noteHops(p Piece) {
+	ts.noteOutline(p)
 	for _, n := range append(p.numberings(), p.anyNumberings(p.ownHop(), directRoute)...) {
 		row := ts.get(n.row)
 		i := slices.IndexFunc(row.Seen, func(seen *pb.HopsSeen) bool { return seen.Epoch == n.epoch })

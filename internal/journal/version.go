@@ -96,6 +96,9 @@ const (
 	// DeletingVersion lets a node supersede a disk that it has set aside, or delete a damaged one if a rebuild needs the room.
 	DeletingVersion = 8
 
+	// outlinesVersion has mail and timers say by which way they came, whatever the keys of the actors on it.
+	outlinesVersion = 9
+
 	// Version is the newest cluster version that this program speaks.
 	Version = 9
 )

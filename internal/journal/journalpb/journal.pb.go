@@ -1640,7 +1640,8 @@ type Scope struct {
 	// In mail: how many pieces the scope was sent before this one, and how many of those had the same body.
 	Earlier       uint64 `protobuf:"varint,2,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	EarlierAlike  uint64 `protobuf:"varint,3,opt,name=earlier_alike,json=earlierAlike,proto3" json:"earlier_alike,omitempty"`
-	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"` // oldest first; see scope_trail.go
+	Trail         []*Hop `protobuf:"bytes,4,rep,name=trail,proto3" json:"trail,omitempty"`       // oldest first; see scope_trail.go
+	Outline       uint64 `protobuf:"fixed64,5,opt,name=outline,proto3" json:"outline,omitempty"` // see scope_outline.go; 0 if it is not known, as before cluster version 9
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1701,6 +1702,13 @@ func (x *Scope) GetTrail() []*Hop {
 		return x.Trail
 	}
 	return nil
+}
+
+func (x *Scope) GetOutline() uint64 {
+	if x != nil {
+		return x.Outline
+	}
+	return 0
 }
 
 // Hop is a turn whose mail led to a scope.
@@ -2349,12 +2357,13 @@ const file_internal_journal_journalpb_journal_proto_rawDesc = "" +
 	"\bexchange\x18\x05 \x01(\tR\bexchange\x12\x16\n" +
 	"\x06ending\x18\x06 \x01(\rR\x06ending\x12\x14\n" +
 	"\x05cause\x18\a \x01(\fR\x05cause\x12-\n" +
-	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\x83\x01\n" +
+	"\x05scope\x18\b \x01(\v2\x17.keelhaul.journal.ScopeR\x05scope\"\x9d\x01\n" +
 	"\x05Scope\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aearlier\x18\x02 \x01(\x04R\aearlier\x12#\n" +
 	"\rearlier_alike\x18\x03 \x01(\x04R\fearlierAlike\x12+\n" +
-	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\"q\n" +
+	"\x05trail\x18\x04 \x03(\v2\x15.keelhaul.journal.HopR\x05trail\x12\x18\n" +
+	"\aoutline\x18\x05 \x01(\x06R\aoutline\"q\n" +
 	"\x03Hop\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x12\n" +
