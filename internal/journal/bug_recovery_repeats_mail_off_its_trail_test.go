@@ -12,7 +12,7 @@ import (
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
-// The turn that is lost is not of the client's actor, and three actors with made-up keys lie between it and the receiver.
+// The recovered actor first takes a turn whose mail goes elsewhere, so the repeat has numbers that are new.
 func TestBugRecoveryRepeatsMailOffItsTrail(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w world) {
 		s, _ := w.host(w.Nodes[0], week)
@@ -20,11 +20,13 @@ func TestBugRecoveryRepeatsMailOffItsTrail(t *testing.T) {
 		var likeness journal.Likeness
 		for epoch := range uint32(2) {
 			from := ident.Actor{Type: "lost", Key: fmt.Sprint(epoch)} // an actor for each life, since neither has the other's rows
-			m := w.sendInScope(w.activate(s, from), &pb.Scope{Id: oneScope.Id, Trail: []*pb.Hop{{Id: 1}}}, "", app.Send{To: ident.Actor{Type: "agent", Key: from.Key}})[0]
-			m.Scope.Trail[1].Epoch = epoch
-			for _, to := range []ident.Actor{{Type: "second", Key: from.Key}, {Type: "third", Key: from.Key}, acme} {
-				m = w.sendInScope(w.activate(s, m.To), m.Scope, from.Key, app.Send{To: to, Message: "charge"})[0]
+			sender := w.activate(s, from)
+			for range epoch {
+				w.sendInScope(sender, oneScope, "another", app.Send{To: ident.Actor{Type: "agent", Key: "for other work"}})
 			}
+			m := w.sendInScope(sender, oneScope, "", app.Send{To: ident.Actor{Type: "agent", Key: from.Key}})[0]
+			m.Scope.Trail[0].Epoch = epoch
+			m = w.sendInScope(w.activate(s, m.To), m.Scope, from.Key, app.Send{To: acme, Message: "charge"})[0]
 			p := journal.Piece{Number: m.Number, Cause: m.Cause, Scope: m.Scope, Record: &pb.Record{From: m.From.String(), Message: m.Message}}
 			var err error
 			likeness, err = receiver.Resent(p)
