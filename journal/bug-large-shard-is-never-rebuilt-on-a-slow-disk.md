@@ -12,4 +12,4 @@
 
 **Test.** `TestBugLargeShardIsNeverRebuiltOnASlowDisk`.
 
-**Cost.** See there. It needs cluster version 8. The tables are as many as before, so [such a snapshot is still slow](bug-slow-catch-up-outlasts-a-failover.md).
+**Cost.** See there. It needs cluster version 8. The tables are as many as before, but [the small ones are now synced together](bug-small-tables-are-synced-in-turn.md).

@@ -380,6 +380,7 @@ func (d *Disk) closeStore() error {
 			err = d.db.Close()
 		}
 	}
+	d.guard.tableSyncs.await()
 	if log := d.guard.log.Load(); log != nil {
 		err = errors.Join(err, log.Close())
 	}

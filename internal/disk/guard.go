@@ -37,6 +37,8 @@ type guard struct {
 	log      atomic.Pointer[wal.Log]         // nil during replay
 	reads    readWatch
 
+	tableSyncs tableSyncs
+
 	paceFlush func(*admission.Queue) func() // see [checkpointer.pace]
 
 	mu      sync.Mutex
@@ -45,7 +47,7 @@ type guard struct {
 }
 
 func newGuard(files vfs.FS, fail func(error), failed <-chan struct{}, logSyncs prometheus.Observer) *guard {
-	return &guard{FS: files, fail: fail, failed: failed, logSyncs: logSyncs, pending: map[uint64]time.Time{}}
+	return &guard{FS: files, fail: fail, failed: failed, logSyncs: logSyncs, tableSyncs: newTableSyncs(), pending: map[uint64]time.Time{}}
 }
 
 // change runs one change to the file system, unless the disk has failed.
@@ -104,7 +106,14 @@ func (g *guard) open(verb, path string, open func() (vfs.File, error)) (vfs.File
 		}
 		return err
 	})
-	return &guardedFile{file, g, path}, nil
+	guarded := &guardedFile{file, g, path}
+	switch {
+	case strings.HasSuffix(path, ".sst"):
+		return &tableFile{guardedFile: guarded}, nil
+	case strings.HasPrefix(g.PathBase(path), "MANIFEST-"):
+		return afterTables{guarded}, nil
+	}
+	return guarded, nil
 }
 
 func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {

@@ -210,5 +210,5 @@ func (t *Table) Set(key, value []byte) error { return t.w.Set(key, value) }
 // DeleteSpan has the table remove what the store holds in a span. It spares the table's own rows.
 func (t *Table) DeleteSpan(s Span) error { return t.w.DeleteRange(s.Start, s.End) }
 
-// Close finishes the file and syncs it.
+// Close finishes the file. It is on the disk by the time that [Disk.Ingest] makes it part of the store.
 func (t *Table) Close() error { return t.w.Close() }

@@ -55,3 +55,18 @@ func (s *Store) CopyVouch() (restore func(*Store)) {
 		to.vouched.Store(s.vouched.Load())
 	}
 }
+
+// Logged is how many bytes of a shard's log the replica keeps.
+func (s *Store) Logged(shard ident.Shard) (bytes int) {
+	g := s.group(shard)
+	g.do(func() { bytes = g.entries.bytes })
+	return bytes
+}
+
+// Reopen stops a replica and opens it again, as a snapshot does.
+func (s *Store) Reopen(shard ident.Shard) error {
+	return s.rebuild(func() error {
+		s.shut(s.group(shard))
+		return s.open(shard)
+	})
+}

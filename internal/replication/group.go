@@ -202,9 +202,12 @@ func (g *group) peer(id uint64, node ident.Node) *peer {
 func (g *group) stop() {
 	g.mu.Lock()
 	g.halt()
+	writing := g.writing > 0
 	g.mu.Unlock()
 	<-g.applyDone
-	g.store.writer.flush()
+	if writing { // otherwise it would wait only for the syncs of other replicas
+		g.store.writer.flush()
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.entries.evict(g.entries.last)
