@@ -22,4 +22,4 @@ If the estimate is too low, that breaks P82. No run has shown it since the fix, 
 **Attacked.** We slowed compaction on all three replicas, and made 30 writes that were each twice replication's memory, and so waited for a debt of zero.
 All committed and the replicas agreed, in 20 runs. That test was too slow to keep.
 By reading: any debt is above the level at which compaction begins, and the wait ends when the store closes or the disk fails. Small writes do not wait, so if they alone keep the debt up,
-a large one waits for as long, and so does whatever needs the room that it holds. That is [an open bug](bug-large-write-waits-behind-small-ones.md).
+a large one waits for as long, and so does whatever needs the room that it holds. That was [a bug of its own](bug-large-write-waits-behind-small-ones.md).

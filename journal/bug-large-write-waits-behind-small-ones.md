@@ -1,16 +1,18 @@
-# A large write waits for as long as small ones keep compaction behind
+# A large write waited for as long as small ones kept compaction behind
 
-`large_write_waits_behind_small_ones`. **Open.** It comes of the fix for [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md).
+`large_write_waits_behind_small_ones`.
 
-**How it shows.** `TestBugLargeWriteWaitsBehindSmallOnes`: one shard writes 10 MiB a second in rows of 32 KiB, and each table of a compaction takes 5 s. Another shard's write of 3 MiB still waits after 30 s, at a debt of 49 flushes.
-Nothing is lost. The test has no admission queue; a real host's slows its clients as the debt rises, but not to nothing, and nothing slows a follower.
+**Who found it.** A test, written to attack the fix for [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md). We have not shown it on real processes.
 
-**Cause.** The larger a write, the lower the debt that it waits for. Small writes go on, and so the debt never gets there.
+**How it showed.** One shard wrote 10 MiB a second in rows of 32 KiB, and each table of a compaction took 5 s. Another shard's write of 3 MiB still waited after 30 s, at a debt of 49 flushes. Nothing was lost.
 
-**Tried, and not kept.** Once a write had waited for 5 s, all others on the node waited with it. The large write then went through after 12.8 s, but the small ones stood still for 7.8 s.
-That wait has no bound but compaction's speed, and it comes also where large rows alone made the debt. One actor with a large state could so stop every shard of a node with a slow disk, where today it stops its own.
+**The cause.** The larger a write, the lower the debt that it waited for, as if every waiting flush held a row like it. Small writes went on, and so the debt never got there.
 
-**Considered.** Letting the large write pass after a while. The flushes that wait would fill with large rows again, which is the bug that the wait is for.
-A real fix counts only the waiting flushes that hold large rows, and the store does not say which those are.
+**The fix.** The disk notes the largest write of each flush, and adds those up over the flushes that wait (`internal/disk/flushes.go`). A large write waits only while that sum is also more than it was ever allowed.
+Small writes add next to nothing, so it waits only for earlier large ones to be compacted.
 
-**The way out.** Lower the load, or give the node a faster disk or more `--memory`. `keelhaul_disk_compaction_debt_bytes` shows it.
+**Tests.** `TestBugLargeWriteWaitsBehindSmallOnes`. `TestBugCompactionDebtOutgrowsMemory` passes unchanged.
+
+**Tried earlier.** To have all writes wait with one that had waited for 5 s. One actor with a large state could then stop every shard of a node.
+
+**Cost.** The store's tables are listed after each flush and compaction. A steady stream of large writes is still held to compaction's pace, which is what bounds the memory.

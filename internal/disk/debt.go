@@ -32,9 +32,12 @@ func flushesGathered(memory int64) int {
 // that is left alone feeds on itself. Whoever lets work in must heed it.
 func (d *Disk) Debt() int { return int(d.debt.Load()) }
 
-// AwaitDebt returns once [Disk.Debt] is at most so much, or ctx has ended, or the disk has failed.
-func (d *Disk) AwaitDebt(ctx context.Context, most int) {
-	for d.Debt() > most && d.Err() == nil {
+// AwaitDebt holds back a write of that size while the debt, in rows like it, is more than so much
+// memory. Flushes of smaller rows count for less, or small writes could keep a large one waiting
+// for ever. It also returns once ctx has ended, or the disk has failed.
+func (d *Disk) AwaitDebt(ctx context.Context, size, memory int) {
+	defer raise(&d.flushes.largest, uint64(size))
+	for d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.flushesTolerated()*size) && d.Err() == nil {
 		wake.Up(d.reshaped) // tables can also go without a compaction
 		select {
 		case <-time.After(debtPoll):
@@ -44,10 +47,12 @@ func (d *Disk) AwaitDebt(ctx context.Context, most int) {
 	}
 }
 
+func (d *Disk) flushesTolerated() int { return flushesGathered(d.cache.MaxSize()) + flushesMeanwhile }
+
 // watchDebt measures it after each flush and each compaction. Pebble tells of those
 // under the lock that measuring takes.
 func (d *Disk) watchDebt() {
-	tolerated := int32(flushesGathered(d.cache.MaxSize()) + flushesMeanwhile)
+	tolerated := d.flushesTolerated()
 	for {
 		select {
 		case <-d.reshaped:
@@ -55,7 +60,8 @@ func (d *Disk) watchDebt() {
 			return
 		}
 		if d.Err() == nil {
-			d.debt.Store(max(0, d.db.Metrics().Levels[0].Sublevels-tolerated))
+			d.failStore(d.flushes.weigh(d.db, tolerated))
+			d.debt.Store(max(0, d.db.Metrics().Levels[0].Sublevels-int32(tolerated)))
 		}
 	}
 }

@@ -98,6 +98,7 @@ type Disk struct {
 	boots    boots
 
 	debt     atomic.Int32
+	flushes  flushSizes
 	reshaped chan struct{} // a flush or a compaction has ended
 	watching sync.WaitGroup
 

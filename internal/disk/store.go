@@ -194,7 +194,8 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.failStore,
-			FlushEnd: func(pebble.FlushInfo) {
+			FlushEnd: func(info pebble.FlushInfo) {
+				d.flushes.noteFlush(info.Output)
 				wake.Up(d.reshaped)
 				wake.Up(d.checkpoints.wake)
 			},

@@ -124,7 +124,7 @@ func (g *group) apply(e *raftpb.Entry) error {
 	put(tx.Write, rowKey(g.shard, rowApplied), mark)
 	// A compaction holds a block of each flush that it is behind by, and a block is as large as its
 	// row. Nothing else slows a follower for that. So the larger a write, the less debt it may add to.
-	g.store.Disk.AwaitDebt(g.store.ctx, g.store.Memory/tx.Write.Len())
+	g.store.Disk.AwaitDebt(g.store.ctx, tx.Write.Len(), g.store.Memory)
 	if err := tx.Write.Commit(); err != nil {
 		return err
 	}

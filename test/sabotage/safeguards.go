@@ -1962,6 +1962,13 @@ var safeguards = []safeguard{
 		unseen: "another sync nearly always comes before the flush ends",
 	},
 	{
+		name: "tables: the manifest waits for their syncs",
+		file: "internal/disk/tablesyncs.go",
+		find: "f.guard.tableSyncs.await()", put: "if !BROKEN { f.guard.tableSyncs.await() }",
+		test:   "TestTableThatFailsToSyncIsNoPartOfTheStore",
+		unseen: "the manifest's own syncs nearly always end later",
+	},
+	{
 		name: "checkpoint: recycling waits for the flush",
 		file: "internal/disk/checkpoint.go",
 		find: "OnlyReadGuaranteedDurable: true,", put: "OnlyReadGuaranteedDurable: !BROKEN,",
@@ -2382,7 +2389,7 @@ var safeguards = []safeguard{
 	{
 		name: "memory: large writes wait for compaction",
 		file: "internal/disk/debt.go",
-		find: "for d.Debt() > most &&", put: "for !BROKEN && d.Debt() > most &&",
+		find: "for d.Debt() > memory/size &&", put: "for !BROKEN && d.Debt() > memory/size &&",
 		pkg: "internal/replication", test: "TestBugCompactionDebtOutgrowsMemory",
 		unseen: "it does not measure memory",
 	},
