@@ -40,10 +40,16 @@ func (s *Store) roomForCopy(d Descriptor, bytes int) error {
 	return errCramped
 }
 
-// Cramped reports whether a new replica has lately been refused for want of room.
+// Cramped reports whether a snapshot, a newcomer's or a voter's, has lately been refused for want of room.
 func (s *Store) Cramped() bool {
+	lately := func(since time.Time) bool { return time.Since(since) < 2*crampedFor }
+	for _, since := range s.unfitting.Range {
+		if lately(since.(time.Time)) {
+			return true
+		}
+	}
 	since := s.cramped.Load()
-	return since != nil && time.Since(*since) < 2*crampedFor
+	return since != nil && lately(*since)
 }
 
 // roomForVoter is more lenient, since the shard may need its voter. The copy may take more
