@@ -13,7 +13,8 @@ import (
 // memory divides [Config.Memory] in five, between all that holds entries or rows.
 //
 // An entry may be larger than a pool, and then has it to itself. So the bound is that memory and
-// three of the largest entries, with the copies that are made in passing, the rows that one entry changes, and three [answers].
+// three of the largest entries, with the copies that are made in passing, the rows that one entry changes, and three
+// of the largest from each [peerPool].
 type memory struct {
 	forWindows int // appends that leaders send unasked
 	forTails   int // the logs' last entries
@@ -23,10 +24,11 @@ type memory struct {
 	// node's in. A holder of answers may wait for read and for the network, and is waited for by another node's in.
 	// A holder of read may wait for overdraft, whose holder waits only for the disk. So there is no cycle.
 	in   pool // fetched entries, and snapshots being received
-	out  pool // snapshots being sent
 	read pool // entries read from the disk, to be applied or sent, and the rows that entries are changing
 
-	answers answers // shares a fifth with out
+	// These two share a fifth.
+	out     *peerPool // snapshots being sent
+	answers *peerPool // to fetches, until they have been written to their connections
 
 	overdraft chan struct{} // full while an entry is applied whose rows did not fit in read
 }
@@ -34,29 +36,31 @@ type memory struct {
 func newMemory(bytes int) *memory {
 	part := bytes / 5
 	return &memory{
-		forWindows: part, forTails: part, in: newPool(part), out: newPool(part / 2), read: newPool(part),
-		answers: answers{all: newPool(part / 2)}, overdraft: make(chan struct{}, 1),
+		forWindows: part, forTails: part, in: newPool(part), out: newPeerPool(part / 2), read: newPool(part),
+		answers: newPeerPool(part / 2), overdraft: make(chan struct{}, 1),
 	}
 }
 
-// answers are those to fetches, until they have been written to their connections. A follower has at most
-// a third of the pool, however large its answer. So two that are slow or have stopped hold up nobody else.
-type answers struct {
-	all        pool
-	byFollower sync.Map // of pool, by ident.Node
+// peerPool is a pool whose holders wait for other nodes. One peer has at most a third of it,
+// however much it asks for. So two that are slow or have stopped hold up nobody else.
+type peerPool struct {
+	all    pool
+	byPeer sync.Map // of pool, by ident.Node
 }
 
-func (a *answers) reserve(ctx context.Context, to ident.Node, bytes int) (release func(), err error) {
-	third := a.all.size / 3
-	own, known := a.byFollower.Load(to)
+func newPeerPool(size int) *peerPool { return &peerPool{all: newPool(size)} }
+
+func (p *peerPool) reserve(ctx context.Context, to ident.Node, amount int) (release func(), err error) {
+	third := p.all.size / 3
+	own, known := p.byPeer.Load(to)
 	if !known {
-		own, _ = a.byFollower.LoadOrStore(to, newPool(third))
+		own, _ = p.byPeer.LoadOrStore(to, newPool(third))
 	}
-	releaseOwn, err := own.(pool).reserve(ctx, bytes)
+	releaseOwn, err := own.(pool).reserve(ctx, amount)
 	if err != nil {
 		return nil, err
 	}
-	releaseAll, err := a.all.reserve(ctx, min(bytes, third))
+	releaseAll, err := p.all.reserve(ctx, min(amount, third))
 	if err != nil {
 		releaseOwn()
 		return nil, err

@@ -63,10 +63,11 @@ func (g *group) copyTo(id uint64) {
 // sendSnapshot streams the shard's rows as of one applied entry.
 func (g *group) sendSnapshot(to ident.Node) error {
 	s := g.store
-	if err := s.sending.take(s.ctx); err != nil {
+	done, err := s.sending.reserve(s.ctx, to, 1)
+	if err != nil {
 		return err
 	}
-	defer s.sending.give()
+	defer done()
 	if !g.do(func() {}) {
 		return ErrLeadOver
 	}
@@ -110,7 +111,7 @@ func (g *group) sendSnapshot(to ident.Node) error {
 		// The last row, which may be large, is sent from where it lies.
 		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
 		var release func()
-		if release, sendErr = s.memory.out.reserve(s.ctx, size); sendErr == nil {
+		if release, sendErr = s.memory.out.reserve(s.ctx, to, size); sendErr == nil {
 			sendErr = st.write(chunk)
 			release()
 		}

@@ -116,8 +116,9 @@ type Store struct {
 	doubted    atomic.Int64 // the tick after the last [Store.Doubt]
 	completeAt atomic.Int64 // when no listed replica was last missing
 
-	memory                                   *memory
-	sending, receiving, checking, catchingUp slots
+	memory                          *memory
+	sending                         *peerPool // places for snapshots
+	receiving, checking, catchingUp slots
 	// rebuilding is held while a replica is replaced or removed. That waits for
 	// the disk, so it is not a mutex.
 	rebuilding slots
@@ -138,8 +139,8 @@ func New(c Config) *Store {
 		Config:     c,
 		self:       c.Disk.Node(),
 		memory:     newMemory(c.Memory),
-		sending:    make(slots, maxCopies),
-		receiving:  make(slots, maxCopies),
+		sending:    newPeerPool(maxSending),
+		receiving:  make(slots, maxReceiving),
 		catchingUp: make(slots, maxCatchingUp),
 		checking:   make(slots, 2),
 		rebuilding: make(slots, 1),

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	maxCopies     = 4 // snapshots that a node sends at once, and receives at once
+	maxSending    = 6 // snapshots at once, and so two to one node
+	maxReceiving  = 4
 	chunkBytes    = limits.ChunkFull
 	streamTimeout = 10 * time.Second // for each frame
 )
