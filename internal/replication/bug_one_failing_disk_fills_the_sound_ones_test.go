@@ -1,39 +1,51 @@
-package replication
+package replication_test
 
 import (
-	"io"
-	"net"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/test/must"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/test/rig"
 )
 
-// The receiver says for an hour that it is at work. After a minute the sender's logs have outgrown their room.
-func TestBugOneFailingDiskFillsTheSoundOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := &Store{ctx: t.Context()}
-		near, far := net.Pipe()
-		sender, closeSender := s.newStream(near)
-		receiver, closeReceiver := s.newStream(far)
-		began, over := time.Now(), make(chan struct{})
-		go func() { _, _ = io.Copy(io.Discard, far) }()
-		go func() {
-			defer close(over)
-			defer closeReceiver()
-			for time.Since(began) < time.Hour && receiver.write(&pb.Verdict{Pending: true}) == nil {
-				time.Sleep(time.Second)
-				s.overfull.Store(time.Since(began) > time.Minute)
+// The receiver says for minutes that it is at work.
+func TestBugOneFailingDiskFillsTheSoundOnes(t *testing.T) { writeBesideASlowCopy(t, time.Minute) }
+
+// The receiver takes more of its snapshot every few seconds, as it would over a narrow link.
+func TestBugNarrowLinkFillsTheSoundDisks(t *testing.T) { writeBesideASlowCopy(t, 3*time.Second) }
+
+// writeBesideASlowCopy writes far more during a snapshot than its sender has room to keep.
+func writeBesideASlowCopy(t *testing.T, perTable time.Duration) {
+	const total, reserve, room, size = 4 << 20, 1 << 20, 256 << 10, 32 << 10
+	inWorld(t, rig.Config{Nodes: 2, Replicas: 1}, func(t *testing.T, w *world) {
+		sender, slow := w.Nodes[0], w.Nodes[1]
+		l := w.Prefer(sender, rig.Shard)
+		w.fill(l, 48, 128<<10)
+		sender.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: total, AvailBytes: reserve + 2*room})
+		go sender.Disk.WatchRoom(t.Context(), func(ident.Room) {})
+		time.Sleep(time.Second)
+
+		slow.DelayStaging(perTable)
+		defer slow.DelayStaging(0)
+		l.Reshape(rig.IDs(w.Nodes...))
+		for range 8 * room / size {
+			w.set(l, 0, make([]byte, size))
+			time.Sleep(50 * time.Millisecond)
+			if kept := sender.Store.Logged(rig.Shard); kept > 4*room {
+				t.Fatalf("the sender keeps %d KiB of log, and has room for %d", kept>>10, room>>10)
 			}
-		}()
-		must.Do(t, sender.write(&pb.Chunk{Last: true}))
-		_, err := s.awaitVerdict(sender)
-		if took := time.Since(began); err == nil || took < time.Minute || took > time.Minute+streamTimeout {
-			t.Errorf("the sender waited for %v: %v", took, err)
 		}
-		closeSender()
-		<-over
+		if slow.Metric("keelhaul_replication_snapshots_installed_total") > 0 {
+			t.Fatal("the story failed: the copy was quick")
+		}
+		slow.DelayStaging(0)
+		for began := time.Now(); !l.Reshape(rig.IDs(w.Nodes...)); time.Sleep(time.Second) {
+			if time.Since(began) > perTable+time.Minute {
+				t.Fatal("the copy was not begun again")
+			}
+		}
+		w.converge(slow)
 	})
 }
