@@ -8,7 +8,7 @@
 
 **The cause.** [The fix for slow snapshots](bug-slow-disk-gets-its-snapshot-again.md) let a receiver keep its sender waiting without a limit, and a leader keeps its whole log meanwhile.
 
-**The fix.** Once a node's logs have outgrown their room, it gives up a snapshot whose receiver has taken nothing for 10 s, as it did before.
+**The fix.** Once a node's logs have outgrown their room, it gives up a snapshot whose receiver has taken nothing for 10 s, as it did before. [A wider rule](bug-narrow-link-fills-the-sound-disks.md) has since taken its place.
 
 **Test.** `TestBugOneFailingDiskFillsTheSoundOnes`.
 

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -67,15 +68,16 @@ type group struct {
 // peer is what a replica knows of another.
 type peer struct {
 	node    ident.Node
-	heard   tick    // when it last spoke
-	reached tick    // likewise, even if only to say that it has no replica yet; at first, when this record was made
-	applied uint64  // as it last said
-	copying bool    // a snapshot is on its way to it
-	copyAt  tick    // the earliest time for another
-	catchUp catchUp // from its last snapshot
-	misses  misses  // of snapshots, while this replica leads it
-	feed    feed    // of entries, while this replica leads it
-	change  entryID // the last that this replica proposed to its place in the group
+	heard   tick               // when it last spoke
+	reached tick               // likewise, even if only to say that it has no replica yet; at first, when this record was made
+	applied uint64             // as it last said
+	copying bool               // a snapshot is on its way to it
+	endCopy context.CancelFunc // gives that up
+	copyAt  tick               // the earliest time for another
+	catchUp catchUp            // from its last snapshot
+	misses  misses             // of snapshots, while this replica leads it
+	feed    feed               // of entries, while this replica leads it
+	change  entryID            // the last that this replica proposed to its place in the group
 	ballot  ballot
 	offer   offer
 	round   learnerRound // while it is a learner, and this replica leads it

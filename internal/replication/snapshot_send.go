@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -40,11 +39,13 @@ func (g *group) copyTo(id uint64) {
 		g.raft.ReportSnapshot(id, raft.SnapshotFailure) // Raft will ask again
 		return
 	}
-	p.copying = true
+	ctx, cancel := context.WithCancel(s.ctx)
+	p.copying, p.endCopy = true, cancel
 	began := s.now()
 	s.tasks.Go(func() {
+		defer cancel()
 		status := raft.SnapshotFinish
-		err := g.sendSnapshot(p.node)
+		err := g.sendSnapshot(ctx, p.node)
 		if err != nil {
 			status = raft.SnapshotFailure
 			g.log.Debug("snapshot not delivered", "to", p.node, "err", err)
@@ -61,9 +62,9 @@ func (g *group) copyTo(id uint64) {
 }
 
 // sendSnapshot streams the shard's rows as of one applied entry.
-func (g *group) sendSnapshot(to ident.Node) error {
+func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 	s := g.store
-	done, err := s.sending.reserve(s.ctx, to, 1)
+	done, err := s.sending.reserve(ctx, to, 1)
 	if err != nil {
 		return err
 	}
@@ -78,24 +79,24 @@ func (g *group) sendSnapshot(to ident.Node) error {
 		return err
 	}
 
-	ctx, cancel := context.WithTimeout(s.ctx, streamTimeout)
+	dialling, cancel := context.WithTimeout(ctx, streamTimeout)
 	defer cancel()
-	conn, err := s.Transport.Stream(ctx, to, transport.KindSnapshot)
+	conn, err := s.Transport.Stream(dialling, to, transport.KindSnapshot)
 	if err != nil {
 		return err
 	}
-	st, closeStream := s.newStream(conn)
+	st, closeStream := s.newStream(ctx, conn)
 	defer closeStream()
 	if err := st.write(&pb.Offer{Desc: rows.desc.proto(), Applied: rows.applied}); err != nil {
 		return err
 	}
-	if needless, err := s.awaitVerdict(st); err != nil || needless {
+	if needless, err := awaitVerdict(st); err != nil || needless {
 		return err
 	}
 	// The receiver may be slow to take the chunks, too, so it is heard meanwhile.
 	verdict := make(chan error, 1)
 	s.tasks.Go(func() {
-		_, err := s.awaitVerdict(st)
+		_, err := awaitVerdict(st)
 		verdict <- err
 	})
 
@@ -111,7 +112,7 @@ func (g *group) sendSnapshot(to ident.Node) error {
 		// The last row, which may be large, is sent from where it lies.
 		chunk.Keys, chunk.Values = append(chunk.Keys, key), append(chunk.Values, value)
 		var release func()
-		if release, sendErr = s.memory.out.reserve(s.ctx, to, size); sendErr == nil {
+		if release, sendErr = s.memory.out.reserve(ctx, to, size); sendErr == nil {
 			sendErr = st.write(chunk)
 			release()
 		}
@@ -129,17 +130,13 @@ func (g *group) sendSnapshot(to ident.Node) error {
 	return <-verdict
 }
 
-// awaitVerdict waits for as long as the receiver says that it is at work. But the log is kept meanwhile. Once
-// that has outgrown its room, a receiver that takes nothing gets no longer than one that is silent.
-func (s *Store) awaitVerdict(st *stream) (needless bool, err error) {
+// awaitVerdict waits for as long as the receiver says that it is at work. See [Store.overfull] for the limit.
+func awaitVerdict(st *stream) (needless bool, err error) {
 	v := &pb.Verdict{Pending: true}
 	for v.Pending {
 		v = new(pb.Verdict)
 		if err := st.read(v, nil); err != nil {
 			return false, err
-		} else if v.Pending && s.overfull.Load() && time.Since(*st.wrote.Load()) > streamTimeout {
-			st.conn.Close() // which ends a write that waits
-			return false, errors.New("the receiver is slow, and there is no room to keep the log for it")
 		}
 	}
 	if v.Refusal != "" {

@@ -81,7 +81,6 @@ type Config struct {
 type Store struct {
 	Config
 	self      ident.Node
-	overfull  atomic.Bool // the logs have outgrown [disk.Disk.RoomForLogs]
 	writer    *writer
 	cork      *transport.Cork // on proposals' appends
 	pacer     pacer
@@ -278,7 +277,6 @@ func (s *Store) tickLoop() {
 			})
 		}
 		s.logged = logged
-		s.overfull.Store(logged > s.Disk.RoomForLogs())
 		s.noteCensus(s.census, now)
 		s.census = census{}
 		rest := s.Env.Pulse.Until(tickEvery)

@@ -29,14 +29,13 @@ type stream struct {
 	conn   net.Conn
 	memory *memory
 
-	writing  chan struct{}             // held for the whole of a frame
-	wrote    atomic.Pointer[time.Time] // when the last write ended
-	awaiting atomic.Bool               // a read waits for the other end
+	writing  chan struct{} // held for the whole of a frame
+	awaiting atomic.Bool   // a read waits for the other end
 }
 
-func (s *Store) newStream(conn net.Conn) (st *stream, closeStream func()) {
-	stop := context.AfterFunc(s.ctx, func() { conn.Close() })
-	return &stream{ctx: s.ctx, conn: conn, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
+func (s *Store) newStream(ctx context.Context, conn net.Conn) (st *stream, closeStream func()) {
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	return &stream{ctx: ctx, conn: conn, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
 		stop()
 		conn.Close()
 	}
@@ -48,10 +47,7 @@ func (st *stream) renewDeadline() error { return st.conn.SetDeadline(time.Now().
 func (st *stream) write(m codec.Message) error {
 	data := codec.Encode(m)
 	st.writing <- struct{}{}
-	defer func() {
-		st.wrote.Store(new(time.Now()))
-		<-st.writing
-	}()
+	defer func() { <-st.writing }()
 	if err := st.renewDeadline(); err != nil {
 		return err
 	}

@@ -60,6 +60,10 @@ func (s *Store) logShare() int {
 	return s.share(s.LogBytes)
 }
 
+// overfull reports whether the logs take more than is left free beyond the disk's reserve. Their shares come to half of
+// that, so the rest is kept for snapshots. No replica is worth a sound node: those are then given up, and begun again.
+func (s *Store) overfull() bool { return s.logged/2 > s.Disk.RoomForLogs() }
+
 // truncate drops the part of the log that every replica has. For one that lags
 // it keeps up to maxBytes, so that a pause or a restart costs no snapshot.
 // Followers keep as much as their leader, since they may be leading by then.
@@ -85,6 +89,9 @@ func (g *group) truncate(maxBytes int) {
 	applied := g.raft.BasicStatus().Applied
 	index := min(applied, g.floor)
 	if g.entries.bytes > maxBytes {
+		if g.store.overfull() {
+			g.giveUpCopies()
+		}
 		index = max(index, min(applied, g.spareOfCopies()))
 	}
 	purge := g.applied.Purge > g.entries.truncated() // see [Tx.Purge]
@@ -96,6 +103,15 @@ func (g *group) truncate(maxBytes int) {
 	last := g.entries.truncate(index)
 	g.writing++
 	g.store.writer.add(write{g: g, truncate: &pb.Mark{Index: last.index, Term: last.term}, purge: purge})
+}
+
+func (g *group) giveUpCopies() {
+	for _, p := range g.peers {
+		if p.copying {
+			p.endCopy()
+		}
+		p.catchUp = catchUp{}
+	}
 }
 
 // spareOfCopies is the last entry that no replica needs whose snapshot is under way or being caught
