@@ -47,6 +47,34 @@ func (g *governor) setState(t *placement.Table, change *pb.StateChange, present 
 	return conflictIf(rows, err)
 }
 
+// askReplicas returns the latest that any running replica knows of each group. The table learns of
+// a move only from the group's leader, so it stays behind if the group loses its majority just then.
+func (g *governor) askReplicas(ctx context.Context) map[ident.Shard]placement.Report {
+	view := g.members.View()
+	running := slices.DeleteFunc(memberIDs(g.Table().Members), func(n ident.Node) bool { return !view.Alive(n) })
+	latest := make(map[ident.Shard]placement.Report)
+	for _, o := range g.callAll(ctx, running, &pb.Request{Kind: &pb.Request_Survey{Survey: true}, OnlyRunning: true}) {
+		for _, h := range mapped(o.answer.GetHoldings(), decodeHolding) { // none, if it did not answer
+			known := latest[h.Shard]
+			if !h.SetAside && !h.Remnant && cmp.Or(cmp.Compare(h.Epoch, known.Epoch), cmp.Compare(h.Generation, known.Generation)) > 0 {
+				latest[h.Shard] = h.Report
+			}
+		}
+	}
+	return latest
+}
+
+// withReports is the table as it will be once the groups' leaders have told it of their voters.
+func withReports(t *placement.Table, reports map[ident.Shard]placement.Report) *placement.Table {
+	var rows placement.Rows
+	for s := range t.Groups {
+		if r := reports[s.ID]; r.Epoch == s.Epoch && r.Range == s.Range && r.Generation > s.Generation {
+			rows.Shards = append(rows.Shards, t.Absorb(r)...)
+		}
+	}
+	return t.With(t.Version, rows)
+}
+
 // checkLinks refuses to remove a running node that may be all that joins some others, since a removed one passes on no
 // contacts for the lease. Gossip does not say on whom a node relies. A stop shows that, and unlike a removal can be undone.
 func checkLinks(view *membership.View, m *placement.Member) error {

@@ -303,12 +303,18 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.admit(t, m, former, present) })
 	case *pb.Request_SetState:
 		present := g.members.View().Alive
+		var reports map[ident.Shard]placement.Report
 		if placement.State(r.SetState.GetState()) == placement.Retired {
 			calling, cancel := context.WithTimeout(ctx, callBackTimeout+g.Transport.Slack())
 			defer cancel()
+			var asking sync.WaitGroup
+			asking.Go(func() { reports = g.askReplicas(calling) })
 			present = g.callFellows(calling, holder(g.Table(), r.SetState.GetName()))
+			asking.Wait()
 		}
-		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) { return g.setState(t, r.SetState, present) })
+		return g.changeRoster(ctx, func(t *placement.Table) (placement.Rows, error) {
+			return g.setState(withReports(t, reports), r.SetState, present)
+		})
 	case *pb.Request_Amend:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
 	case *pb.Request_FinishRestore:
