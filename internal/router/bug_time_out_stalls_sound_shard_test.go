@@ -5,35 +5,16 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
-	"github.com/keelhaul/keelhaul/internal/journal"
-	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
 // A gateway searches for a shard without a host, so that shard's replicas hold its probes. One of them hosts
 // another shard, and answers one impatient caller late. Other callers must not then wait for the held probe.
 func TestBugTimeOutStallsSoundShard(t *testing.T) {
-	memcluster.Run(t, []actor.Definition{freight.Shipments, freight.Accounts}, func(t *testing.T, c *memcluster.Cluster) {
-		var lying atomic.Bool
-		for range 5 {
-			var last []membership.Member
-			n := c.Add()
-			n.Config.ClusterVersion = journal.PathsVersion - 1 // or the replicas would reach each other through the gateway
-			n.Config.Lie = func(truth []membership.Member) []membership.Member {
-				if !lying.Load() {
-					last = slices.Clone(truth)
-				}
-				return slices.Clone(last)
-			}
-		}
-		c.Found(5, `"shards": 32`)
-		defer c.Net.Heal()
+	withParting(t, 32, func(t *testing.T, c *parting) {
 		gateway := c.Nodes[0]
 		node := func(name string) *memcluster.Node {
 			return c.Nodes[slices.IndexFunc(c.Nodes, func(n *memcluster.Node) bool { return n.Config.Name == name })]
@@ -65,10 +46,7 @@ func TestBugTimeOutStallsSoundShard(t *testing.T) {
 		sound, host, _ := find(func(host string, replicas []string) bool {
 			return slices.Contains(apart, host) && slices.Contains(replicas, gateway.Config.Name)
 		})
-		lying.Store(true)
-		for i, name := range apart {
-			c.Net.Cut([]string{node(name).IP}, []string{node(apart[(i+1)%3]).IP})
-		}
+		c.part(c.Nodes[:1], []*memcluster.Node{node(apart[0]), node(apart[1]), node(apart[2])})
 		time.Sleep(5 * time.Second)
 		read(lost, "3000")
 		if total(c.Nodes[:1], "keelhaul_router_searches") == 0 || read(sound, "5000") != http.StatusOK {
