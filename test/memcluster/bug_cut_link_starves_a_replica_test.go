@@ -42,6 +42,12 @@ func TestBugCutLinkStarvesAReplica(t *testing.T) {
 				if status, why := c.Nodes[0].Get("/readyz?caught_up=true"); (status == http.StatusOK) != spare {
 					t.Errorf("after a restart, n1 says %d %s", status, why)
 				}
+
+				c.Net.Heal()
+				time.Sleep(15 * time.Second)
+				if short := clusterAsSeenBy(c, c.Nodes[2]).Shards.UnderReplicated; short != 0 {
+					t.Errorf("after the heal, %d shards count as under-replicated", short)
+				}
 			})
 		})
 	}
