@@ -5,7 +5,7 @@ A *slow* disk takes 50 to 200 ms for a sync, and one that *lags* 0.2 to 1.5 s.
 
 | What was loosened | Verdict | Now |
 | --- | --- | --- |
-| The write-ahead log had segments of the usual size. | The test was wrong for a disk that lags. No node has segments of 16 or 64 KiB. Each costs syncs of its own. Five of six seeds fail with them and pass without; we did not trace each of those failures. For a slow disk it was needless. | Usual segments on the node that lags, and on no other. |
+| The write-ahead log had segments of the usual size. | The test was wrong for a disk that lags. No node has segments of 16 or 64 KiB. Each costs syncs of its own. Five of six seeds fail with them and pass without; we did not trace each of those failures. For a slow disk it was needless. | Put back since: see the end. |
 | The same line gave Raft's logs their usual size. | Too wide. It spared slow disks most of their snapshots, [where there were bugs](bug-slow-disk-gets-its-snapshot-again.md). | Put back. |
 | No round had an empty disk. | The limit was wrong, and the round was not. A start takes about 40 syncs, which cannot fit into 15 s at half a second each. | Put back, with the slack below. |
 | A node that lags was never restarted, and was mended after a drain. | Likewise: the starts that missed the 45 s took 48 to 63 s, and ended. | Put back, with the slack below. |
@@ -15,3 +15,6 @@ A *slow* disk takes 50 to 200 ms for a sync, and one that *lags* 0.2 to 1.5 s.
 Work that is begun again and again still fails a run. Actors get none of it, and must resume within 15 s.
 
 With that, 24 of the 25 seeds pass. The other shows [a bug that is open](bug-slow-catch-up-outlasts-a-failover.md).
+
+**The first verdict was wrong.** Traced at last, the failures with small segments had [one cause in the store](bug-small-tables-are-synced-in-turn.md), which is fixed. A node that lags has small segments again.
+Seed 9,000,004 still fails in about half of its courses. It is now an expected failure of the open bug, and CI plays that bug's first seed, 9,000,079, in its place.

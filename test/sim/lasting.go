@@ -46,11 +46,6 @@ func (s *Scenario) aimAtLastingFaults(r *rand.Rand) {
 	}
 }
 
-// lags reports whether m has the lasting disk that lags.
-func (s *Scenario) lags(m *machine) bool {
-	return s.Lasting != nil && s.Lasting.Kind == lastingLaggingDisk && m.name == nodeName(s.Lasting.Victims[0])
-}
-
 // The time in which the cluster must be whole is a sound disk's. What a slow one adds is counted in its syncs, so
 // that work which is begun again still fails a run. Actors get no more time for it.
 const (

@@ -106,9 +106,6 @@ func (m *machine) start() {
 		NoLease:      s.NoLease, Lie: m.newLiar(), LogBytes: s.LogBytes, CheckEvery: time.Second, ParkAfter: parkAfter,
 		Observer: m.newObserver(p),
 	}
-	if s.lags(m) {
-		cfg.SegmentBytes = 0 // no real node has segments of a few KiB, whose syncs alone are more than this disk can make
-	}
 	for _, other := range s.machines {
 		cfg.Join = append(cfg.Join, other.ip+":7000")
 	}
