@@ -12,6 +12,7 @@ The status counted the shards as under-replicated throughout, so it would have w
 **What is left.** A shard that has lost one replica commits nothing until the slow one has caught up. In seed 9,000,004 that one has just started, and needs six snapshots. Each takes two syncs, one install at a time.
 One that came from the lost leader is followed by another, since the next leader has not kept the log. And the simulator's write-ahead log, of 384 KiB, fills up meanwhile and waits for one or two flushes of five syncs or more.
 In 11 runs of that scenario, with other random choices, actors waited for 10 to 20 s, and in six for over 15. With syncs of 1.2 s and so small a log the disk is slower than the load, and seeds 9,000,089, 176 and 187 have waits of 16 to 42 s, or run out of memory.
+In some courses of seed 9,000,011 an operator's order gets 503 from the slow node for 16 s. It took effect at once, but that node answers only when it has saved the new table, behind the same flushes.
 
 **Tried, and not kept.**
 

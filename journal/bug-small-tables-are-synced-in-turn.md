@@ -13,7 +13,7 @@ Meanwhile the write-ahead log reached its limit, and its brake held up every sha
 **The fix.** A table of up to 1 MiB is synced in the background, beside up to 15 others. Nothing is written to the manifest until all that were closed before are on the disk (`internal/disk/tablesyncs.go`).
 And a replica that is stopped for a snapshot no longer waits for other replicas' syncs, if it has none of its own. That was one of the three in each install.
 
-**Tests.** `TestBugSmallTablesAreSyncedInTurn`, `TestTableThatFailsToSyncIsNoPartOfTheStore` and `TestBugInstallWaitsForOtherShards`. The five seeds pass, but the second only by luck: see [what is left](bug-slow-catch-up-outlasts-a-failover.md).
+**Tests.** `TestBugSmallTablesAreSyncedInTurn`, `TestTableThatFailsToSyncIsNoPartOfTheStore` and `TestBugInstallWaitsForOtherShards`. The five seeds passed, but 04, 11 and 17 have no margin, and fail in other courses: see [what is left](bug-slow-catch-up-outlasts-a-failover.md).
 
 **Cost.** Up to 16 more open files. File systems commit concurrent syncs together. On one that serves them strictly in turn, a sync of the log may wait behind 16, and if each takes over 0.12 s the disk counts as stalled for that moment.
 We had no such disk to measure. No format changed.
