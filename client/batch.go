@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,9 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 	cutOffs, attempt := 0, api.Attempt{Sender: c.name, Number: c.requests.Add(1)}
 	for _, k := range calls {
 		cutOffs, attempt.Settle = max(cutOffs, k.cutOffs), attempt.Settle || k.settles
+	}
+	if slices.ContainsFunc(calls, func(k *call) bool { return errors.Is(k.lastErr, errStale) }) {
+		ctx = context.WithValue(ctx, ownConnectionKey{}, true)
 	}
 	header := http.Header{"Content-Type": {"application/json"}, api.HeaderAttempt: {attempt.String()}}
 	if ages := doubtAges(calls); ages != "" {

@@ -64,6 +64,7 @@ type Client struct {
 	names          app.Names
 	transport      http.RoundTripper
 	ownTransport   *http.Transport // nil if the caller brought one
+	unshared       *http.Transport // ownTransport, with a connection for each request
 	credentials    atomic.Pointer[api.Credentials]
 	identity       identity
 	maxPending     int
@@ -147,7 +148,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	if c.transport == nil {
-		c.ownTransport = c.newTransport(config)
+		c.ownTransport, c.unshared = c.newTransports(config)
 		c.transport = c.ownTransport
 	}
 	return c, nil

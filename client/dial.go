@@ -31,7 +31,9 @@ type dialer struct {
 	far    time.Duration // a connection that takes longer shows that requests need more time
 }
 
-func (c *Client) newTransport(config Config) *http.Transport {
+// newTransports returns one that keeps connections, and one that opens a connection for each request. That is only for
+// retries, of which few are under way, so its handshakes need not take turns.
+func (c *Client) newTransports(config Config) (shared, unshared *http.Transport) {
 	d := &dialer{life: c.ctx, dial: config.Dial, tls: config.TLS.Clone(), within: c.mostPatience(), far: c.attemptTimeout}
 	if d.dial == nil {
 		d.dial = anyAddress{net.DefaultResolver.LookupHost, new(net.Dialer).DialContext, c.attemptTimeout}.connect
@@ -42,14 +44,24 @@ func (c *Client) newTransport(config Config) *http.Transport {
 	if d.tls.ClientSessionCache == nil {
 		d.tls.ClientSessionCache = tls.NewLRUClientSessionCache(rememberedSessions)
 	}
-	return &http.Transport{
+	shared = &http.Transport{
 		DialContext:         forTransport(d.plain),
 		DialTLSContext:      inTurn(forTransport(d.secure)),
 		MaxIdleConnsPerHost: 4 * maxRequests,
 		IdleConnTimeout:     30 * time.Second,
 		DisableCompression:  true,
 	}
+	unshared = shared.Clone()
+	unshared.DialTLSContext, unshared.DisableKeepAlives = forTransport(d.secure), true
+	return shared, unshared
 }
+
+// errStale marks the failure of a connection that had carried an earlier request. Whatever is at the other end may close
+// one at any time, so that says nothing against the node. Only a new connection can, and the next attempt gets one.
+var errStale = errors.New("a kept connection has broken")
+
+// ownConnectionKey is in the context of a request that is to have a new connection, and share it with none.
+type ownConnectionKey struct{}
 
 // dialFunc is what net/http opens connections with. The context has the values of the request that asked.
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
@@ -150,6 +162,7 @@ func (d *dialer) plain(address string, to *node) (net.Conn, error) {
 type link struct {
 	net.Conn
 	answered atomic.Bool
+	requests atomic.Int32 // that it has been given
 }
 
 // discard closes a connection that has carried something else than a node's answer. The true one may

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -132,7 +133,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 			c.succeeded(sh, now) // so that all who wait for the breaker are told too
 		case problem != nil && problem.Code == api.CodeOverloaded:
 			f.refused = true
-		case proxyStatus(o.err) == http.StatusRequestEntityTooLarge: // which says nothing against the node or the shard
+		case proxyStatus(o.err) == http.StatusRequestEntityTooLarge, errors.Is(o.err, errStale): // which say nothing against the node or the shard
 		case c.blame(n, o.err):
 			failed = append(failed, sh)
 			sh.hostFailed = sh.hostFailed || n == sh.host

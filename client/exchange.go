@@ -75,9 +75,12 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	defer watchdog.Stop()
 	// The time to connect is not silence, or a far node could never answer a first request.
 	var by atomic.Pointer[link]
+	var kept atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
 		watchdog.Reset(patience + upload)
-		by.Store(linkOf(got.Conn))
+		l := linkOf(got.Conn)
+		by.Store(l)
+		kept.Store(l != nil && l.requests.Add(1) > 1)
 	}})
 
 	req, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
@@ -90,6 +93,8 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	resp, err := c.roundTrip(n, req)
 	if errors.Is(err, errCrossed) {
 		by.Load().discard()
+	} else if errors.As(err, new(lostError)) && kept.Load() && ctx.Err() == nil && uncertain(err) {
+		err = fmt.Errorf("%w: %w", errStale, err)
 	}
 	if err != nil {
 		return advice{}, err
@@ -118,9 +123,13 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
 	c.identity.name(req)
 	api.AskFresh(req)
-	resp, err := c.transport.RoundTrip(req.WithContext(context.WithValue(req.Context(), nodeKey{}, n)))
+	transport := c.transport
+	if req.Context().Value(ownConnectionKey{}) != nil {
+		transport = c.unshared
+	}
+	resp, err := transport.RoundTrip(req.WithContext(context.WithValue(req.Context(), nodeKey{}, n)))
 	if err != nil {
-		return nil, fmt.Errorf("no answer from %s: %w", n.url, err)
+		return nil, lostError{fmt.Errorf("no answer from %s: %w", n.url, err)}
 	}
 	if api.Crossed(req, resp) {
 		resp.Body.Close()
@@ -132,6 +141,11 @@ func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
 	}
 	return resp, nil
 }
+
+// lostError is a failure to get even the beginning of an answer.
+type lostError struct{ error }
+
+func (e lostError) Unwrap() error { return e.error }
 
 // proxyError is an answer that no node gave. It says nothing sure of what has become of the request.
 type proxyError struct {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -317,7 +318,11 @@ func (c *Client) land(k *call, o outcome, out *results) {
 				o.retryAfter = stuckPause(l.failures)
 			}
 		}
-		c.rest(l, o.retryAfter)
+		if errors.Is(o.err, errStale) { // which cannot befall its next attempt
+			l.failures = max(l.failures, 1)
+		} else {
+			c.rest(l, o.retryAfter)
+		}
 		if o.uncertain || problem == nil || problem.ActorOnly {
 			c.setStalled(l, true)
 		}
