@@ -1,6 +1,6 @@
 # A message that names only a repeat can overtake what that comes after
 
-`successor_of_repeat_overtakes`. **Open.** It is what [the fix for repeats in a chain](bug-after-repeated-id.md) leaves.
+`successor_of_repeat_overtakes`. **Open, and shown below to have no fix.** It is what [the fix for repeats in a chain](bug-after-repeated-id.md) leaves.
 
 **How it shows.** Z, A and B are separate requests, each naming only the one before, and A repeats an old id. B is applied before Z if the host has no link from A to Z when B arrives.
 `TestBugSuccessorOfRepeatOvertakes` shows four ways. For each, there is a sound sender that shows the host the very same, and whose B must be applied.
@@ -17,14 +17,25 @@ Nor can the repeat be kept from its answer until Z comes: it is owed its first a
 
 **A fifth way is fixed.** A message followed links to at most 64 ids, and left out the rest in silence. It now gets 429 until they are fewer, and so does a repeat (`TestSuccessorOfManyLinksIsNotLetThrough`).
 
-**Attacked.** An independent reviewer checked the argument, and it is a proof. The first row is enough. The sound sender sends nothing after B, so the host must apply B after some finite time, or never serve
-a plain `Keelhaul-After`. The network may hold the other sender's Z and second A for longer than that, and until then the host has had the same requests from both. Only B's request could say more, and it can: by naming Z.
+**To avoid it,** name every earlier message that has had no answer, or keep the chain in one batch.
 
-**To avoid it,** name every earlier message that has had no answer, or keep the chain in one batch. The Go client is safe by default.
+## No node can prevent it
 
-**Attacked again: why not refuse, or wait?** The host would have to refuse every B that names one id which has had its turn, and that is the ordinary use of the header. If it refuses only the first try, both senders retry, and it knows no more than before.
-If it waits for some seconds, the first row of the test passes, and a Z that is a little later is overtaken as before. The argument stands.
+Take any cluster, with any memory, clocks and disks, and ask two things of it.
 
-**Could the missing fact be recorded?** It is that B's sender has a second A under way, and until that arrives only the sender has it. We looked at what a receipt could hold instead.
-The client's name from `Keelhaul-Attempt` is optional, and the same client may repeat an id. A mark that A's answer was sent is there for the sound sender too, and to refuse on it would refuse every B that is a little slower than A's commit.
-An age beyond which a predecessor is doubted misses a prompt redelivery, and stops a sound sender that was slow. Once refused, either sender could only wait for A's 200 and retry, and a repeat gets its 200 whether Z has come or not.
+- **Progress.** If A has had its turn and nothing fails, a request for B that names A, repeated as it is for as long as its answers say to retry, is applied in the end. That is the plain use of the header, and every released client relies on it.
+- **Order.** If a sender has sent Z, then A after Z, then B after A, B is not applied before Z.
+
+Let two senders each send A, and get its 200. Then:
+
+1. The first sends B after A, repeats that while it is told to, and sends nothing else. By progress, B is applied at some time T.
+2. The second sends Z, A again after Z, and B after A, on three connections, and repeats B in the same way. The network holds its Z and its second A until after T. Their time-outs may be as long, or it repeats them and those are held too.
+
+Until T the cluster has had the same bytes at the same times from both, and so can do the same: it applies B at T, and has never heard of Z. That breaks order. So no cluster has both.
+
+The proof does not care what is stored. A link on the disk, the client's name, a mark that A was answered or the age of its turn are all the same in both runs. Nor does a pause help, which only moves T.
+
+**A challenge does not escape it.** The host could answer 425 to B and keep back the answer to a repeat until its predecessors have come. The second sender would then send A again, and show its Z.
+But the first, which repeats B as it is, gets through only if some repeat of B is applied, and that is T. To get through otherwise it would have to drop the header, which no released client does. That gives up progress, and a repeat's right to its first answer too.
+
+**So the fact has to come from the sender,** in B's own request. It can: `Keelhaul-After` takes several ids, and a batch carries its whole chain. Our three clients never send such a B unless told by `InOrderNew` that there are no such repeats.
