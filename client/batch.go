@@ -51,7 +51,7 @@ func (c *Client) post(n *node, calls []*call, connecting *atomic.Int32, handshak
 		header.Set(api.HeaderDoubt, ages)
 	}
 	path, body, decode := "/v1/batch", []byte(nil), decodeResults
-	if k := calls[0]; k.company == 1 && k.after == "" { // even the batch's envelope may be too much
+	if k := calls[0]; k.goesBare() {
 		header.Set(api.HeaderID, k.ID)
 		path, body, decode = api.ActorPath(ident.Actor{Type: k.Type, Key: k.Key})+"/"+url.PathEscape(k.Name), k.Body, decodeAck
 	} else {

@@ -1,5 +1,3 @@
-//go:build openbugs
-
 package client_test
 
 import (
@@ -20,6 +18,13 @@ func TestBugWaitingCallersFillAGoClient(t *testing.T) {
 		}
 		if err := c.sendToSound(ctx); err != nil {
 			t.Errorf("a sound actor's message waits behind the stuck ones: %v", err)
+		}
+
+		// When they leave, the client drops their messages down to its limit, and takes others again.
+		cancel()
+		time.Sleep(time.Minute)
+		if err := c.sendToSound(t.Context()); err != nil {
+			t.Errorf("once the callers have left: %v", err)
 		}
 	})
 }

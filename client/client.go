@@ -38,7 +38,8 @@ type Config struct {
 	// MaxPendingBytes bounds the memory held by unanswered messages; beyond it,
 	// sending blocks. The default is 64 MiB. Messages for shards that are not
 	// working are counted apart, so that they cannot crowd out the rest, and the
-	// two together never exceed three times this.
+	// two together never exceed three times this. Beside that come the messages
+	// to stuck actors that callers of [Client.Send] hold, and wait for.
 	MaxPendingBytes int
 
 	// AttemptTimeout is how long a node may stay silent before the Client turns
@@ -90,9 +91,10 @@ type Client struct {
 	cautions   idleCautions
 	pending    int              // bytes in all lines
 	stalled    int              // of which, in stalled lines
+	lent       int              // of which, in calls that their callers hold anyway; see [Client.noteStuck]
 	blocked    int              // lines that are; see doubt.go
 	delivering int              // goroutines that are calling done functions
-	room       chan struct{}    // if not nil, closed when one of those four changes
+	room       chan struct{}    // if not nil, closed when one of those five changes
 	broken     []*shard         // those with an open breaker that something waits for
 	stirred    []*sender        // those that may have something to send
 	nodes      map[string]*node // by URL

@@ -24,6 +24,8 @@ type call struct {
 	Message
 	done    func(Ack, error) // nil once the caller has been answered
 	unwatch func() bool      // stops watching the caller's context
+	patient bool             // its caller blocks until it is answered
+	lent    *int             // the Client's, while it counts there
 	doubted *doubted         // the Client's; nil if that drew the id, which the caller then cannot repeat
 
 	line       *line // nil once settled
@@ -36,8 +38,10 @@ type call struct {
 	repeat          bool   // it was taken while an earlier call with its id was unsettled
 	forgotten       bool   // its order is given up: see [Client.Forget], and doubt.go for an id that has expired
 	handlerFailures int
-	cutOffs         int // see [uploadTime]
-	company         int // the most calls that its batch may have, if a proxy has objected to one; or zero
+	cutOffs         int  // see [uploadTime]
+	company         int  // the most calls that its batch may have, if a proxy has objected to one; or zero
+	bare            bool // a proxy has objected to it alone, and even the batch's envelope may be too much
+	rewrapped       bool // see [call.rewrap]
 	attempts        int
 	left            time.Time // when its latest attempt did
 	doubtSince      time.Time // when the first attempt with its id left that may be applied, by this call or another; or zero
@@ -67,6 +71,20 @@ func (k *call) failure(cause error) error {
 	return cause
 }
 
+// goesBare reports whether the attempt in flight is a single send, with no batch around it.
+func (k *call) goesBare() bool { return k.bare && k.after == "" }
+
+// rewrap reports whether a call that has got "invalid" is to be tried once more, in a batch. A single send
+// has its key in the path, which a proxy may have changed, and the objection to the batch may have passed.
+func (k *call) rewrap() bool {
+	if !k.goesBare() {
+		return false
+	}
+	k.rewrapped = !k.rewrapped
+	k.bare = !k.rewrapped
+	return k.rewrapped
+}
+
 func (k *call) inDoubt() bool { return k.inFlight || k.uncertain }
 
 // answer adds a result for the caller, unless that has had one.
@@ -74,6 +92,9 @@ func (k *call) answer(ack Ack, err error, out *results) {
 	if k.done != nil {
 		*out = append(*out, result{k.done, ack, err})
 		k.done = nil
+	}
+	if k.lent != nil {
+		*k.lent, k.lent = *k.lent-k.size(), nil
 	}
 }
 
@@ -206,6 +227,15 @@ func (c *Client) account(l *line, bytes int) {
 	}
 }
 
+// noteStuck keeps a stuck actor's message from taking others' room while its caller blocks. That caller would hold it just the
+// same if it were kept out, so to refuse others saves no memory. Once the caller leaves it counts again, and can be dropped (doubt.go).
+func (c *Client) noteStuck(k *call) {
+	if k.patient && k.done != nil && k.lent == nil {
+		k.lent = &c.lent
+		c.lent += k.size()
+	}
+}
+
 // setStalled moves a line between the two budgets.
 func (c *Client) setStalled(l *line, stalled bool) {
 	if l.stalled == stalled {
@@ -290,6 +320,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		k.uncertain, o.uncertain = false, false
 		k.endDoubt()
 	}
+	again := problem != nil && problem.Code == api.CodeInvalid && k.rewrap()
 	switch {
 	case o.err == nil, problem != nil && (problem.Code == api.CodeRefused || problem.Code == api.CodeIDReused):
 		// The journal has spoken for this id, and so for every earlier attempt too.
@@ -300,7 +331,7 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		l.caution.noteTurn(k, o.trip, c.attemptTimeout)
 		c.setStalled(l, false)
 		c.settle(k, o.ack, o.err, out)
-	case problem != nil && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
+	case problem != nil && !again && (!problem.Code.Retryable() || problem.Code == api.CodeHandlerFailed && k.handlerFailures >= maxHandlerFailures):
 		c.reject(k, problem, out)
 	default:
 		if o.uncertain {
@@ -313,8 +344,10 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		}
 		if problem != nil && problem.ActorOnly {
 			o.retryAfter = stuckPause(l.failures)
+			c.noteStuck(k)
 		} else if objects(o.err) {
-			if k.company = (o.company + 1) / 2; o.company == 1 {
+			k.company = (o.company + 1) / 2
+			if k.bare = k.company == 1; o.company == 1 {
 				o.retryAfter = stuckPause(l.failures)
 			}
 		}

@@ -95,7 +95,7 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	if err := m.check(); err != nil {
 		return err
 	}
-	k := &call{Message: m, done: done, doubted: doubted}
+	k := &call{Message: m, done: done, patient: patient, doubted: doubted}
 	to := ident.Actor{Type: m.Type, Key: m.Key}
 	slice := to.Slice()
 
@@ -139,7 +139,7 @@ func (c *Client) admit(ctx context.Context, to ident.Actor, slice ident.Slice, p
 		if (l != nil && l.stalled) || c.routing.find(slice).failing() {
 			used, stalled = c.stalled, true
 		}
-		if used < c.maxPending && c.pending < 3*c.maxPending {
+		if used < c.maxPending && c.pending-c.lent < 3*c.maxPending {
 			return nil
 		}
 		if stalled && !patient {
