@@ -23,6 +23,7 @@ type node struct {
 	handshakes map[lane]chan struct{} // each is full while one is under way; see [inTurn]
 	closes     atomic.Bool            // its latest good answer ended the connection, as with some proxies
 	unshared   atomic.Int32           // good answers to batches since a connection last gave a second
+	spareAsks  chan struct{}          // a slot for each that is under way; see [maxSpareAsks]
 
 	probing   bool
 	failures  int // probes in a row
@@ -53,7 +54,7 @@ const maxProbeGap = 2 * time.Second
 func (c *Client) node(url string) *node {
 	n := c.nodes[url]
 	if n == nil {
-		n = &node{url: url, sender: newSender(), handshakes: map[lane]chan struct{}{}}
+		n = &node{url: url, sender: newSender(), handshakes: map[lane]chan struct{}{}, spareAsks: make(chan struct{}, maxSpareAsks)}
 		c.nodes[url] = n
 	}
 	return n

@@ -18,6 +18,10 @@ const (
 	askedAtOnce = 5
 	// Attempts that fail at once, as on a connection that was dead, are repeated for so long.
 	askAgainWithin, askAgainAfter = 250 * time.Millisecond, 50 * time.Millisecond
+
+	// One of those nodes would do, so the other questions are spare. Each takes a connection, and a crowd of watches would
+	// use up every node's. So beyond maxSpareAsks at a node they wait, though only briefly, since a late start skips turns.
+	maxSpareAsks, spareAskWait = 256, time.Second
 )
 
 // nextTurn returns the place of an actor's next turn.
@@ -49,9 +53,19 @@ func (c *Client) askSeveral(ctx context.Context, of ident.Actor) (next place, er
 		return place{}, ErrClosed
 	}
 	nodes := c.several(c.route(of.Slice()))
+	up := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return !n.up })
+	first := nodes[c.jitter(int64(max(len(up), 1)))] // those lead the list
 	for _, n := range nodes {
 		trusted := n.up || n.seed
 		c.workers.Go(func() {
+			if n != first {
+				select {
+				case n.spareAsks <- struct{}{}:
+					defer func() { <-n.spareAsks }()
+				case <-time.After(spareAskWait):
+				case <-ctx.Done():
+				}
+			}
 			next, err := c.ask(ctx, n, of)
 			if isVerdict(err) && !trusted { // from here, its address may lead to some other cluster
 				err = fmt.Errorf("%s said: %v", n.url, err)

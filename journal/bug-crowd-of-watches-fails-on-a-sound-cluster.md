@@ -10,9 +10,17 @@
 
 **The fix.** All three clients ask with `?peek=true`, which answers with the position, takes no place, and leaves its connection free. An earlier node ignores that, and answers as before.
 
-**What is left.** So this is **still open**, and narrower. In the same case 74 of 2,000 still failed, with `fetch failed`, because each opens a connection to every node at once. A node with `--memory 512MiB` takes 1,920, and hangs up on the rest; with 2 GiB none failed. They fail with an error that says to watch from a position, and skip nothing.
-We did not have them queue for fewer connections. One that waited behind questions about a stuck shard would begin late and skip turns unseen, which is worse than an error.
+**A second cause.** 74 of 2,000 still failed, because each opened a connection to every node at once. A node with `--memory 512MiB` takes 1,920, and hangs up on the rest.
+On a busy machine the process also fell so far behind that hundreds of answers counted as silence.
 
-**Test.** `TestBugAskingWhereAWatchStartsTakesNoPlace`.
+**The second fix.** Each watch has one first node, drawn among those that are up, and its other questions are spare.
 
-**Cost.** None.
+- Go and Python ask the first at once. Beyond 256 at a node, a spare question waits for up to a second. Neither had been seen to fail on real nodes.
+- In TypeScript that was worse than before when a node was paused: 470 failed, against 11. There all questions take turns, 64 at a node and the first ones ahead (`asks.ts`). One that has taken 250 ms no longer counts, so a stuck shard cannot block the rest.
+
+None of 2,000 now fails, with or without a paused node. On a busy machine half had their start after 5.6 s, against 8.2 s, and the last after 10 s, as before.
+
+**Tests.** `TestBugAskingWhereAWatchStartsTakesNoPlace`, `TestBugCrowdOfWatchesFailsOnASoundCluster`, and "a crowd of watches" for Python and TypeScript.
+
+**Cost.** Only in a crowd. A watch whose first node is silent can start a second later in Go and Python. In TypeScript each thousand that ask about stuck shards can delay the rest by over a second, and one whose turn has not come in 15 s fails.
+Turns before its start are not shown. To be exact, watch after a read.

@@ -15,4 +15,17 @@
 
 **Cost.** If a dial was slow for another reason, as across a cut that has just healed, that node is given up to 4.2 s until its next answers have been prompt.
 
-**The limit.** Beyond a round trip of 4.2 s the setting must be raised. Python and TypeScript allow 2 s, and do not adapt: `fetch` does not say how long it took to connect.
+**The limit.** Beyond a round trip of 4.2 s the setting must be raised.
+
+## Python and TypeScript
+
+They allowed 2 s, and did not adapt, so beyond that round trip every call failed.
+
+**The fix.** When an attempt ends in silence, the client leaves the node as before, and also sends it one small request that may take 15 s. The time of that answer is the node's distance, which later attempts get on top of theirs,
+within their call's time-out. TypeScript adds it three times, since `fetch` does not report its handshakes. Any quicker answer lowers it, as after a pause. Nodes that are learned of later begin with the distance of the one that named them.
+
+With TLS and a round trip of 3 s, a first send now takes 16 to 22 s.
+
+**Tests.** "a far node gets more time", in both.
+
+**Cost.** One more request to a silent node, at a time. A watch without a position that is a far client's very first call can still fail, as it is not retried.

@@ -14,4 +14,4 @@
 
 **Cost.** A node that accepts a connection and then stalls is left up to two round trips later.
 
-**What is left.** The built-in `fetch` does not report its handshakes. With it, a far client needs a larger `attemptTimeoutMs`.
+**What is left.** The built-in `fetch` does not report its handshakes. With it, a far client gets through only once it has [measured the distance](bug-far-client-never-connects.md#python-and-typescript).

@@ -1,24 +1,21 @@
-# A proxy that closes in silence delays a far Go client's sends
+# A proxy that closed in silence delayed a far Go client's sends
 
-`silent_proxy_delays_sends`, open. It is what [the fixes for queues at handshakes](bug-batches-queue-for-handshakes.md#the-last-two) left, and gives no wrong answer.
+`silent_proxy_delays_sends`. It is what [the fixes for queues at handshakes](bug-batches-queue-for-handshakes.md#the-last-two) left, and gave no wrong answer.
 
-**How it shows.** A proxy 200 ms away closes each TLS connection after one answer that does not say so, and the client sends 200 messages a second for 30 s.
-In 304 runs in virtual time the longest wait was 4.3 to 22 s, and 8 s in the median. At 4401034 one run had 3.1 s.
+**Who found it.** A test.
 
-**Cause.** A batch that waits for a connection is handed the one that has just answered, and is lost with it. The client takes that for a failure of the node, and backs off.
+**How it showed.** A proxy 200 ms away closed each TLS connection after one answer that did not say so, and the client sent 200 messages a second for 30 s.
+In 304 runs in virtual time the longest wait was 4.3 to 22 s, and 8 s in the median.
 
-**Test.** `TestBugSilentProxyDelaysSends`, expected to fail. Its waits depend on scheduling, so it is marked `sometimes`.
+**The cause.** A batch that waited for a connection was handed the one that had just answered, and was lost with it. The client took that for a failure of the node, and backed off. Its retry could meet the same.
 
-**Tried, and failed.** We had requests ask for their connections to be closed, for 30 s, once used connections had broken with no second answer on any in between.
+**The fix.** The break of a connection that has carried an earlier request no longer counts against the node or the shard. Its messages are in doubt as before, and go again at once, on a connection of their own (`errStale` in `client/dial.go`).
+Only if that fails is the node blamed. In 100 runs the longest wait was 1.8 to 2.8 s.
 
-| Connections are not kept | Runs | Median of the longest wait | Worst |
-| --- | --- | --- | --- |
-| After three such breaks | 160 | 7.3 s | 14.7 s |
-| After one | 108 | 6.8 s | 13.7 s |
-| Ever | 95 | 1.4 s | 1.4 s |
+**Test.** `TestBugSilentProxyDelaysSends`.
 
-So most of the delay is there by the time that the client has learned. That is little gain for a rule whose mistakes would cost an overloaded node a handshake for each batch, and it was taken out.
+**Cost.** A handshake for each such retry, two at a time for each host. A node that has died is known for dead one refused connection later. A client with a `Transport` of its caller's is as it was.
+
+**Tried before, and failed.** To learn that connections are not kept, and then ask for each to be closed. Most of the delay was there by the time that the client had learned.
 
 **Not taken.** `net/http` can repeat such a request by itself. But if that repeat could not connect, the client would take the first for unsent, and might say "not applied" of a message that was.
-
-**To avoid it,** have the proxy keep connections, or send `Connection: close`.

@@ -15,7 +15,7 @@ export interface ClientOptions {
   fetch?: Fetch;
   /** How long a call keeps trying, unless it says otherwise: 30 s by default. It may be `Infinity`. */
   timeoutMs?: number;
-  /** How long a node may stay silent before another is tried: 2 s by default. */
+  /** How long a node may stay silent before another is tried: 2 s by default. A far one gets more. */
   attemptTimeoutMs?: number;
 }
 

@@ -1,5 +1,6 @@
 // One attempt at one node.
 
+import { Asks } from "./asks.js";
 import { Problem, verdictOf } from "./errors.js";
 import { clusterHeader, type Identity } from "./identity.js";
 import { parse } from "./json.js";
@@ -7,6 +8,11 @@ import { parse } from "./json.js";
 /** A node is told to answer in this much of our patience, and then silence means that it is lost. */
 export const answerWithin = 0.75;
 const longestRetryAfterMs = 60_000;
+/** For which a silent node's answer is awaited in the background, and the most that distance adds to an attempt. */
+const longestDistanceMs = 15_000;
+/** Round trips of a request that needs a new connection. */
+const mostTrips = 3;
+export const standingPath = "/v1/cluster?brief=true";
 /** Drawn for each attempt, and repeated by the node. */
 const echoHeader = "Keelhaul-Echo";
 export const ackMembers = ["position", "token", "duplicate", "reply"];
@@ -113,6 +119,12 @@ export class Rejected {
 
 /** One address. */
 export class Node {
+  readonly asks = new Asks();
+  /** Its quickest answer since it was measured. */
+  distanceMs = 0;
+  #silent = false;
+  #measuring = false;
+
   constructor(
     readonly url: string,
     private readonly token: () => string | undefined,
@@ -145,6 +157,10 @@ export class Node {
     if (token) headers["Authorization"] = `Bearer ${token.trim()}`;
     if (this.identity.cluster) headers[clusterHeader] = this.identity.cluster;
 
+    // The time that it takes to reach a far node is not silence.
+    const began = performance.now();
+    ms = Math.max(ms, Math.min(ms + Math.min(mostTrips * this.distanceMs, longestDistanceMs), deadline - began));
+
     const attempt = new AbortController();
     const abort = () => attempt.abort(new Error(`${this.url} stayed silent for too long`));
     let watchdog: ReturnType<typeof setTimeout> | undefined;
@@ -173,7 +189,12 @@ export class Node {
     const method = request.body === undefined ? "GET" : "POST";
     // No node redirects. The answer at the other end would say nothing of what became of the request here.
     const init = { method, headers, body: request.body, signal: attempt.signal, redirect: "manual", heard } as const;
-    const response = await patiently(fetch(this.url + request.path, init));
+    const response = await patiently(fetch(this.url + request.path, init)).catch((error) => {
+      this.#silent = attempt.signal.aborted && !signal?.aborted;
+      throw error;
+    });
+    this.#silent = false;
+    this.distanceMs = Math.min(this.distanceMs, performance.now() - began);
     // Nodes of earlier releases give no echo, and a proxy may drop it.
     if (response.redirected || (response.headers.get(echoHeader) ?? echo) !== echo) {
       response.body?.cancel().catch(() => {});
@@ -209,6 +230,22 @@ export class Node {
       rejected.failure = new Error(failure.message); // only the address is at fault
     }
     throw rejected;
+  }
+
+  /**
+   * Finds out whether a silent node is only far. No call waits for this, so a paused one is left as soon as ever. If that
+   * wakes and answers late, its next answer corrects the distance.
+   */
+  async measure(signal: AbortSignal): Promise<void> {
+    if (!this.#silent || this.#measuring) return;
+    this.#measuring = true;
+    const began = performance.now();
+    try {
+      const deadline = began + longestDistanceMs;
+      await this.document({ path: standingPath }, { ms: longestDistanceMs, deadline, signal });
+      this.distanceMs = performance.now() - began;
+    } catch {} // it is gone, or no longer needed
+    this.#measuring = false;
   }
 
   /**

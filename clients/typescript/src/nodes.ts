@@ -2,8 +2,9 @@
 
 import { Batcher } from "./batcher.js";
 import { Problem, retryable, Unavailable } from "./errors.js";
-import { answerWithin, nextNumber, type Node, type Patience, Rejected, type Request, timeDoubt } from "./exchange.js";
-import { type Host, type Routes, standingPath } from "./routes.js";
+import { answerWithin, nextNumber, Rejected, standingPath, timeDoubt } from "./exchange.js";
+import type { Node, Patience, Request } from "./exchange.js";
+import type { Host, Routes } from "./routes.js";
 import { Stream } from "./stream.js";
 
 export const firstPauseMs = 25;
@@ -68,7 +69,7 @@ export class Nodes {
         const node = choose();
         if (silence && uploadMs > blindUploadMs) {
           const ms = Math.min(this.attemptTimeoutMs, patience.ms);
-          await node.document({ path: standingPath }, { ms, signal }).catch((error) => {
+          await node.document({ path: standingPath }, { ms, deadline, signal }).catch((error) => {
             if (!(error instanceof Rejected)) throw error; // it is for the send to get a verdict
           });
           patience.ms = Math.min(patience.ms, deadline - performance.now());
@@ -131,7 +132,9 @@ export class Nodes {
     signal?.addEventListener("abort", end);
     try {
       const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
-      const answer = await Promise.any(nodes.map(ask)).catch((all: AggregateError) => all);
+      const first = this.routes.anyUp(nodes);
+      const asks = nodes.map((node) => node.asks.run(() => ask(node), node === first, over.signal));
+      const answer = await Promise.any(asks).catch((all: AggregateError) => all);
       if (answer instanceof Stream) return answer;
       if (answer instanceof Problem) throw answer;
       signal?.throwIfAborted();
@@ -163,7 +166,21 @@ export class Nodes {
     return retry ? batchers.retries : batchers.first;
   }
 
-  async #persist<T>(request: ActorRequest, { deadline, signal }: Limit, attempt: Attempt<T>): Promise<T> {
+  async #persist<T>(request: ActorRequest, limit: Limit, attempt: Attempt<T>): Promise<T> {
+    let over: AbortController | undefined; // a measurement that outlived its call would keep the process from ending
+    try {
+      return await this.#retry(request, limit, attempt, (node) => node.measure((over ??= new AbortController()).signal));
+    } finally {
+      over?.abort();
+    }
+  }
+
+  async #retry<T>(
+    request: ActorRequest,
+    { deadline, signal }: Limit,
+    attempt: Attempt<T>,
+    measure: (node: Node) => void,
+  ): Promise<T> {
     const tried = new Set<Node>();
     let handlerFailures = 0;
     let retry = request.uncertain ?? false; // an earlier call may have left it in doubt
@@ -197,6 +214,7 @@ export class Nodes {
       if (performance.now() + pause >= deadline) {
         throw new Unavailable(`gave up on ${node.url} and the rest: ${failure}`, { cause: failure });
       }
+      measure(node);
       await sleep(pause, signal);
     }
   }

@@ -4,7 +4,7 @@
 // start the requests that fetch the table and probe nodes, and meanwhile use what is known. There is no timer.
 
 import type { Batcher } from "./batcher.js";
-import type { Node } from "./exchange.js";
+import { type Node, standingPath } from "./exchange.js";
 import { Window } from "./window.js";
 
 // A table is fetched when it is this old, and has had so many uses or one for each of its shards.
@@ -14,7 +14,6 @@ const tableUses = 32;
 const firstProbeGapMs = 500;
 const longestProbeGapMs = 30_000;
 const maxProbes = 8; // at once: behind a load balancer, every one may hang
-export const standingPath = "/v1/cluster?brief=true";
 
 /** What is bound for one host, by whichever node. Kept apart, a dead host holds up only its own actors. */
 export class Host {
@@ -91,6 +90,10 @@ export class Routes {
     return [...new Set([...this.#candidates(host.node), ...this.#seeds, ...this.#nodes.values()])].slice(0, most);
   }
 
+  anyUp(nodes: Node[]): Node | undefined {
+    return fromAnywhere(nodes.filter((node) => !this.#down.has(node)))[0] ?? nodes[0];
+  }
+
   /** Says whether a node's verdict counts. From here, an advertised address may lead to some other cluster. */
   trusts(node: Node): boolean {
     return !this.#down.has(node) || this.#seeds.includes(node);
@@ -140,7 +143,7 @@ export class Routes {
       const { id } = await this.#get<Standing>(node, standingPath);
       const table = await this.#get<Table>(node, "/v1/cluster/routes");
       if (id && !node.identity.heard(id)) this.lost(node); // a proxy may have dropped the header
-      else if (id && table.shards.length > 0) this.#adopt(id, table);
+      else if (id && table.shards.length > 0) this.#adopt(id, table, node.distanceMs);
     } catch {
       this.lost(node); // the old table will do, and another node is asked next time
     }
@@ -150,13 +153,16 @@ export class Routes {
     return (await node.document<T>({ path }, { ms: this.patienceMs })).body;
   }
 
-  #adopt(cluster: string, { urls, shards }: Table): void {
+  #adopt(cluster: string, { urls, shards }: Table, distanceMs: number): void {
     const nodes = new Map(this.#seeds.map((seed) => [seed.url, seed]));
     const nodeAt = (address = "") => {
       if (!this.#scheme.test(address)) return undefined;
       const url = address.replace(/\/+$/, "");
       const node = nodes.get(url) ?? this.#nodes.get(url) ?? this.newNode(url);
-      if (!this.#nodes.has(url)) this.lost(node, 0); // from here, it may lead nowhere, or to another cluster
+      if (!this.#nodes.has(url)) {
+        this.lost(node, 0); // from here, it may lead nowhere, or to another cluster
+        node.distanceMs = distanceMs; // or a far one could pass no probe
+      }
       nodes.set(url, node);
       return node;
     };

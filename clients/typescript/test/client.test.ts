@@ -478,3 +478,46 @@ test("the handshakes of a far node are not silence, and still end at the call's 
   await assert.rejects(actor.read({ timeoutMs: 2100 }), Unavailable);
   assert.equal((await actor.read({ timeoutMs: 2251 })).position, 1);
 });
+
+test("a far node gets more time, and is measured only while a call waits", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let [now, tripMs, underWay] = [0, 5000, 0];
+  t.mock.method(performance, "now", () => now);
+  const fetch: Fetch = (_, { signal }) =>
+    new Promise<Response>((resolve, reject) => {
+      underWay++;
+      setTimeout(() => resolve(Response.json({ position: 1, state: {} })), tripMs);
+      signal.addEventListener("abort", () => reject(signal.reason));
+    }).finally(() => underWay--);
+  const read = async (timeoutMs: number) => {
+    let end: string | undefined;
+    const actor = new Client({ urls: ["http://node"], fetch, timeoutMs }).actor("t", "k");
+    void actor.read().then(() => (end = "read"), (error) => (end = error.name));
+    for (; !end; await settle()) {
+      now += 100;
+      t.mock.timers.tick(100);
+    }
+    return end;
+  };
+  assert.equal(await read(30_000), "read");
+  tripMs = 60_000;
+  assert.equal(await read(5000), "Unavailable");
+  assert.equal(underWay, 0);
+});
+
+test("a crowd of watches asks in turn, and gets past a node that is silent", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let [underWay, most] = [0, 0];
+  const fetch: Fetch = async (url) => {
+    if (url.startsWith("http://paused/") && url.endsWith("peek=true")) return new Promise(() => {});
+    if (!url.endsWith("peek=true")) return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
+    most = Math.max(most, ++underWay);
+    await settle();
+    underWay--;
+    return new Response("id: 0\n\n");
+  };
+  const client = new Client({ urls: ["http://paused", "http://sound"], fetch });
+  const watches = Array.from({ length: 300 }, (_, i) => client.actor("t", `k${i}`).watch().next());
+  await Promise.all(watches.map((watch) => assert.rejects(watch, { code: "expired" })));
+  assert.equal(most, 64);
+});

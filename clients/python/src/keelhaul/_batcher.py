@@ -83,6 +83,7 @@ class Batcher:
             batch = self._gathering = self._gathering or _Batch()
             batch.entries.append(request.entry)
             batch.request.doubts += request.doubts
+            batch.request.deadline = min(batch.request.deadline, request.deadline)
             batch.size, batch.patience = batch.size + len(request.entry), min(batch.patience, patience)
             if len(batch.entries) == MAX_SENDS or batch.size >= FULL_BYTES:
                 self._gathering = None

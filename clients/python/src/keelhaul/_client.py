@@ -17,7 +17,7 @@ class Client:
     token: from `keelhaul token add`, or a function that gives the current one. It goes only over HTTPS.
     ca: the path of the cluster's ca.crt, to trust in place of the system's authorities. It may be replaced at any time.
     timeout: the seconds for which a call keeps trying, unless it says otherwise. It may be `math.inf`.
-    attempt_timeout: the seconds for which a node may stay silent before another is tried.
+    attempt_timeout: the seconds for which a node may stay silent before another is tried. A far one gets more.
     """
 
     def __init__(

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import os
 import ssl
 import threading
@@ -22,6 +23,11 @@ ANSWER_WITHIN = 0.75  # of our patience. A node is told so, and then silence mea
 LONGEST_RETRY_AFTER = 60  # seconds
 LONGEST_IDLE = 30  # seconds, well short of when a node hangs up
 MAX_IDLE_CONNECTIONS = 32  # to each node
+LONGEST_DISTANCE = 15.0  # seconds, for which a silent node's answer is awaited in the background
+# One node's word on where a watch starts would do, so the other questions are spare. Each takes a connection, and a crowd
+# of watches would use up every node's. So beyond so many at a node they wait, but briefly, as a late start skips turns.
+MAX_SPARE_ASKS, SPARE_ASK_WAIT = 256, 1.0
+STANDING = "/v1/cluster?brief=true"
 BROKEN = (OSError, HTTPException, json.JSONDecodeError, UnicodeDecodeError)  # no answer, or not a node's
 
 ECHO = "Keelhaul-Echo"  # drawn for each attempt, and repeated by the node
@@ -58,6 +64,7 @@ class Request:
     headers: dict[str, bytes] = field(default_factory=dict)
     members: tuple[str, ...] = ()  # that a node's 200 always has, and a proxy's page would not
     slice: int = 0  # of the actor
+    deadline: float = math.inf  # of its call, by the monotonic clock
     id: str = ""  # of the message, if it is a send
     entry: bytes = b""  # that send, as a batch would hold it
     uncertain: bool = False  # an attempt may have been applied, or may yet be
@@ -134,6 +141,9 @@ class Node:
         self._lock = threading.Lock()
         self._idle: list[HTTPConnection] = []
         self._last_used = 0.0
+        self.spare_asks = threading.Semaphore(MAX_SPARE_ASKS)
+        self.distance = 0.0  # its quickest answer since it was measured, in seconds
+        self._measuring = threading.Lock()
 
     def fetch(self, request: Request, patience: float, answer_within: float | None = None) -> Answer:
         """Make one attempt, and read all of its answer."""
@@ -151,7 +161,35 @@ class Node:
     def open(
         self, request: Request, patience: float, answer_within: float
     ) -> tuple[HTTPConnection, HTTPResponse]:
-        """Make one attempt, as far as the headers of a 200."""
+        """Make one attempt, as far as the headers of a 200. The time that it takes to reach a far node is not silence."""
+        began = time.monotonic()
+        patience = max(patience, min(patience + self.distance, request.deadline - began))
+        try:
+            opened = self._open(request, patience, answer_within)
+        except TimeoutError:
+            with suppress(RuntimeError):  # no thread can start while the interpreter exits
+                if request.path != STANDING and not self._measuring.locked():  # every probe may hang
+                    threading.Thread(target=self._measure, name="keelhaul-distance", daemon=True).start()
+            raise
+        self.distance = min(self.distance, time.monotonic() - began)
+        return opened
+
+    def _measure(self) -> None:
+        """Find out whether a silent node is only far. No call waits for this, so a paused one is left as soon as ever.
+
+        If that wakes and answers late, its next answer corrects the distance.
+        """
+        if not self._measuring.acquire(blocking=False):
+            return
+        began = time.monotonic()
+        with suppress(Exception):
+            connection, response = self._open(Request(STANDING), LONGEST_DISTANCE, LONGEST_DISTANCE)
+            self.distance = min(time.monotonic() - began, LONGEST_DISTANCE)
+            response.close()
+            connection.close()
+        self._measuring.release()
+
+    def _open(self, request: Request, patience: float, answer_within: float) -> tuple[HTTPConnection, HTTPResponse]:
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
         headers[ECHO] = (echo := os.urandom(8).hex()).encode()
         if "%" in (path := request.path.partition("?")[0]):  # so that the node can tell if a proxy has changed it
@@ -212,11 +250,11 @@ class Node:
     def _connect(self, patience: float) -> HTTPConnection:
         if time.monotonic() > self._last_used + LONGEST_IDLE:
             self.close()
-        with self._lock:
-            connection = self._idle.pop() if self._idle else None
-        if connection is not None:
-            connection.sock.settimeout(patience)
-            return connection
+        while connection := self._take_idle():
+            if _is_quiet(connection):
+                connection.sock.settimeout(patience)
+                return connection
+            connection.close()
         if self.url.scheme == "https":
             connection = HTTPSConnection(self.url.netloc, timeout=patience, context=self._tls())
         else:
@@ -225,6 +263,10 @@ class Node:
         connection.connect()
         return connection
 
+    def _take_idle(self) -> HTTPConnection | None:
+        with self._lock:
+            return self._idle.pop() if self._idle else None
+
     def _keep(self, connection: HTTPConnection) -> None:
         with self._lock:
             self._last_used = time.monotonic()
@@ -232,6 +274,16 @@ class Node:
                 self._idle.append(connection)
                 return
         connection.close()
+
+
+def _is_quiet(connection: HTTPConnection) -> bool:
+    """Say whether an idle connection has been neither closed nor written to. A message sent on such a one is in doubt."""
+    try:
+        connection.sock.settimeout(0)
+        connection.sock.recv(1)
+    except OSError as error:
+        return isinstance(error, (BlockingIOError, ssl.SSLWantReadError))
+    return False
 
 
 def has_members(document: Any, members: tuple[str, ...]) -> bool:

@@ -11,8 +11,8 @@ from typing import Any, TypeVar
 
 from ._batcher import Batcher
 from ._errors import Problem, Unavailable
-from ._exchange import ANSWER_WITHIN, BROKEN, Node, Rejected, Request
-from ._routes import STANDING, Host, Routes
+from ._exchange import ANSWER_WITHIN, BROKEN, SPARE_ASK_WAIT, STANDING, Node, Rejected, Request
+from ._routes import Host, Routes
 from ._stream import Stream
 
 FIRST_PAUSE, LONGEST_PAUSE = 0.025, 1.0  # seconds
@@ -81,7 +81,7 @@ class Nodes:
                 node = call.choose(host)  # only now, as it may have been lost during that wait
                 if call.silence and upload > BLIND_UPLOAD:
                     with suppress(Rejected):  # it is for the send to get a verdict
-                        node.fetch(Request(STANDING), min(self._attempt_timeout, patience))
+                        node.fetch(Request(STANDING, deadline=deadline), min(self._attempt_timeout, patience))
                     patience = min(patience, max(deadline - time.monotonic(), 0.001))
                 if request.id:
                     request.time_doubt()
@@ -140,9 +140,17 @@ class Nodes:
                 if time.monotonic() > began + ASK_AGAIN_WITHIN or over.wait(2 * FIRST_PAUSE):
                     return failure, False
 
+        def ask_in_turn(node: Node) -> None:
+            has_slot = node is not first and node.spare_asks.acquire(timeout=SPARE_ASK_WAIT)
+            if not over.is_set():
+                answers.put(ask(node))
+            if has_slot:
+                node.spare_asks.release()
+
         nodes = self._routes.several(self._routes.host(request.slice), ASKED_AT_ONCE)
+        first = self._routes.any_up(nodes)
         for node in nodes:
-            threading.Thread(target=lambda n=node: answers.put(ask(n)), name="keelhaul-watch", daemon=True).start()
+            threading.Thread(target=ask_in_turn, args=(node,), name="keelhaul-watch", daemon=True).start()
         try:
             for _ in nodes:
                 answer, final = answers.get()
@@ -167,6 +175,7 @@ class Nodes:
 
     def _persist(self, request: Request, attempt: Callable[[_Call], _T], deadline: float) -> _T:
         call, longest, handler_failures = _Call(self._routes, request), FIRST_PAUSE, 0
+        request.deadline = deadline
         while True:
             try:
                 result = attempt(call)

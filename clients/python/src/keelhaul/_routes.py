@@ -17,7 +17,7 @@ from dataclasses import dataclass, field
 from weakref import WeakKeyDictionary
 
 from ._batcher import Batcher
-from ._exchange import MAX_IDLE_CONNECTIONS, Node, Request
+from ._exchange import MAX_IDLE_CONNECTIONS, STANDING, Node, Request
 from ._window import Window
 
 # A table is fetched when it is this old, and has had so many uses or one for each of its shards.
@@ -26,8 +26,6 @@ TABLE_LIFE, TABLE_USES = 5.0, 32
 FIRST_PROBE_GAP, LONGEST_PROBE_GAP = 0.5, 30.0  # seconds
 MAX_PROBES = 8  # at once: behind a load balancer, every one may hang
 IDLE_CONNECTIONS = 512  # to share among the hosts, since a process may often open only 1,024 files
-
-STANDING = "/v1/cluster?brief=true"
 
 
 @dataclass
@@ -88,6 +86,9 @@ class Routes:
         """
         return list(dict.fromkeys([*self._candidates(host.node), *self._seeds.values(), *self._nodes.values()]))[:most]
 
+    def any_up(self, nodes: list[Node]) -> Node:
+        return random.choice([node for node in nodes if node not in self._down] or nodes[:1])
+
     def trusts(self, node: Node) -> bool:
         """Say whether a node's verdict counts. From here, an advertised address may lead to some other cluster."""
         return node not in self._down or node in self._seeds.values()
@@ -140,16 +141,17 @@ class Routes:
             if not node.identity.heard(cluster):  # a proxy may have dropped the header
                 self.lost(node)
             elif shards := [(shard["start"], shard["host"]) for shard in table["shards"]]:
-                self._adopt(cluster, table["urls"], shards)
+                self._adopt(cluster, table["urls"], shards, node.distance)
         except Exception:  # the old table will do, and another node is asked next time
             self.lost(node)
 
-    def _adopt(self, cluster: str, urls: dict[str, str], shards: list[tuple[int, str]]) -> None:
+    def _adopt(self, cluster: str, urls: dict[str, str], shards: list[tuple[int, str]], distance: float = 0) -> None:
         urls = {name: url.rstrip("/") for name, url in urls.items() if url.startswith(self._schemes)}
         old = self._nodes
         nodes = self._seeds | {url: old.get(url) or self._new_node(url) for url in urls.values()}
         for url in nodes.keys() - old.keys():
             self._down[nodes[url]] = _Down()  # from here, it may lead nowhere, or to another cluster
+            nodes[url].distance = distance  # or a far one could pass no probe
         for url in old.keys() - nodes.keys():
             old[url].close()
         for url in nodes.keys() - self._seeds.keys():

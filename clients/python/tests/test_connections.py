@@ -1,0 +1,80 @@
+"""Connections that are far, closed or scarce."""
+
+import socket
+import threading
+import time
+import unittest
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest import mock
+
+import keelhaul
+from keelhaul._exchange import Node
+
+ANSWER = b'{"position": 1, "state": {}, "token": 1, "duplicate": false, "reply": null}'
+
+
+class ConnectionsTest(unittest.TestCase):
+    def serve(self, delay: float = 0) -> str:
+        """Answer anything after a delay, and keep the connection."""
+        self.connections = connections = list[socket.socket]()
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self) -> None:
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                connections.append(self.connection)
+                time.sleep(delay)
+                with suppress(OSError):
+                    self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (len(ANSWER), ANSWER))
+
+            do_POST = do_GET
+
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=self.server.serve_forever, args=(0.01,)).start()
+        self.addCleanup(self.server.server_close)
+        self.addCleanup(self.server.shutdown)
+        return f"http://127.0.0.1:{self.server.server_port}"
+
+    def test_a_far_node_gets_more_time(self) -> None:
+        with keelhaul.Client(self.serve(delay=0.3), attempt_timeout=0.2) as client:
+            self.assertEqual(client.actor("t", "k").send("m").position, 1)
+
+    def test_a_closed_connection_puts_no_message_in_doubt(self) -> None:
+        with keelhaul.Client(self.serve(), attempt_timeout=30) as client:
+            actor = client.actor("t", "k")
+            actor.send("m")
+            self.server.shutdown()
+            self.server.socket.close()
+            self.connections[0].shutdown(socket.SHUT_RDWR)
+            for node in actor._process.get().nodes._routes._nodes.values():
+                node._idle[0].sock.recv(1, socket.MSG_PEEK)  # until the news has come
+            with self.assertRaises(keelhaul.Unavailable):
+                actor.send("m", timeout=0.2)
+
+    def test_a_crowd_of_watches_asks_few_nodes_each(self) -> None:
+        watches, asked, answer = 30, Counter[Node](), threading.Event()
+        arrived, lock = threading.Semaphore(0), threading.Lock()
+
+        def stream(node: Node, *_: object) -> mock.Mock:
+            with lock:
+                asked[node] += 1
+            arrived.release()
+            answer.wait()
+            return mock.Mock(next=7, recoveries=0)
+
+        with mock.patch("keelhaul._exchange.MAX_SPARE_ASKS", 2):
+            actor = keelhaul.Client(["http://a", "http://b", "http://c"]).actor("t", "k")
+        nodes, peek = actor._process.get().nodes, actor._get("/watch?peek=true")
+        with mock.patch.multiple("keelhaul._nodes", Stream=stream, SPARE_ASK_WAIT=600), ThreadPoolExecutor(watches) as pool:
+            starts = [pool.submit(nodes.next_turn, peek) for _ in range(watches)]
+            for _ in range(watches):
+                arrived.acquire()
+            time.sleep(0.1)  # for any that are too many
+            under_way = sum(asked.values())
+            answer.set()
+        self.assertLessEqual(under_way, watches + 3 * 2)
+        self.assertEqual({start.result() for start in starts}, {(7, 0)})
