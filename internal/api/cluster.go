@@ -39,6 +39,8 @@ type Cluster struct {
 	Awaited string `json:"awaited,omitempty"`
 	// SetAside names the running nodes that have set their disks aside, and have not been admitted again.
 	SetAside []string `json:"set_aside,omitempty"`
+	// Namesakes names, with their addresses, the nodes that wait for a seat whose holder runs elsewhere.
+	Namesakes []string `json:"namesakes,omitempty"`
 	// Backup is the id of the backup that the cluster began as, if any. While
 	// Restoring, its rows are still being loaded.
 	Backup    string `json:"backup,omitempty"`

@@ -434,6 +434,13 @@ func holder(t *placement.Table, name string) ident.Node {
 	return 0
 }
 
+// wasReplaced reports whether a newcomer is a machine that has lost its name to another, and has come back with its old disk.
+func wasReplaced(t *placement.Table, view *membership.View, m placement.Member, holder *placement.Member) bool {
+	seen, _ := view.Member(m.ID)
+	ranThere := func(r placement.Member) bool { return r.Name == m.Name && r.Addr == m.Addr }
+	return seen.SetAside && holder.Addr != m.Addr && slices.ContainsFunc(t.Retired, ranThere)
+}
+
 func (g *governor) admit(t *placement.Table, m placement.Member, former ident.Node, present func(ident.Node) bool) (placement.Rows, error) {
 	view := g.members.View()
 	rows, err := conflictIf(t.Admit(m, view.Alive))
@@ -447,6 +454,10 @@ func (g *governor) admit(t *placement.Table, m placement.Member, former ident.No
 		// Two processes cannot share an IP address and port, but a host name may stand for two machines in turn.
 		if view.Alive(old.ID) && membership.IsHostName(old.Addr) {
 			return placement.Rows{}, api.Errorf(api.CodeConflict, "a node named %q seems still to run, at an address that %s has stood for: stop it first, or choose another --name", m.Name, old.Addr)
+		}
+		if wasReplaced(t, view, m, old) && g.absences.observe(t, view)[old.ID] < g.RepairAfter {
+			return placement.Rows{}, api.Errorf(api.CodeConflict, "this machine was replaced by the %s at %s, which may only be restarting: "+
+				"stop this node, or if that one is gone for good, wait for --repair-after", m.Name, old.Addr)
 		}
 		if err := checkSpare(t, view, old, func(n ident.Node) bool { return view.Alive(n) && present(n) }); err != nil {
 			return placement.Rows{}, err

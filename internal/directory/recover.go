@@ -47,6 +47,9 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	if !next.Seated(d.Self.ID) {
 		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s has no seat in the cluster; ask a node that has", d.Self.Name)
 	}
+	if err := checkSeatless(next, salvage, d.members.View()); err != nil {
+		return api.Recovery{}, err
+	}
 	if err := checkRivals(next, salvage); err != nil {
 		return api.Recovery{}, err
 	}
@@ -276,6 +279,23 @@ func (d *Directory) checkAccusers() error {
 	return nil
 }
 
+// checkSeatless refuses a plan that passes over the best replica of a shard because its node is in no row, as when two have one name.
+func checkSeatless(t *placement.Table, salvage placement.Salvage, view *membership.View) error {
+	for _, r := range salvage.Rescues {
+		i := slices.IndexFunc(r.Unusable, func(n ident.Node) bool { return t.Member(n) == nil })
+		if i < 0 || r.Shard == ident.Directory {
+			continue
+		}
+		m, _ := view.Member(r.Unusable[i])
+		advice := "Stop it to go without what it has"
+		if holder := t.Named(m.Name); holder != nil {
+			advice = fmt.Sprintf("The node at %s has the same name. Stop the one whose disk is to be left out, and keep its folder", holder.Addr)
+		}
+		return api.Errorf(api.CodeConflict, "%s at %s has more of shard %d than the plan would keep, and can have no seat. %s", m.Name, m.Addr, r.Shard, advice)
+	}
+	return nil
+}
+
 // checkForks refuses a plan that would drop entries which a survivor knows to be committed, for a shorter log.
 func checkForks(t *placement.Table, salvage placement.Salvage) error {
 	for _, r := range salvage.Rescues {
@@ -300,7 +320,7 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []str
 		all := t.Shard(r.Shard).Range
 		shard := api.ShardRecovery{
 			Shard: r.Shard, Start: all.Start, End: all.End, PartOf: r.PartOf,
-			Lost: names(t, r.Lost), Keeper: t.Member(r.Keeper).Name, Empty: r.From == nil, Unusable: names(t, slices.DeleteFunc(r.Unusable, func(n ident.Node) bool { return t.Member(n) == nil })),
+			Lost: names(t, r.Lost), Keeper: t.Member(r.Keeper).Name, Empty: r.From == nil, Unusable: names(t, r.Unusable),
 		}
 		if r.From != nil {
 			shard.Overwrites = names(t, r.Overwrites)

@@ -37,7 +37,7 @@ func (d *Directory) Status() api.Cluster {
 	status.Initialized, status.Version = true, t.ClusterVersion
 	status.Backup, _, _ = strings.Cut(t.Backup, api.AttemptMark)
 	status.Attempt, status.Restoring = t.Backup, t.Restoring
-	status.Nodes = nodeStatuses(t, view)
+	status.Nodes, status.Namesakes = nodeStatuses(t, view), namesakes(t, view)
 	status.Shards = countShards(t, view, status.InMajority, func(n ident.Node) bool { return nearlyFull(view, n) })
 	// As for the directory's group: zero would say that the next node may go down. A majority of two is both.
 	if status.ThinRoster = thinRoster(t, view); status.ThinRoster || len(t.Members) == 2 {
@@ -91,6 +91,19 @@ func wipedMembers(t *placement.Table, view *membership.View) (wiped []ident.Node
 		}
 	}
 	return wiped
+}
+
+// namesakes lists the nodes that are refused because a member of their name runs at another address.
+func namesakes(t *placement.Table, view *membership.View) (found []string) {
+	for _, m := range view.Members() {
+		if t.Member(m.ID) != nil {
+			continue
+		}
+		if holder := t.Named(m.Name); holder != nil && holder.Addr != m.Addr && view.Alive(holder.ID) {
+			found = append(found, m.Name+" at "+m.Addr)
+		}
+	}
+	return found
 }
 
 func nodeStatus(m placement.Member, state string) api.Node {

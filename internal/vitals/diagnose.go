@@ -84,6 +84,8 @@ func (d *diagnosis) setAside() {
 				"if that refuses, start them all and run `keelhaul recover`.")
 		return
 	}
+	d.about("namesake", api.Warning, c.Namesakes, "A second node has a member's name, and waits for its seat: %s.",
+		"If it is a machine that was replaced, stop it and keep it from starting. It may take the seat when the member is down.")
 	d.about("set_aside_kept", api.Note, d.reporting(func(r *api.Report) bool { return r.SetAsideKept > 0 }),
 		"A disk that was set aside may hold what no other does, on %s.",
 		"It is let go once every shard is whole. If it cannot be read, is from before cluster version 8, or `keelhaul recover` has run since, it stays until you delete it; see `keelhaul disk inspect`.")
