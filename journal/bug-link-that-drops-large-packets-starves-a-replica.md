@@ -15,4 +15,4 @@ We reused that verdict because it needs three failures while another peer passes
 
 **Cost.** A tunnel begins some 10 s after the fault, and outlasts it by as much. Meanwhile the link counts as cut for the status too.
 
-**What is left.** Only links between nodes that share a shard are tried so. A tunnel is kept if one of its own halves begins to drop large packets.
+**What is left.** Only links between nodes that share a shard are tried so. Tunnels [are now tried too](bug-tunnel-drops-large-packets.md).

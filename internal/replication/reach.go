@@ -3,9 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -28,10 +26,6 @@ import (
 // followers that do not decline them. If the whole network is at fault all do, and again no shard moves.
 
 const (
-	// trialBytes fill a jumbo frame.
-	trialBytes = 10 << 10
-	// trialTimeout leaves time to repeat a few lost packets.
-	trialTimeout = 1500 * time.Millisecond
 	// failedTrials in a row put a peer out of reach.
 	failedTrials = 3
 
@@ -101,14 +95,14 @@ func (r *reach) suspect(n ident.Node) {
 	}
 }
 
-// choose returns the suspects, and one other of the peers to compare them with. After a round in vain
-// it adds the last that passed, or a node that reaches only some of its peers might take itself for isolated.
+// choose returns the suspects, and one other of the peers. Beside suspects, or after a round in vain, it adds the last
+// that passed. Or else a node that reaches only some of its peers might count no failure, or take itself for isolated.
 func (r *reach) choose(peers []ident.Node, round int) []ident.Node {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(r.failures, func(n ident.Node, _ uint32) bool { return !slices.Contains(peers, n) })
 	chosen := slices.Sorted(maps.Keys(r.failures))
-	if r.vain > 0 && slices.Contains(peers, r.lastPassed) && !slices.Contains(chosen, r.lastPassed) {
+	if (r.vain > 0 || len(chosen) > 0) && slices.Contains(peers, r.lastPassed) && !slices.Contains(chosen, r.lastPassed) {
 		chosen = append(chosen, r.lastPassed)
 	}
 	if others := slices.DeleteFunc(peers, func(n ident.Node) bool { return slices.Contains(chosen, n) }); len(others) > 0 {
@@ -181,30 +175,16 @@ func (s *Store) willingPeers() []ident.Node {
 // try uses a connection of its own, since a lost packet holds up all that follows it.
 // It is a direct one: other paths keep a shard going, but its host is better off without.
 func (s *Store) try(n ident.Node) (passed bool) {
-	ctx, cancel := context.WithTimeout(s.ctx, trialTimeout+3*s.Transport.Slack())
+	ctx, cancel := context.WithTimeout(s.ctx, transport.EchoTimeout+3*s.Transport.Slack())
 	defer cancel()
 	conn, err := s.Transport.DirectStream(ctx, n, transport.KindEcho)
 	if err != nil {
 		return false
 	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	data := make([]byte, trialBytes)
-	if _, err = conn.Write(data); err == nil {
-		_, err = io.ReadFull(conn, data)
-	}
-	if err != nil && s.reach.lacks(n) { // the transport knows of a failed dial, but not of this
+	if passed = transport.Echo(ctx, conn); !passed && s.reach.lacks(n) { // the transport knows of a failed dial, but not of this
 		s.Transport.Shun(n)
 	}
-	return err == nil
-}
-
-func echo(_ ident.Node, conn net.Conn) {
-	_ = conn.SetDeadline(time.Now().Add(streamTimeout))
-	data := make([]byte, trialBytes)
-	if _, err := io.ReadFull(conn, data); err == nil {
-		_, _ = conn.Write(data) // if this fails, so does the trial
-	}
+	return passed
 }
 
 // complainers lists the followers that answer this leader, but cannot call it. It leaves out those that

@@ -163,7 +163,6 @@ func New(c Config) *Store {
 	c.Transport.HandlePost(transport.KindChecksum, s.receiveChecksum)
 	c.Transport.HandleBulkCall(transport.KindFetch, streamTimeout, s.serveFetch)
 	c.Transport.HandleStream(transport.KindSnapshot, s.receiveSnapshot)
-	c.Transport.HandleStream(transport.KindEcho, echo)
 	return s
 }
 

@@ -92,7 +92,7 @@ func (t *Transport) take(p *peer, by *path) {
 	p.path.Store(by)
 	t.greeted(p.id)
 	if by.tunnels() {
-		t.spawn(func() { t.keepSpare(p, by) })
+		t.spawn(func() { t.tend(p, by) })
 	}
 	t.spawn(func() {
 		// The direct path may have failed only because the peer was not yet back from a reboot.

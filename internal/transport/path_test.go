@@ -27,6 +27,7 @@ type mesh struct {
 	net     *memnet.Net
 	nodes   map[ident.Node]*Transport
 	blocks  atomic.Pointer[func(from, to ident.Node) bool] // which dials are dropped
+	narrows atomic.Pointer[func(from, to ident.Node) bool] // which links drop the dialler's large packets
 	silent  atomic.Uint64                                  // the node that is not heard from
 	mute    atomic.Uint64                                  // the node to which signals are lost
 	signals atomic.Int32
@@ -89,7 +90,11 @@ func (n meshNode) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return n.Network.Dial(ctx, addr)
+	c, err := n.Network.Dial(ctx, addr)
+	if narrows := &n.mesh.narrows; err == nil && narrows.Load() != nil {
+		c = &narrowConn{Conn: c, narrow: func() bool { return (*narrows.Load())(n.id, n.byAddr[addr]) }}
+	}
+	return c, err
 }
 
 func (meshNode) Indirect() bool           { return true }

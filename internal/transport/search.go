@@ -110,11 +110,15 @@ func (t *Transport) searchFor(p *peer) {
 	})
 }
 
-// keepSpare looks for a second go-between for as long as a tunnel lacks one. That is for
-// a node that has just started, which must not let a rolling update come to its only one.
-func (t *Transport) keepSpare(p *peer, by *path) {
+// tend replaces a tunnel that drops large packets. And it looks for a second go-between for as long as the tunnel
+// lacks one. That is for a node that has just started, which must not let a rolling update come to its only one.
+func (t *Transport) tend(p *peer, by *path) {
 	for more := true; more && p.path.Load() == by; more = wake.After(t.ctx, t.cfg.Env.Jitter(spareEvery)) {
-		if t.sole(by) && t.cfg.Gossip.MayRelay(by.via) { // or else it is being replaced
+		switch {
+		case !t.cfg.Gossip.MayRelay(by.via): // it is being replaced
+		case !t.echoes(t.ctx, p, by):
+			t.replaceGoBetween(p, by)
+		case t.sole(by):
 			by.spare.Store(uint64(t.findGoBetween(p, by)))
 		}
 	}
@@ -143,9 +147,14 @@ func (t *Transport) survey(p *peer) bool {
 
 // findGoBetween returns the first volunteer through which a tunnel works, or zero. It
 // passes over that of the peer's present path, and gives up if that path changes or the direct one works.
+// Any tunnel is better than none, but one that is to stand in for another must pass large packets too.
 func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
 	unfit := func(n ident.Node) bool {
 		return n == p.id || n == t.cfg.Self || present != nil && n == present.via || !t.cfg.Gossip.MayRelay(n)
+	}
+	try := t.works
+	if present != nil {
+		try = t.echoes
 	}
 	directs := p.directs.Load()
 	wanted := func() bool { return p.path.Load() == present && p.directs.Load() == directs && !t.dead(p.id) }
@@ -153,7 +162,7 @@ func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
 	defer cancel()
 	found := make(chan ident.Node, triedAtOnce)
 	for range triedAtOnce {
-		t.spawn(func() { found <- t.tryVolunteers(ctx, p, unfit) })
+		t.spawn(func() { found <- t.tryVolunteers(ctx, p, unfit, try) })
 	}
 
 	unasked := slices.DeleteFunc(t.cfg.Gossip.Alive(), unfit)
@@ -186,7 +195,7 @@ func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
 }
 
 // tryVolunteers returns zero only when ctx has ended.
-func (t *Transport) tryVolunteers(ctx context.Context, p *peer, unfit func(ident.Node) bool) ident.Node {
+func (t *Transport) tryVolunteers(ctx context.Context, p *peer, unfit func(ident.Node) bool, try func(context.Context, *peer, *path) bool) ident.Node {
 	for {
 		select {
 		case via := <-p.volunteers:
@@ -194,7 +203,7 @@ func (t *Transport) tryVolunteers(ctx context.Context, p *peer, unfit func(ident
 				p.offer(via)
 				return 0
 			}
-			if !unfit(via) && t.survey(t.peer(via)) && t.works(ctx, p, &path{via: via}) {
+			if !unfit(via) && t.survey(t.peer(via)) && try(ctx, p, &path{via: via}) {
 				return via
 			}
 		case <-ctx.Done():

@@ -6,9 +6,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
-// A handshake is small, and passes a link that drops large packets. Only whoever tries those can tell.
-
-// shunFor outlasts the pause between two such trials.
+// shunFor outlasts the pause between two trials by [Echo].
 const shunFor = 8 * time.Second
 
 // Shun says that the link to a peer passes handshakes, and yet keeps failing. For a few seconds it then

@@ -200,6 +200,7 @@ func (t *Transport) HandleStream(k Kind, h func(from ident.Node, c net.Conn)) { 
 
 // Start begins to accept connections.
 func (t *Transport) Start() {
+	t.HandleStream(KindEcho, serveEcho)
 	close(t.started)
 	t.spawn(t.accept)
 }
