@@ -60,24 +60,32 @@ func (w *World) attempt(a alarm) {
 // claim makes an answer into the message of its sequel. It reports false if that
 // has already had its turn, with a time-out.
 func (w *World) claim(answer *delivery) bool {
+	timeout, ok := w.timeoutOf(answer.exchange)
+	if ok {
+		answer.message, answer.body = timeout.message, timeout.body
+	}
+	return ok
+}
+
+// timeoutOf finds an exchange's timer, whether it is waiting or parked.
+func (w *World) timeoutOf(exchange string) (alarm, bool) {
 	waiting := slices.Clone(w.timers)
 	for _, p := range w.parked {
 		waiting = append(waiting, p.alarm)
 	}
 	for _, a := range waiting {
-		if a.timer == app.SequelTimer(answer.exchange) {
-			answer.message, answer.body = a.message, a.body
-			return true
+		if a.timer == app.SequelTimer(exchange) {
+			return a, true
 		}
 	}
-	return false
+	return alarm{}, false
 }
 
 // callOffTimeout keeps the time-out of an answer that is parked, or behind parked mail, from taking its place, as a host does.
 func (w *World) callOffTimeout(exchange string) {
-	if i := slices.IndexFunc(w.timers, func(a alarm) bool { return a.timer == app.SequelTimer(exchange) }); i >= 0 {
-		timeout := w.timers[i]
-		w.timers, timeout.due = slices.Delete(w.timers, i, i+1), time.UnixMilli(app.AnsweredMs)
+	if timeout, ok := w.timeoutOf(exchange); ok {
+		w.cancel(timeout.to, timeout.timer)
+		timeout.due = time.UnixMilli(app.AnsweredMs)
 		w.set(timeout)
 	}
 }

@@ -179,6 +179,9 @@ func (s *Store) try(n ident.Node) (passed bool) {
 	defer cancel()
 	conn, err := s.Transport.DirectStream(ctx, n, transport.KindEcho)
 	if err != nil {
+		if s.reach.lacks(n) {
+			s.Transport.Seek(n)
+		}
 		return false
 	}
 	if passed = transport.Echo(ctx, conn); !passed && s.reach.lacks(n) { // the transport knows of a failed dial, but not of this

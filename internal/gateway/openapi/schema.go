@@ -1,9 +1,12 @@
 package openapi
 
 import (
+	"cmp"
 	"encoding"
 	"encoding/json"
 	"reflect"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/google/jsonschema-go/jsonschema"
@@ -12,75 +15,117 @@ import (
 )
 
 // schemaOf describes a Go type's JSON. A schema may be vague but must not be
-// wrong, so a type that defeats the library, such as a recursive one, is "any".
-func schemaOf(t reflect.Type) *jsonschema.Schema { return describe(t, false) }
+// wrong, so where a type is too hard, as where it recurs, it says "any".
+// It allows for other fields, since a later release may add some.
+func schemaOf(t reflect.Type) *jsonschema.Schema { return describer{}.describe(t) }
 
-// schemaOfMessage also says that there may be no other fields, since a node refuses those.
-func schemaOfMessage(t reflect.Type) *jsonschema.Schema { return describe(t, true) }
-
-func describe(t reflect.Type, closed bool) *jsonschema.Schema {
-	special := map[reflect.Type]*jsonschema.Schema{}
-	findSpecial(t, special, map[reflect.Type]bool{})
-	s, err := jsonschema.ForType(t, &jsonschema.ForOptions{IgnoreInvalidTypes: true, TypeSchemas: special})
-	if err != nil || s == nil {
-		return anyJSON()
-	}
-	loosen(s, closed)
-	return s
-}
+// schemaOfMessage says that there may be no other fields, since a node refuses those.
+func schemaOfMessage(t reflect.Type) *jsonschema.Schema { return describer{closed: true}.describe(t) }
 
 // anyJSON has a description because an empty schema is written as `true`, which
 // many OpenAPI tools cannot read.
 func anyJSON() *jsonschema.Schema { return &jsonschema.Schema{Description: "Any JSON value."} }
 
-// findSpecial finds the types within t whose JSON does not follow from their kind.
-func findSpecial(t reflect.Type, special map[reflect.Type]*jsonschema.Schema, seen map[reflect.Type]bool) {
-	if seen[t] {
-		return
+// describer leaves only scalars to the library, which does not follow encoding/json in tags, embedding or keys.
+type describer struct {
+	closed bool
+	within []reflect.Type
+}
+
+func (d describer) describe(t reflect.Type) *jsonschema.Schema {
+	if slices.Contains(d.within, t) {
+		return anyJSON()
 	}
-	seen[t] = true
-	switch kind, pointer := t.Kind(), reflect.PointerTo(t); {
+	d.within = append(d.within, t)
+	switch kind := t.Kind(); {
+	case kind == reflect.Pointer:
+		return orNull(d.describe(t.Elem()))
 	case t == reflect.TypeFor[time.Time]():
-		special[t] = &jsonschema.Schema{Type: "string", Format: "date-time"}
+		return &jsonschema.Schema{Type: "string", Format: "date-time"}
 	case t == reflect.TypeFor[json.Number]():
-		special[t] = &jsonschema.Schema{Type: "number"}
-	case kind == reflect.Interface || t == reflect.TypeFor[schema.Dropped]() || pointer.Implements(reflect.TypeFor[json.Marshaler]()):
-		special[t] = anyJSON()
-	case pointer.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
-		special[t] = &jsonschema.Schema{Type: "string"}
+		return &jsonschema.Schema{Type: "number"}
+	case kind == reflect.Interface || t == reflect.TypeFor[schema.Dropped]() || has[json.Marshaler](t):
+		return anyJSON()
+	case has[encoding.TextMarshaler](t):
+		return &jsonschema.Schema{Type: "string"}
 	case kind == reflect.Slice && t.Elem().Kind() == reflect.Uint8:
-		special[t] = &jsonschema.Schema{Types: []string{"null", "string"}, ContentEncoding: "base64"}
+		if has[json.Marshaler](t.Elem()) || has[encoding.TextMarshaler](t.Elem()) {
+			return anyJSON()
+		}
+		return &jsonschema.Schema{Types: []string{"null", "string"}, ContentEncoding: "base64"}
 	case kind == reflect.Int64:
-		special[t] = &jsonschema.Schema{Type: "integer", Format: "int64"} // or generators choose 32 bits
+		return &jsonschema.Schema{Type: "integer", Format: "int64"} // or generators choose 32 bits
 	case kind == reflect.Uint64:
-		special[t] = &jsonschema.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)}
-	case kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Array || kind == reflect.Map:
-		findSpecial(t.Elem(), special, seen)
+		return &jsonschema.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)}
+	case kind == reflect.Slice:
+		return &jsonschema.Schema{Types: []string{"null", "array"}, Items: d.describe(t.Elem())}
+	case kind == reflect.Array:
+		return &jsonschema.Schema{Type: "array", Items: d.describe(t.Elem()), MinItems: new(t.Len()), MaxItems: new(t.Len())}
+	case kind == reflect.Map:
+		return &jsonschema.Schema{Types: []string{"null", "object"}, AdditionalProperties: d.describe(t.Elem())}
 	case kind == reflect.Struct:
-		for f := range t.Fields() {
-			findSpecial(f.Type, special, seen)
+		return d.describeStruct(t)
+	}
+	if s, err := jsonschema.ForType(t, nil); err == nil {
+		return s
+	}
+	return anyJSON()
+}
+
+func has[Method any](t reflect.Type) bool {
+	return reflect.PointerTo(t).Implements(reflect.TypeFor[Method]())
+}
+
+func orNull(s *jsonschema.Schema) *jsonschema.Schema {
+	if s.Type != "" {
+		s.Type, s.Types = "", []string{"null", s.Type}
+	}
+	return s
+}
+
+func (d describer) describeStruct(t reflect.Type) *jsonschema.Schema {
+	s := &jsonschema.Schema{Type: "object", Properties: map[string]*jsonschema.Schema{}}
+	if d.closed {
+		s.AdditionalProperties = &jsonschema.Schema{Not: new(jsonschema.Schema)}
+	}
+	d.addFields(s, t, true)
+	return s
+}
+
+// addFields adds those of a struct, and of the structs that it embeds.
+func (d describer) addFields(s *jsonschema.Schema, t reflect.Type, always bool) {
+	for f := range t.Fields() {
+		tag, plain := strings.Split(f.Tag.Get("json"), ","), f.Type
+		if plain.Kind() == reflect.Pointer {
+			plain = plain.Elem()
+		}
+		name, options := cmp.Or(tag[0], f.Name), tag[1:]
+		switch embeds := f.Anonymous && plain.Kind() == reflect.Struct; {
+		case f.Tag.Get("json") == "-", !f.IsExported() && !embeds:
+		case embeds && tag[0] == "":
+			if !slices.Contains(d.within, plain) {
+				describer{d.closed, append(d.within, plain)}.addFields(s, plain, always && plain == f.Type)
+			}
+		case s.Properties[name] != nil: // either may be the one that counts, or neither
+			s.Properties[name] = anyJSON()
+			s.Required = slices.DeleteFunc(s.Required, func(n string) bool { return n == name })
+		default:
+			member := d.describe(f.Type)
+			if slices.Contains(options, "string") && quotable(plain) {
+				if member = (&jsonschema.Schema{Type: "string"}); plain != f.Type {
+					orNull(member)
+				}
+			}
+			member.Description = cmp.Or(f.Tag.Get("jsonschema"), member.Description)
+			s.Properties[name], s.PropertyOrder = member, append(s.PropertyOrder, name)
+			if always && !slices.Contains(options, "omitempty") && !slices.Contains(options, "omitzero") {
+				s.Required = append(s.Required, name)
+			}
 		}
 	}
 }
 
-// loosen undoes what the library is too strict about.
-func loosen(s *jsonschema.Schema, closed bool) {
-	if s == nil {
-		return
-	}
-	switch more := s.AdditionalProperties; {
-	case more != nil && more.Not != nil:
-		if !closed {
-			s.AdditionalProperties = nil // a later release may add fields
-		}
-	case more != nil:
-		s.Type, s.Types = "", []string{"null", "object"} // a map may be nil
-	case len(s.Types) == 1 && s.Types[0] == "null":
-		s.Types = nil // a pointer to "any"
-	}
-	loosen(s.AdditionalProperties, closed)
-	loosen(s.Items, closed)
-	for _, p := range s.Properties {
-		loosen(p, closed)
-	}
+// quotable reports whether the option "string" has any effect on a type.
+func quotable(t reflect.Type) bool {
+	return (t.Kind() <= reflect.Float64 || t.Kind() == reflect.String) && !has[json.Marshaler](t)
 }
