@@ -1,6 +1,6 @@
 # A recovery drops the turns that lie beyond a gap in a damaged disk's log
 
-`log_beyond_a_gap_is_not_replayed`. **Open.** It breaks P9 and P38, and no fix is possible that keeps the other promises.
+`log_beyond_a_gap_is_not_replayed`. **Open.** It breaks P9 and P38. No fix can keep them, though one could lose less.
 
 **Who found it.** A test.
 
@@ -11,11 +11,18 @@ restart from that replica, and lose even the turns that the log still has. The p
 
 **Why no fix exists.** An actor that took a turn in the gap has lost it, whatever is done. Its later turns cannot be applied without it: they would leave a hole in its history, and may hold only a difference from its state.
 
-The tempting fix is for the other actors: to let the journal's compare-and-set take each later turn whose position follows the keeper's last. But a position does not show that nothing came between.
-An aside has none of its own, and it writes rows (`appender.turn`, in `internal/journal/machine.go`). So take two histories that differ only in the gap. In one, an aside parks a message
-for an actor in the block. In the other, the same entry concerns another actor of the block. Both leave the same readable bytes on both disks, so any recovery gives both the same result.
-If it applies the later turns, then in the first history the actor goes on from them without a message that it had taken, and whose sender has deleted it. It has a state that it never had, and nothing can say which actors do.
-To go back to one moment for all those slices, and say so, is the only result that is true in both.
+That is a proof for those actors: the bytes of their lost turns are on no disk that can be read, so no recovery can keep P9 for them.
+
+**The other actors of the block** took no turn in the gap, and their later turns are in the log. The tempting fix is to let the journal's compare-and-set take each turn that follows the keeper's last.
+We ran that on the journal's machine (`TestCompareAndSetDoesNotShowAGap`). It has two pairs of logs that differ only in the gap, and so leave the same readable bytes in the block, but must end differently:
+
+- *The turn has the keeper's token.* If the gap has a fence, it was rejected and never acknowledged. To apply it makes up a turn.
+- *It has a later token.* An aside, such as parking a message, has no position. It shows only by a new activation number, and each session counts those from 1, so that may be the very number that the keeper has.
+  To apply the turn then leaves the actor without a message that it had taken, and whose sender has deleted it.
+
+An earlier version of this page said that an aside never shows. Within one session it does. So a replay could save these actors where it can prove that the gap has no fence, or with a format in which activation numbers never repeat.
+Neither was built: a replica's log would have to go on across missing entries, in a recovery from a failing disk, and the actors with a turn in the gap would lose as much as now.
+To go back to one moment for all those slices, and say so, is true in every case.
 
 **Meanwhile.** Get another disk back, or reconcile the slices that the plan names. A log is kept for a replica that lags until it outgrows its share, so a gap takes a long absence or a second bad block.
 
