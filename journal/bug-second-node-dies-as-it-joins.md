@@ -40,3 +40,7 @@ Without a change, Power fails like the bug's test, and the other three pass.
 The fifth is about 20 lines, in `Disk.load` and `tryJoining`. It was not kept because it changes the folder's format, and ends the rule that a disk which never enrolled starts as a stranger.
 The second of those failures was not explained: the page that shows a disk to be an old copy gave other verdicts than its test expects. Nor has the simulator run it.
 That risks a wrong answer, to spare one command in a window of one round trip and one sync, once in a cluster's life.
+
+**A sixth attempt** left the newcomer alone. The first node also made its recovery after a restart, if the page in its machine's memory showed the disk to be current. The bug's test passed 5 times of 5, and Power still failed.
+But a page speaks only for the time since the boot. We put the first node back on a copy from the moment of the admission, booted it beside an empty second disk, and then restarted its process.
+It recovered by itself and **read 1 cent of 2**, 5 times of 5. Without the change it waits. No rule at the first node can do better after a power cut, since that copy and the true disk are then the same bytes, beside the same empty newcomer.
