@@ -20,7 +20,8 @@ By then the others had killed the node, and the sandbox with it.
 
 **What is left.** A call must still die twice before any rehearsal reaches the service, and every node that has a call under way by then dies of it. So such a provider can kill each node two or three times: the case above now has 6 or 7 deaths, all in its first 22 s, where 379c13b had 4. That is the price of [keeping sandboxes from services](bug-rehearsal-reaches-a-service.md) after kills.
 
-A fatal provider that comes after those two, and shares its sandbox with another, is not named by the first crash. If its service is slow it may go on killing, as it did before this fix.
+A fatal provider that comes after those two, and shares its sandbox with another, is not named by the first crash. That crash is now [kept in the history](bug-late-panic-beside-busy-handlers-kills-for-ever.md), so the next host divides them, and a later crash names it (`TestBugFatalProviderHidesInASharedSandbox`).
 
 The script at first failed only on seven deaths or more, and so passed whenever there were six, as in three runs of three. It now fails on more deaths than there are nodes.
 Fewer would take a full rehearsal after a call's first death. A node cannot tell `log.Fatal` from a kill, so every kill would then send a sandbox's request to the service, which may be wrong. We do not risk that to save a restart.
+We built it to be sure: the script had 4 deaths, still more than there are nodes, and in `TestKillsLetNoSandboxReachAService` one kill sent a sandbox's request to the service.

@@ -13,10 +13,13 @@ The division of its code among several sandboxes was only in memory. And nothing
 After a node's crash outside any call, the clue is written at once. It then counts only if a node dies before a repeat has explained it, so a panic on a call's own goroutine starts no more sandboxes than before.
 
 A timer of over 10 s outlasted the hold, and so killed again even once its handler was known. Such relapses now lengthen the hold, as other crashes do.
+And a busy handler could crowd the culprit out of the 1,024 calls that had last returned, so that it was no suspect at all. The recorder now keeps a slot for each piece of code, up to 256.
 
 Go's report cannot name the handler: the function of a timer gets no profiling labels, and is "created by time.goFunc".
 
-**Test.** `TestBugLatePanicBesideBusyHandlersKillsForEver`. The tester's script now has 7 deaths beside one sound handler and 6 beside twenty, and then none.
+**Test.** `TestBugLatePanicBesideBusyHandlersKillsForEver` and `TestBugBusyHandlersCrowdALatePanicOutOfTheRecord`. The tester's script now has 7 deaths beside one sound handler and 6 beside twenty, and then none.
 
 **Cost.** That is more than the 3 deaths of `379c13b`: each round of the search can kill the nodes that host the handler, and narrows the suspects to an eighth. It is the price of saving nothing that a sandbox returns.
+A timer of 15 s takes longer: before the recorder's change, 13 and 17 deaths in three and five minutes, at growing intervals.
+After two crashes outside any call, every handler that had run in those processes is rehearsed for 10 s, and no longer only the busy ones.
 The history has no new field. An older release takes a clue for a kill at which that code was busy, and rehearses it for 10 s.

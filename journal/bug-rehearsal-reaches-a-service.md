@@ -17,6 +17,9 @@ While a call that has died twice is rehearsed in full, the provider's other call
 **Why the rest stays.** A provider that ends its process on reading an answer, as with `log.Fatal`, shows that only if it gets one. Without a full rehearsal each of its calls would be [deadly only in a node](bug-deadly-only-in-a-node.md),
 and a service that changed its answers would stop the cluster. A rehearsal under another key would charge twice.
 
+**Tried, and not kept.** Every rehearsal of a provider got a cancelled context. This bug's test then passes. But with a service whose answer is fatal, three real nodes died 43 times in 120 s, at an even pace, where they now die 6 or 7 times.
+Holding the whole provider after some deaths would end that, but `log.Fatal` leaves the same folder as a kill, so kills would then stop sound payments.
+
 **Test.** `TestBugRehearsalReachesAService`, expected to fail.
 
 **To avoid it,** build the request from the provider's arguments alone. Two nodes whose data differ would otherwise send two requests under one key as well.

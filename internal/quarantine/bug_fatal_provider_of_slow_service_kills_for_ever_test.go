@@ -2,12 +2,14 @@ package quarantine
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
 	"github.com/keelhaul/keelhaul/internal/wake"
 )
@@ -80,4 +82,34 @@ func TestASoundProviderWaitsForItsRehearsalNoLongerThanItsProbation(t *testing.T
 			}
 		})
 	}
+}
+
+// Two sound providers are always first to get sandboxes of their own. Each host dies before any repeat has had its answer.
+func TestBugFatalProviderHidesInASharedSandbox(t *testing.T) {
+	const latency = 30 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		twice := []*Call{callTo("rail", 0), callTo("road", 0), callTo("port", 0), callTo("bank", 0)}
+		known := []*pb.Death{diedAt(twice...), diedAt(twice...)}
+		for range 2 {
+			q := withSandbox(t, func(crash func()) sandbox.Program {
+				p := slowServices(latency)(crash)
+				p.Services["rail"], p.Services["road"] = p.Services["port"], p.Services["port"]
+				return p
+			})
+			q.suspects.begin(time.Now(), true)
+			q.learn(known...)
+			life, die := context.WithCancel(t.Context())
+			for _, c := range twice {
+				go func() { _ = q.Vet(life, c, time.Minute) }()
+				synctest.Wait()
+			}
+			time.Sleep(latency + 5*time.Second)
+			known = append(slices.Clone(q.history().Deaths), diedAt(twice...))
+			die()
+		}
+		s := newSuspects()
+		if s.learn(known, time.Now()); !s.shown(twice[3].id().code, time.Now()) || s.shown(twice[2].id().code, time.Now()) {
+			t.Error("two more deaths have not singled out the fatal provider")
+		}
+	})
 }

@@ -2,6 +2,8 @@ package quarantine
 
 import (
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/env"
 	pb "github.com/keelhaul/keelhaul/internal/quarantine/quarantinepb"
 	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
@@ -90,5 +93,27 @@ func TestBugLatePanicBesideBusyHandlersKillsForEver(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Between the culprit's return and its panic, far more calls return than the recorder has room for.
+func TestBugBusyHandlersCrowdALatePanicOutOfTheRecord(t *testing.T) {
+	node := &latePanics{handlers: 40}
+	c := Config{Program: node.program(func() {}), File: filepath.Join(t.TempDir(), "quarantine")}
+	restart := func(report string) *Quarantine {
+		c.Env = env.System(slog.New(slog.DiscardHandler))
+		c.Env.KeepCrash = func(string) (string, error) { return report, nil }
+		return Open(c)
+	}
+	q := restart("")
+	for range 2 {
+		_, _ = q.Run(t.Context(), node.call(0))
+		for i := range 20 * returnedCount {
+			_, _ = q.Run(t.Context(), node.call(1+i%39))
+		}
+		q = restart("panic: a bug\n\ngoroutine 9 [running]:\nmain.notify()\n\n")
+	}
+	if q.suspects.judge(node.call(0).id(), time.Now()) == trusted {
+		t.Error("after two crashes the handler is still trusted")
 	}
 }

@@ -17,6 +17,7 @@ const (
 	slotCount     = 4096
 	slotBytes     = slotCount * 16
 	returnedCount = 1024
+	codeCount     = 256 // of those
 	historyAt     = slotBytes + returnedCount*16
 	historyHeader = 8
 	historyBytes  = 3 * slotBytes
@@ -30,7 +31,8 @@ const (
 // A loss of power may leave it old or torn, which at worst adds innocent suspects.
 type recorder struct {
 	slots *[slotCount]slot
-	// returned has the latest calls to return, each until another takes its place.
+	// returned begins with a slot for each piece of code that has ever returned in this process.
+	// The rest has the latest calls to return, each until another takes its place.
 	returned *[returnedCount]slot
 	history  []byte
 }
@@ -70,10 +72,25 @@ func (r recorder) enter(id callID) *slot {
 }
 
 func (r recorder) leave(s *slot, id callID) {
-	last := &r.returned[id.call%returnedCount]
+	r.noteCode(id.code)
+	last := &r.returned[codeCount+id.call%(returnedCount-codeCount)]
 	last.call.Store(id.call)
 	last.code.Store(id.code)
 	s.call.CompareAndSwap(id.call, 0)
+}
+
+// noteCode keeps busy code from crowding out the rest: a timer may crash thousands of calls after the one that set it.
+// The code's own id stands in for a call. If there is no room, only its latest calls speak of it.
+func (r recorder) noteCode(code uint64) {
+	for probe := range uint64(codeCount) {
+		s := &r.returned[(code+probe)%codeCount]
+		if s.call.Load() == 0 && s.call.CompareAndSwap(0, code) {
+			s.code.Store(code)
+		}
+		if s.call.Load() == code {
+			return
+		}
+	}
 }
 
 // running returns the calls that have not returned, as a death that lacks its id and time.
