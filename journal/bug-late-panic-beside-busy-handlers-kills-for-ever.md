@@ -20,6 +20,6 @@ Go's report cannot name the handler: the function of a timer gets no profiling l
 **Test.** `TestBugLatePanicBesideBusyHandlersKillsForEver` and `TestBugBusyHandlersCrowdALatePanicOutOfTheRecord`. The tester's script now has 7 deaths beside one sound handler and 6 beside twenty, and then none.
 
 **Cost.** That is more than the 3 deaths of `379c13b`: each round of the search can kill the nodes that host the handler, and narrows the suspects to an eighth. It is the price of saving nothing that a sandbox returns.
-A timer of 15 s takes longer: before the recorder's change, 13 and 17 deaths in three and five minutes, at growing intervals.
+A timer of 15 s takes longer, since the hold must first outgrow it: 12 deaths in the first two minutes, and 2 in the next two.
 After two crashes outside any call, every handler that had run in those processes is rehearsed for 10 s, and no longer only the busy ones.
 The history has no new field. An older release takes a clue for a kill at which that code was busy, and rehearses it for 10 s.

@@ -25,4 +25,6 @@ The tests of `internal/quarantine` ran with each. Of `test/poison`, only the two
 **What no fix can do.** In the first case the folder is the same as after SIGKILL of an idle node that had run the same calls. So whatever rule reads only the folder and contains the one also isolates the other.
 To tell them apart takes a parent process that records the exit status, which was not built. In the third, the others receive the same as if the hosts behind the cut had begun no call, unless each call is announced before it begins.
 
+[Keeping a sandbox's crashes in the history](bug-late-panic-beside-busy-handlers-kills-for-ever.md) does not help here, since nothing makes the handler a suspect.
+
 **Meanwhile.** Never call `os.Exit` or `log.Fatal` in an actor's code. Restart a node that has died, and not its machine. Stop the message's sender, and deploy a fix.
