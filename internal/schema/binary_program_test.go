@@ -2,6 +2,7 @@ package schema
 
 import (
 	"math/big"
+	"strconv"
 	"testing"
 
 	"github.com/keelhaul/keelhaul/internal/schema/testdata/money"
@@ -49,12 +50,13 @@ func TestLibrariesAreNotTheProgram(t *testing.T) {
 }
 
 // equalled has no digest, since it compares itself.
-type equalled struct{ N int }
+type equalled int
 
-func (e equalled) Equal(other equalled) bool { return e == other }
+func (e equalled) Equal(other equalled) bool    { return e == other }
+func (e equalled) MarshalText() ([]byte, error) { return []byte(strconv.Itoa(int(e))), nil }
 
 func TestFieldWithoutADigestIsNotTakenForARenamedOne(t *testing.T) {
-	wantFate(t, fits, laterLedger{Owed: equalled{9}}, new(firstLedger))
+	wantFate(t, fits, laterLedger{Owed: 9}, new(firstLedger))
 }
 
 type (
@@ -65,11 +67,11 @@ type (
 	}
 )
 
-func (l firstLedger) MarshalBinary() ([]byte, error) { return []byte{byte(l.Owed.N)}, nil }
-func (l laterLedger) MarshalBinary() ([]byte, error) { return []byte{byte(l.Owed.N)}, nil }
+func (l firstLedger) MarshalBinary() ([]byte, error) { return []byte{byte(l.Owed)}, nil }
+func (l laterLedger) MarshalBinary() ([]byte, error) { return []byte{byte(l.Owed)}, nil }
 
-func (l *firstLedger) UnmarshalBinary(form []byte) error { l.Owed.N = int(form[0]); return nil }
-func (l *laterLedger) UnmarshalBinary(form []byte) error { l.Owed.N = int(form[0]); return nil }
+func (l *firstLedger) UnmarshalBinary(form []byte) error { l.Owed = equalled(form[0]); return nil }
+func (l *laterLedger) UnmarshalBinary(form []byte) error { l.Owed = equalled(form[0]); return nil }
 
 // countedForm has a hidden field, and counts its readings.
 type countedForm struct{ Owed *big.Int }
