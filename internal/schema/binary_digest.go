@@ -436,6 +436,9 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		d.open[v.Type()] = cmp.Or(outer, c)
 		parts := partsOf(v, d.sight)
 		for i, key := range keysOf(parts) {
+			if former, renamed := d.sight.formerKeys[mix(cmp.Or(outer, c).id, uint64(key))]; renamed {
+				key = former
+			}
 			d.field(parts[i], cmp.Or(outer, c).child(key, parts[i].name), mix(place, uint64(key)), depth+1)
 		}
 		d.open[v.Type()] = outer

@@ -3,7 +3,6 @@ package schema
 import (
 	"bytes"
 	"encoding"
-	"encoding/binary"
 	"encoding/gob"
 	"fmt"
 	"reflect"
@@ -21,41 +20,8 @@ import (
 //
 // Where a field is written shows in the bytes that change with it. UnmarshalBinary is never given anything but the stored form.
 
-// storedField is one that a stamp lists, in all the elements of the lists and maps that it lies in.
-type storedField struct {
-	within   map[uint32]*storedField
-	digested bool // it has one of the digests of binary_program.go
-	filled   bool // that, or one within it, is of a value
-}
-
-// note adds the fields of a list of entries.
-func (f *storedField) note(list []byte, digests bool) {
-	chain := []*storedField{f}
-	for entry := range slices.Chunk(list[:len(list)-len(list)%digestEntry], digestEntry) {
-		depth, key, digest := int(entry[0]), binary.BigEndian.Uint32(entry[1:]), binary.BigEndian.Uint32(entry[5:])
-		if depth >= len(chain) || key == vacancyKey {
-			continue
-		}
-		outer := chain[depth]
-		if outer.within[key] == nil {
-			outer.within[key] = newStoredField()
-		}
-		chain = append(chain[:depth+1], outer.within[key])
-		for _, in := range chain {
-			in.digested, in.filled = in.digested || digests, in.filled || digests && digest%2 == 1
-		}
-	}
-}
-
-func newStoredField() *storedField { return &storedField{within: map[uint32]*storedField{}} }
-
-// checkGained takes a reading that is the caller's own, with the second digests, and the other lists in which its writer has named fields.
-func checkGained(state reflect.Value, in sight, form, digests []byte, lists ...[]byte) error {
-	root := newStoredField()
-	root.note(digests, true)
-	for _, list := range lists {
-		root.note(list, false)
-	}
+// checkGained takes a reading that is the caller's own, and the fields of its writer.
+func checkGained(state reflect.Value, in sight, form []byte, root *storedField) error {
 	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{}, judged: map[gainBeside]bool{}}
 	w.sameSize = func() bool {
 		again, err := marshalBinary(state.Addr().Interface())
@@ -155,16 +121,15 @@ func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store
 
 func (w *gainWalk) walkFields(parts []part, stored *storedField, in *ownForm, store func(), depth int) {
 	keys := keysOf(parts)
-	var known, lacks, renamed bool
+	lacks, renamed := len(stored.within) == 0, false // if it was no struct, it lacks what it was
 	for key, f := range stored.within {
-		known = known || f.digested
 		if f.digested && !slices.Contains(keys, key) {
 			lacks, renamed = true, renamed || f.filled
 		}
 	}
 	for i, p := range parts {
 		switch f := stored.within[keys[i]]; {
-		case p.ignored || !known:
+		case p.ignored || !stored.digested:
 		case f != nil:
 			if f.digested && !slices.ContainsFunc(in.stored, func(other formField) bool { return other.of == f }) {
 				in.stored = append(in.stored, formField{p, f, false, store})

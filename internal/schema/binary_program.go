@@ -39,11 +39,12 @@ func checkProgramDigests(state Binary, form, first []byte, st stamp) error {
 		return errBadStamp
 	}
 	r := readTwice(t, form)
-	in := programSight(t, r.shared)
+	in, stored := programSight(t, r.shared), storedFields(part[len(own):], first, st.occupied, st.hidden)
+	in.formerKeys = stored.formerKeys(r.state, in)
 	if err := checkDigests(state, in, form, part[len(own):]); err != nil {
 		return err
 	}
-	return checkGained(r.state, in, form, part[len(own):], first, st.occupied, st.hidden)
+	return checkGained(r.state, in, form, stored)
 }
 
 // renamedPart returns the index of a state's only new field, if it also lacks just one, and otherwise -1. That is taken

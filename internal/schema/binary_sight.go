@@ -19,7 +19,8 @@ type sight struct {
 	shared  sharing         // it sees nothing of what these lead to: see binary_shared.go
 	keys    *sight          // within the keys of maps, if that differs
 
-	nilElements bool // its digests are to say where there is one: see [heldNil]
+	formerKeys  map[uint64]uint32 // see [storedField.formerKeys]
+	nilElements bool              // its digests are to say where there is one: see [heldNil]
 }
 
 func sightOf(state reflect.Type) sight { return sight{pkg: state.PkgPath()} }
