@@ -19,7 +19,7 @@ To refuse every new field with a value would stop a default at the end of a form
 **Cost.** Only a state of another layout pays: one more walk, and two writes of a form for each new field with a value. If its leading bytes are stored, add one for each other field.
 A field with a default in the middle of a form now needs a `Migrate` if the two forms are told apart by their length alone. So may one in a struct within the state, if little but a version comes before it.
 
-**What is left.** The rule needs to see both things, and the second digests of cluster version 8. It misses a form with a checksum or a cipher, where every field changes the same bytes, and one whose earlier part has changed in the same release.
+**What is left.** The rule needs to see both things, and the second digests of cluster version 8. It misses a form with a checksum or a cipher, where every field changes the same bytes, and one whose earlier part has changed in the same release, or is a gob, whose bytes differ between processes.
 To refuse those would stop a checksummed form that gains a default at its end, and any form with a new version. It passes over a struct that also lacks a field with a value, as after a rename.
 `TestBugInsertedFieldBeforeAChecksum` and `TestBugInsertedFieldBesideAnotherChange` are expected to fail.
 

@@ -8,7 +8,11 @@
 
 **The cause.** Their state has the new field, and the old program has no code that says what it means.
 
-**Why it is not fixed.** To read it would be a guess: `OwedCents` is not `Owed`. The release could have been refused only if the cluster kept the shape of each type, which it does not.
+**What was tried.** A reader that lacks one field, and has one other of the same kind in the same place, took that for a rename. The bug's test then passed.
+But `TestBugLateMigrationStrandsNewActors` failed: 900 cents were read as 900 dollars, and 9 dollars as 9 cents.
+
+**Why no reader can do it.** A release that only renames `Owed`, and one that also turns dollars into cents, store the same bytes with the same stamp. The old program would have to read them differently.
+What is left is to stop the faulty release from beginning actors. For that the cluster would have to keep the shape of each type, which it does not, and that has not been built.
 
 **The way out.** Deploy either program with a `Migrate` from the other's type. That reads both.
 
