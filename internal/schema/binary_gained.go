@@ -156,7 +156,7 @@ func (w *gainWalk) judge(form *ownForm) {
 		}
 		written := form.with(gained, func(reflect.Value) {})
 		start, end := changedBytes(written, form.with(gained, reflect.Value.SetZero))
-		if start < 0 || !w.hasBytesUpTo(written[:start], form.whole) {
+		if start == end || !w.hasBytesUpTo(written[:start], form.whole) { // a default that is left out takes no bytes
 			continue
 		}
 		follows := func(f formField) bool {

@@ -37,6 +37,7 @@ type (
 	feeAtTheEnd    tollWithFee
 	feeInVersion2  tollWithFee
 	feeInTheMiddle tollWithFee
+	taggedFee      tollWithFee
 	tollAndVersion struct {
 		Version, Owed byte
 		Note          string
@@ -77,6 +78,21 @@ func (t *feeInVersion2) read(form []byte) {
 	}
 }
 
+// A taggedFee is written behind a tag unless it is 3. The same release has appended a spare byte.
+func (t *taggedFee) form() []byte {
+	form := []byte{1, t.Owed}
+	if t.Fee != 3 {
+		form = append(form, 0xff, t.Fee)
+	}
+	return append(appendNote(form, t.Note), 0)
+}
+
+func (t *taggedFee) read(form []byte) {
+	if *t = (taggedFee{form[1], 3, noteAt(form, 2)}); form[2] == 0xff {
+		t.Fee, t.Note = form[3], noteAt(form, 4)
+	}
+}
+
 // checksummed ends its form with a checksum.
 type checksummed[V any] struct{ V V }
 
@@ -103,6 +119,7 @@ func TestGainedFieldMayHaveADefault(t *testing.T) {
 			tollsFare[feeAtTheEnd](t, fits, toll{owed, note})
 			wantFate(t, fits, checksummed[toll]{toll{owed, note}}, new(checksummed[feeAtTheEnd]))
 			wantFate(t, fits, handwritten[toll]{toll{owed, note}}, new(handwritten[feeInVersion2]))
+			tollsFare[taggedFee](t, fits, toll{owed, note})
 			tollsFare[tollAndVersion](t, fits, toll{owed, note})
 		}
 	}
