@@ -20,7 +20,7 @@ To refuse every new field with a value would stop a default at the end of a form
 A field with a default in the middle of a form now needs a `Migrate` if the two forms are told apart by their length alone. So may one in a struct within the state, if little but a version comes before it.
 
 **What is left.** The rule needs to see both things, and the second digests of cluster version 8. It misses a form with a checksum or a cipher, where every field changes the same bytes, and one whose earlier part has changed in the same release, or is a gob, whose bytes differ between processes.
-To refuse those would stop a checksummed form that gains a default at its end, and any form with a new version. It passes over a struct that also lacks a field with a value, as after a rename.
+To refuse those would stop a checksummed form that gains a default at its end, and any form with a new version. It also misses a new struct that is written with another length than it was read with, and a field that takes the byte of a lost pointer: a form of the same size looks like one whose spare bit has become a field. It passes over a struct that also lacks a field with a value, as after a rename.
 `TestBugInsertedFieldBeforeAChecksum` and `TestBugInsertedFieldBesideAnotherChange` are expected to fail.
 
 **The way out.** Add fields at the end, or have `UnmarshalBinary` refuse a form that is too short.
