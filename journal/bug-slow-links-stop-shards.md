@@ -28,3 +28,6 @@ The lease lasts 4 s whatever the network, so near that round trip no node serves
 
 That breaks promise 5, and is the open bug `failover_outlasts_on_slow_links`. `TestBugFailoverOutlastsOnSlowLinks` has round trips of 2.4 s. It took 19.6 s in seven runs of ten and 14.8 s in the others, so it is marked `sometimes`.
 Fewer round trips would only move the limit: an election and a commit need some, however slow they are.
+
+Traced later, the 19.6 s are these. Silence takes 1.6 s. The pre-vote, the vote, the leader's first entry and its fence take a round trip each, so the shard has a host after 11.2 s. A caller at that node is answered after 13.6 s.
+One at the other node needs half a round trip more at the very least, which is 14.8 s, and in fact two and a half. So even a perfect router would fail from round trips of 2.45 s on. No fix was built.
