@@ -221,7 +221,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	if !needed {
 		s.Queue.Yield()
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, streamTimeout) // as long as the follower waits
+	ctx, cancel := context.WithTimeout(s.ctx, streamTimeout) // the follower then asks again
 	defer cancel()
 	sent, err := s.memory.answers.reserve(ctx, from, bytes)
 	if err != nil {

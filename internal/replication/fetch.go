@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -171,9 +172,10 @@ func (g *group) awaitTurn(ctx context.Context) (done func()) {
 	return func() {}
 }
 
-// call returns the leader's append, or nil.
+// call returns the leader's append, or nil. A large one gets the time that it would in a
+// snapshot. The transport does not wait that long for a leader or a link that has gone silent.
 func (s *Store) call(ctx context.Context, leader ident.Node, ask *pb.Fetch) *pb.Message {
-	ctx, cancel := context.WithTimeout(ctx, streamTimeout)
+	ctx, cancel := context.WithTimeout(ctx, streamTimeout*time.Duration(1+ask.Bytes/chunkBytes))
 	defer cancel()
 	payload, err := s.Transport.Call(ctx, leader, transport.KindFetch, codec.Encode(ask))
 	if err != nil || len(payload) == 0 {

@@ -84,7 +84,8 @@ func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
 
 // sayPending keeps a snapshot's sender waiting, and so keeping its log, while this node is what it waits for.
 // A slow disk may take any time, and would take as long again over another snapshot. One that hangs ends its node.
-// While this node waits for the sender it says nothing, so a link that loses the chunks still times out.
+// It also says so while bytes come, for on a narrow link those may have left the sender long ago. While it waits
+// and none do, it says nothing, so a link that loses the chunks still times out.
 func (s *Store) sayPending(st *stream) (stop func()) {
 	stopped := make(chan struct{})
 	var saying sync.WaitGroup
@@ -95,7 +96,7 @@ func (s *Store) sayPending(st *stream) (stop func()) {
 				return
 			case <-time.After(streamTimeout / 10):
 			}
-			if !st.awaiting.Load() && (s.TellsPending == nil || s.TellsPending()) {
+			if (st.moved.Swap(false) || !st.awaiting.Load()) && (s.TellsPending == nil || s.TellsPending()) {
 				_ = st.write(&pb.Verdict{Pending: true}) // the next read finds a broken stream
 			}
 		}

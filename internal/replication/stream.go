@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	maxSending    = 6 // snapshots at once, and so two to one node
 	maxReceiving  = 4
 	chunkBytes    = limits.ChunkFull
-	streamTimeout = 10 * time.Second // for each frame
+	streamTimeout = 10 * time.Second // for each chunkBytes, since one row may be many times that
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -31,6 +32,7 @@ type stream struct {
 
 	writing  chan struct{} // held for the whole of a frame
 	awaiting atomic.Bool   // a read waits for the other end
+	moved    atomic.Bool   // part of a frame has come
 }
 
 func (s *Store) newStream(ctx context.Context, conn net.Conn) (st *stream, closeStream func()) {
@@ -48,23 +50,32 @@ func (st *stream) write(m codec.Message) error {
 	data := codec.Encode(m)
 	st.writing <- struct{}{}
 	defer func() { <-st.writing }()
-	if err := st.renewDeadline(); err != nil {
-		return err
-	}
 	head := binary.BigEndian.AppendUint32(nil, uint32(len(data)))
 	head = binary.BigEndian.AppendUint32(head, crc32.Checksum(data, castagnoli))
-	_, err := (&net.Buffers{head, data}).WriteTo(st.conn)
-	return err
+	for _, piece := range slices.AppendSeq([][]byte{head}, slices.Chunk(data, chunkBytes)) {
+		if err := st.renewDeadline(); err != nil {
+			return err
+		}
+		if _, err := st.conn.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (st *stream) fill(b []byte) error {
-	if err := st.renewDeadline(); err != nil {
-		return err
-	}
 	st.awaiting.Store(true)
 	defer st.awaiting.Store(false)
-	_, err := io.ReadFull(st.conn, b)
-	return err
+	for piece := range slices.Chunk(b, chunkBytes) {
+		if err := st.renewDeadline(); err != nil {
+			return err
+		}
+		if _, err := io.ReadFull(st.conn, piece); err != nil {
+			return err
+		}
+		st.moved.Store(true)
+	}
+	return nil
 }
 
 // read decodes the next message. If use is set it is then called, while the message's memory is set aside.

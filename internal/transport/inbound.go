@@ -2,12 +2,14 @@ package transport
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (
@@ -16,6 +18,8 @@ const (
 	// On a slow link a ping can wait behind bulk for longer than its sender's
 	// patience, so this many bytes earn a pong too.
 	pongEvery = 32 << 10
+	// writePiece is the least that a peer must take within a bulk handler's patience.
+	writePiece = 256 << 10
 )
 
 // inbound is the listening end of a lane.
@@ -28,6 +32,8 @@ type inbound struct {
 	answers admission.Holder
 	// underWay counts the calls that have not been answered.
 	underWay atomic.Int32
+	// pieces counts those that the connection has taken.
+	pieces atomic.Uint64
 
 	// The reader's own.
 	sincePong int
@@ -88,8 +94,8 @@ func (in *inbound) read() error {
 func (in *inbound) call(k Kind, id uint64, payload []byte) {
 	if bulk := in.t.onBulkCall[k]; bulk.handle != nil {
 		bulk.handle(in.from, payload, func(answer []byte, gone func()) {
-			late := time.AfterFunc(bulk.patience, func() { in.conn.SetDeadline(time.Now()) })
-			in.send(frame{typ: frameAnswer, kind: k, id: id, payload: answer, gone: func() { late.Stop(); gone() }})
+			stop := in.breakIfStuck(bulk.patience)
+			in.send(frame{typ: frameAnswer, kind: k, id: id, payload: answer, gone: func() { stop(); gone() }})
 		})
 		return
 	}
@@ -103,6 +109,34 @@ func (in *inbound) call(k Kind, id uint64, payload []byte) {
 		in.underWay.Add(-1)
 		in.send(frame{typ: frameAnswer, kind: k, id: id, payload: answer})
 	})
+}
+
+// breakIfStuck breaks the connection once it has taken nothing for that long, unless it is stopped first.
+func (in *inbound) breakIfStuck(patience time.Duration) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for seen, since := in.pieces.Load(), time.Now(); wake.After(ctx, patience/10); {
+			if taken := in.pieces.Load(); taken != seen {
+				seen, since = taken, time.Now()
+			} else if time.Since(since) >= patience {
+				in.conn.SetDeadline(time.Now())
+				return
+			}
+		}
+	}()
+	return stop
+}
+
+// Write goes in pieces, so that a narrow link can be told from one that is stuck.
+func (in *inbound) Write(b []byte) (written int, err error) {
+	for piece := range slices.Chunk(b, writePiece) {
+		n, err := in.conn.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+		in.pieces.Add(1)
+	}
+	return written, nil
 }
 
 func (in *inbound) progress(n int) {
@@ -168,7 +202,7 @@ func (in *inbound) write(ctx context.Context) {
 		in.mu.Lock()
 		b := in.queue.take()
 		in.mu.Unlock()
-		if b.flush(in.conn, in.t.metrics) != nil {
+		if b.flush(in, in.t.metrics) != nil {
 			in.close()
 			return
 		}

@@ -183,8 +183,8 @@ func (t *Transport) HandleCall(k Kind, h func(from ident.Node, payload []byte, a
 }
 
 // HandleBulkCall is [Transport.HandleCall] for a handler that counts the memory of its answers itself. An
-// answer's gone is called once the transport has let go of its copy, and must not block. That is within
-// patience: a connection that has not taken the answer by then is broken, so that a peer cannot keep that memory.
+// answer's gone is called once the transport has let go of its copy, and must not block. A connection
+// that takes nothing for as long as patience is broken, so that a peer cannot keep that memory.
 func (t *Transport) HandleBulkCall(k Kind, patience time.Duration, h func(from ident.Node, payload []byte, answer func(b []byte, gone func()))) {
 	t.onBulkCall[k] = bulkHandler{h, patience}
 }

@@ -68,6 +68,7 @@ type Node struct {
 	syncDelay       atomic.Int64
 	compactionDelay atomic.Int64
 	stagingDelay    atomic.Int64
+	bytesPerSecond  atomic.Int64
 	leads           map[ident.Shard]*replication.Lead // guarded by rig.mu
 }
 
@@ -268,7 +269,7 @@ func (n *Node) Metric(name string) float64 {
 func (n *Node) open() {
 	r := n.rig
 	n.Env = env.Env{
-		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: r.Net.Host(n.IP), FS: slowTables{errorfs.Wrap(memdisk.Mount(n.FS), errorfs.InjectorFunc(n.delay)), n},
+		Now: time.Now, Rand: env.Seeded(1, uint64(n.IP[len(n.IP)-1])), Net: narrowNet{r.Net.Host(n.IP), n}, FS: slowTables{errorfs.Wrap(memdisk.Mount(n.FS), errorfs.InjectorFunc(n.delay)), n},
 		Log:     slog.New(slog.NewTextHandler(r.t.Output(), nil)).With("node", n.IP),
 		Metrics: prometheus.NewRegistry(), Generation: n.Generation.Load,
 	}

@@ -2382,7 +2382,7 @@ var safeguards = []safeguard{
 	{
 		name: "fetches: an answer that is not taken is given up",
 		file: "internal/transport/inbound.go",
-		find: "time.AfterFunc(bulk.patience, func() {", put: "time.AfterFunc(bulk.patience, func() {\nif BROKEN {\nreturn\n}\n",
+		find: "time.Since(since) >= patience", put: "!BROKEN && time.Since(since) >= patience",
 		pkg: "internal/replication", test: "TestTheRoomForAnswersIsTakenBackFromFollowersThatStop",
 		unseen: "its entries are small",
 	},
