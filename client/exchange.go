@@ -90,6 +90,10 @@ func (c *Client) exchange(ctx context.Context, n *node, method, path string, bod
 	req.Header.Set(api.HeaderTimeout, strconv.FormatInt(max(1, (patience*5/7+upload).Milliseconds()), 10))
 	c.credentials.Load().Authorize(req)
 	maps.Copy(req.Header, header)
+	if header.Get(api.HeaderID) != "" {
+		// net/http would repeat a request with that header by itself, and the second try's outcome would hide the doubt about the first.
+		req.GetBody = nil
+	}
 	resp, err := c.roundTrip(n, req)
 	if errors.Is(err, errCrossed) {
 		by.Load().discard()
