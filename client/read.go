@@ -29,7 +29,8 @@ func (c *Client) Read(ctx context.Context, actorType, key string) (State, error)
 
 // History yields an actor's turns, oldest first, from the given position or from
 // the oldest that is kept. It fetches pages as it goes, and ends at an error. That is
-// one with [CodeExpired] if a forced recovery has replaced the turns that it has yielded.
+// one with [CodeExpired] if a forced recovery has replaced the turns that it has yielded,
+// or if the next has outlived the retention since then.
 func (c *Client) History(ctx context.Context, actorType, key string, from uint64) iter.Seq2[Turn, error] {
 	return func(yield func(Turn, error) bool) {
 		of, limit := ident.Actor{Type: actorType, Key: key}, api.MaxHistory

@@ -125,24 +125,30 @@ func (g *Gateway) tokenAt(ctx context.Context, a ident.Actor, p ident.Position) 
 	return page.Turns[0].Token, nil
 }
 
-// historyAfter reads a page of a history, and fails if the turn before it, which had the given token, may have been lost.
-// An empty page needs that check too, or a reader of lost turns would take them for the whole history.
+// historyAfter reads a page of a history, and fails if the turn before it, which had the given token, may have been lost,
+// or if the page does not go on from that. An empty page is checked too, or its reader would take what it has for the whole.
 func (g *Gateway) historyAfter(ctx context.Context, a ident.Actor, last ident.Position, token ident.Token, limit int) (api.History, error) {
 	page, err := g.Actors.History(ctx, a, last+1, limit)
-	if err != nil || token == 0 || len(page.Turns) > 0 && page.Turns[0].Token == token {
+	if err != nil || token == 0 || len(page.Turns) > 0 && page.Turns[0].Token == token && page.Turns[0].Position == last+1 {
 		return page, err
 	}
 	now, err := g.tokenAt(ctx, a, last)
-	kept := now == token
+	kept, skips := now == token, len(page.Turns) > 0 && page.Turns[0].Position > last+1
 	if err == nil && now == 0 { // it is lost, or has only outlived the retention
 		var reached ident.Position
 		reached, err = g.Browser.Await(ctx, a, 0)
 		kept = reached >= last && g.countRecoveries(a) <= recoveriesBefore(token)
+		if len(page.Turns) == 0 && err == nil && kept && reached > last { // they have gone too, or have only just come
+			page, err = g.Actors.History(ctx, a, last+1, limit)
+			skips = len(page.Turns) == 0 || page.Turns[0].Position > last+1
+		}
 	}
 	if err != nil {
 		return api.History{}, err
 	} else if !kept {
 		return api.History{}, api.Errorf(api.CodeExpired, "a forced recovery or a restore may have lost turn %d of %s, and earlier ones; read its history from the beginning", last, a)
+	} else if skips {
+		return api.History{}, api.Errorf(api.CodeExpired, "turn %d of %s has outlived the retention since the page before; begin another history for the turns that are left", last+1, a)
 	}
 	return page, nil
 }

@@ -87,7 +87,7 @@ export class Actor<T extends ActorType = ActorType> {
 
   /**
    * Yields the turns that are still kept, from a position on. The time-out is for each page. It ends with the `Problem`
-   * "expired" if a forced recovery has replaced the turns that it has yielded.
+   * "expired" if a forced recovery has replaced the turns that it has yielded, or the next has outlived the retention.
    */
   async *history({ from = 1, ...options }: CallOptions & { from?: number } = {}): AsyncGenerator<Turn, void> {
     const page = async (query: string, last?: Turn) => {

@@ -88,7 +88,8 @@ class Actor:
     def history(self, start: int = 1, *, timeout: float | None = None) -> Iterator[Turn]:
         """Yield the turns that are still kept, from a position on. The time-out is for each page.
 
-        It ends with the Problem "expired" if a forced recovery has replaced the turns that it has yielded.
+        It ends with the Problem "expired" if a forced recovery has replaced the turns that it has yielded,
+        or if the next has outlived the retention since then.
         """
 
         def page(query: str, last: Turn | None = None) -> list[Turn]:
