@@ -22,3 +22,19 @@ The medians are 3% apart, but the pairs ranged from 1% faster to 18% slower, and
 
 **The bytes that a turn stores.** Each value has [a stamp](stamps-on-stored-values.md) of 11 to 128 bytes, which takes about 1 µs. A timer or a piece of mail carries [a scope](bug-timer-name-pays-twice.md) of about 22 bytes while it waits.
 For the actor's life, each piece of mail leaves [one or two more rows](bug-recovery-repeats-mail-of-named-timer.md) of about 50 bytes and the address, and each call one of about 25.
+
+## Version 8
+
+At saturation `349e2e3` took 63,800 events a second (60,100-73,900) against 65,800 (57,900-72,500) at `5666dae`, in four runs each. That is within the noise.
+
+**The split of 300 processes** into 170 and 130 is no slower than at `379c13b`, although nodes now look for ways round a cut. `keelhaul drill split` on 32 otherwise idle cores, the two commits in turn, three runs each.
+All twelve runs kept the promise of 15 s, and every history held.
+
+| Seconds until every shard has served after the heal | `379c13b` | `349e2e3` |
+| --- | --- | --- |
+| 500 sends a second | 2.7, 3.0, 5.4 | 2.8, 4.1, 4.6 |
+| 2,000 sends a second, cut for 24 s | 3.5, 5.3, 10.2 | 3.7, 5.2, 5.4 |
+
+So we did not find the 9 to 28 s that a tester saw at `379c13b`, whose load was its own and whose machine was shared. Sharing matters. On cores that builds and tests used too, at a load average of 200 to 480,
+`349e2e3` took **22 s**, and **60 s** with the directory on the smaller side. In that last run the actors had not come to rest 30 s after the end, so its fees and journals could not be checked. Both fit [`overload_outlasts_heal`](bug-overload-outlasts-heal.md).
+There the pause and the storm kept their promises and histories, and missed targets for speed.

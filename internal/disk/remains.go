@@ -92,7 +92,7 @@ func (r *Remains) Verify() error {
 
 // verifyTable checks every block, since a running node needs some that a scan does not.
 func verifyTable(files vfs.FS, path string) error {
-	f, err := files.Open(path)
+	f, err := withCheckedBlocks{files}.Open(path)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,7 @@ import (
 // openPebble opens a tree that compacts nothing until its scheduler is started.
 func openPebble(dir string, options *pebble.Options) (db *pebble.DB, s *scheduler, err error) {
 	options = options.Clone()
-	options.FS = withMarkers{withoutOptions{withManifestCopy{options.FS}}}
+	options.FS = withCheckedBlocks{withMarkers{withoutOptions{withManifestCopy{options.FS}}}}
 	s = newScheduler()
 	s.held.Store(true)
 	options.Experimental.CompactionScheduler = s
