@@ -146,6 +146,7 @@ func (c *Client) request(s *sender, b *batch, n *node, handshake chan struct{}) 
 		n.latency.note(took - waited)
 		c.queued.note(waited)
 	}
+	f.failed = len(failed)
 	s.done(b, f, now)
 	c.stir(s)
 	c.wake(lines...)

@@ -63,6 +63,7 @@ type sender struct {
 	shards  []*shard // those with lines to send, in turn
 	queued  int      // lines in those
 	retries []*line
+	hung    bool  // most of the latest batch of first attempts failed; see [sender.popLine]
 	slow    *line // which had the latest batch to itself, and took long over it; see [sender.done]
 
 	requests, retryRequests int          // in flight
@@ -250,7 +251,7 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 	b.calls = make([]*call, 0, min(s.queued, limit, batchSends))
 	for len(s.shards) > 0 && len(b.calls) < limit && !b.full() {
 		sh := pop(&s.shards)
-		l := pop(&sh.lines)
+		l := s.popLine(sh)
 		held := l == s.slow && l.inFlight > 0 // the answer queues it again
 		if !held {
 			b.add(l, min(len(b.calls)+share, limit))
@@ -265,6 +266,18 @@ func (s *sender) takeInTurn(b *batch, limit int) {
 		}
 	}
 	b.gather()
+}
+
+// popLine takes a shard's next line or, while most first attempts fail, the newest that has not been tried.
+// All that wait ahead of that may be actors which hang, and it would wait for each of them to time out.
+func (s *sender) popLine(sh *shard) *line {
+	for i := len(sh.lines) - 1; s.hung && i >= max(len(sh.lines)-batchSends, 0); i-- {
+		if l := sh.lines[i]; l.inFlight == 0 && l.head != nil && l.head.attempts == 0 {
+			sh.lines = slices.Delete(sh.lines, i, i+1)
+			return l
+		}
+	}
+	return pop(&sh.lines)
 }
 
 // takeReserved takes what [reservedActors] allows. The lines keep their places.
@@ -283,6 +296,7 @@ type feedback struct {
 	waited  time.Duration
 	worked  bool // some message took its turn
 	refused bool // some got 429
+	failed  int  // messages, by silence or a 503
 }
 
 // done ends a batch.
@@ -294,6 +308,7 @@ func (s *sender) done(b *batch, f feedback, now time.Time) {
 		s.retryRequests--
 	} else {
 		s.requests--
+		s.hung = 2*f.failed > len(b.calls)
 	}
 	s.slow = nil
 	switch trip := max(now.Sub(b.left)-f.waited, 1); {

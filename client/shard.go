@@ -128,7 +128,11 @@ func (c *Client) try(sh *shard) {
 		l := pop(&sh.lines)
 		if l.queued = l.sendable() != nil; l.queued { // its callers may have left
 			l.failures = sh.breaker.trials // by which they go round the nodes
-			sh.sender.retries = append(sh.sender.retries, l)
+			place := len(sh.sender.retries)
+			if l.head.attempts == 0 { // the retries may be thousands, all of stuck actors
+				place = 0
+			}
+			sh.sender.retries = slices.Insert(sh.sender.retries, place, l)
 			tried++
 		}
 	}

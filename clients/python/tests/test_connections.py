@@ -12,6 +12,7 @@ from unittest import mock
 
 import keelhaul
 from keelhaul._exchange import Node
+from keelhaul._window import FIRST, Window
 
 ANSWER = b'{"position": 1, "state": {}, "token": 1, "duplicate": false, "reply": null}'
 
@@ -78,3 +79,19 @@ class ConnectionsTest(unittest.TestCase):
             answer.set()
         self.assertLessEqual(under_way, watches + 3 * 2)
         self.assertEqual({start.result() for start in starts}, {(7, 0)})
+
+    def test_a_call_gets_past_a_queue_of_calls_that_hang(self) -> None:
+        window, queued = Window(), 10
+        for _ in range(FIRST):
+            window.enter(0, 0)
+        with mock.patch("keelhaul._window.STUCK_AFTER", 3600), ThreadPoolExecutor(queued) as pool:
+            calls = []
+            for i in range(queued):
+                calls.append(pool.submit(window.enter, time.monotonic() + 60, 0))
+                while len(window._waiting) <= i:
+                    time.sleep(0.001)
+            with mock.patch("keelhaul._window.STUCK_AFTER", 0.01):
+                with window._lock:
+                    window._wake()
+                places = [call.result() for call in calls]
+        self.assertEqual((places[0], places[-1]), (FIRST + 1, FIRST + 2))

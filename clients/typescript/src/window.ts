@@ -30,6 +30,9 @@ export class Window {
   readonly #early = new Set<(underWay: number) => void>();
   readonly #waiting = new Set<(underWay: number) => void>();
   #stuck?: ReturnType<typeof setTimeout>;
+  /** The latest first attempt, while it waits. */
+  #newest?: (underWay: number) => void;
+  #newestIsNext = false;
 
   /** Waits for room, and returns how many are then under way, or nothing at the deadline or the signal. */
   enter(deadline: number, failures: number, signal?: AbortSignal): Promise<number | undefined> {
@@ -38,6 +41,7 @@ export class Window {
     return new Promise((resolve) => {
       const end = (underWay?: number) => {
         queue.delete(end);
+        if (this.#newest === end) this.#newest = undefined;
         clearTimeout(timer);
         signal?.removeEventListener("abort", giveUp);
         resolve(underWay);
@@ -47,7 +51,8 @@ export class Window {
       const timer = left < longestTimerMs ? setTimeout(giveUp, left) : undefined;
       signal?.addEventListener("abort", giveUp);
       queue.add(end);
-      if (this.#early.size + this.#waiting.size === 1) this.#admit(0);
+      if (failures === 0) this.#newest = end;
+      if (this.#early.size + this.#waiting.size === 1) this.#resetStuck();
     });
   }
 
@@ -65,6 +70,7 @@ export class Window {
       this.#size = waitedMs > targetMs ? Math.min(this.#size, fits) : Math.max(this.#size, fits);
     }
     this.#admit(Math.floor(this.#size) - this.#underWay);
+    if (waitedMs !== undefined || this.#early.size + this.#waiting.size === 0) this.#resetStuck();
   }
 
   /** Ends a request that has had no answer in its time. If no other has had one lately, the link is cut, and not narrow. */
@@ -74,10 +80,7 @@ export class Window {
     this.leave(underWay, Infinity);
   }
 
-  /**
-   * Lets so many go. The window may be full of requests that hang. So if nothing moves one more
-   * goes, and its answer, if prompt, widens the window.
-   */
+  /** Lets so many go. */
   #admit(room: number): void {
     for (const queue of [this.#early, this.#waiting]) {
       for (const go of queue) {
@@ -85,7 +88,20 @@ export class Window {
         go(++this.#underWay);
       }
     }
+  }
+
+  /**
+   * The window may be full of requests that hang, and so may the queue. So while none gets through, one more goes
+   * now and then, by turns the next and the newest. Its answer, if prompt, widens the window.
+   */
+  #resetStuck(): void {
     clearTimeout(this.#stuck);
-    if (this.#early.size + this.#waiting.size > 0) this.#stuck = setTimeout(() => this.#admit(1), stuckAfterMs);
+    if (this.#early.size + this.#waiting.size === 0) return;
+    this.#stuck = setTimeout(() => {
+      if (this.#newestIsNext && this.#newest) this.#newest(++this.#underWay);
+      else this.#admit(1);
+      this.#newestIsNext = !this.#newestIsNext;
+      this.#resetStuck();
+    }, stuckAfterMs);
   }
 }

@@ -521,3 +521,19 @@ test("a crowd of watches asks in turn, and gets past a node that is silent", asy
   await Promise.all(watches.map((watch) => assert.rejects(watch, { code: "expired" })));
   assert.equal(most, 64);
 });
+
+test("a call gets past a queue of calls that hang", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const fetch: Fetch = async (url) =>
+    url.endsWith("/sound") ? Response.json({ position: 1, state: {} }) : new Promise<Response>(() => {});
+  const client = new Client({ urls: ["http://node"], fetch, attemptTimeoutMs: 30_000 });
+  for (let i = 0; i < 100; i++) void client.actor("t", `hung${i}`).read();
+  let position = 0;
+  void client.actor("t", "sound").read().then((read) => (position = read.position));
+  for (let i = 0; i < 2; i++) {
+    await settle();
+    t.mock.timers.tick(200);
+  }
+  await settle();
+  assert.equal(position, 1);
+});

@@ -32,18 +32,24 @@ class Window:
         self._size: float = FIRST
         self._under_way, self._careful_until, self._answered = 0, 0.0, -math.inf
         self._waiting: deque[threading.Condition] = deque()
-        self._moved = 0.0  # when a request last began or ended
+        self._moved = 0.0  # when a request last got through or was refused, or one more went
+        self._newest: threading.Condition | None = None  # the latest first attempt, while it waits
+        self._newest_is_next = False
 
     def enter(self, deadline: float, failures: int) -> int | None:
         """Wait for room, and return how many are then under way, or None at the deadline.
 
-        The window may be full of requests that hang. So if nothing moves one more goes, and its
-        answer, if prompt, widens the window.
+        The window may be full of requests that hang, and so may the queue. So while none gets through, one more
+        goes now and then, by turns the next and the newest. Its answer, if prompt, widens the window.
         """
         with self._lock:
             if not self._waiting and self._under_way + 1 <= self._size:
                 return self._admit()
             turn = threading.Condition(self._lock)
+            if not self._waiting:
+                self._moved = time.monotonic()
+            if failures == 0:
+                self._newest = turn
             if 0 < failures <= EARLY_RETRIES:
                 self._waiting.appendleft(turn)
             else:
@@ -51,8 +57,13 @@ class Window:
             try:
                 while True:
                     now, wake = time.monotonic(), deadline
+                    stuck = now >= self._moved + STUCK_AFTER
+                    if stuck and self._newest_is_next:
+                        self._promote_newest()
                     if self._waiting[0] is turn:
-                        if self._under_way + 1 <= self._size or now >= self._moved + STUCK_AFTER:
+                        if stuck:
+                            self._moved, self._newest_is_next = now, not self._newest_is_next
+                        if stuck or self._under_way + 1 <= self._size:
                             return self._admit()
                         wake = min(wake, self._moved + STUCK_AFTER)
                     if now >= deadline:
@@ -60,6 +71,8 @@ class Window:
                     turn.wait(min(wake - now, threading.TIMEOUT_MAX))
             finally:
                 self._waiting.remove(turn)
+                if self._newest is turn:
+                    self._newest = None
                 self._wake()
 
     def leave(self, under_way: int, waited: float | None) -> None:
@@ -68,8 +81,9 @@ class Window:
         The new size is reckoned from what was under way then, so one round trip's answers do not compound.
         """
         with self._lock:
-            self._under_way, self._moved = self._under_way - 1, time.monotonic()
+            self._under_way -= 1
             if waited is not None:
+                self._moved = time.monotonic()
                 if waited < math.inf:
                     self._answered = self._moved
                 most = self._size + 1 / self._size if self._moved < self._careful_until else math.inf
@@ -88,8 +102,15 @@ class Window:
         self.leave(under_way, math.inf if narrow else None)
 
     def _admit(self) -> int:
-        self._under_way, self._moved = self._under_way + 1, time.monotonic()
+        self._under_way += 1
         return self._under_way
+
+    def _promote_newest(self) -> None:
+        if self._newest:
+            self._waiting.remove(self._newest)
+            self._waiting.appendleft(self._newest)
+            self._newest = None
+            self._wake()
 
     def _wake(self) -> None:
         if self._waiting:
