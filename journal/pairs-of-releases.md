@@ -33,6 +33,7 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With that mended, which one of those fixes had caused | 240,000 to 248,999 | 466,000 | 0 | 1 (1) | 88,347 |
 | With the testers' finds mended | 27,000 from 250,000 to 278,999 | 1,385,000 | 0 | 10 (2) | 263,034 |
 | With the stamps of version 8 | 9,000 from 280,000 to 294,499 | 467,000 | 0 | 2 (1) | 88,242 |
+| With the stamps of version 9 | 300,000 to 305,999 | 312,000 | 0 | 0 | 57,926 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
@@ -45,7 +46,17 @@ The oracle was also wrong about 163087, 185998 and 293123: in each, `omitzero` w
 
 **Binary states.** From 1,000,000 on, a seed stands for a state whose structs each have a form of their own, by gob or by hand, with exported or unexported fields, in either of two packages.
 A release may also move a type between those. It retypes nothing among `string`, `[]byte` and their kin, which are the same bytes in such a form.
-Of the first 600, 55 had a silent loss, most through [fields without a digest](bug-changed-form-of-another-package-is-misread.md). About one in two hundred [still has](bug-inserted-field-reads-other-bytes.md), so CI plays only some that once failed.
+Of the first 600, 55 had a silent loss, most through [fields without a digest](bug-changed-form-of-another-package-is-misread.md). About one in a thousand [still has](bug-inserted-field-reads-other-bytes.md), so CI plays only some that once failed.
+
+| Code | Seeds | Passages | Silent losses (pairs) | False refusals (pairs) |
+| --- | --- | --- | --- | --- |
+| Version 8 as released | 1,010,000 to 1,012,999 | 147,000 | 26 (12) | 0 |
+| With new fields placed, and [nil elements](bug-nil-element-is-read-as-zero.md) | 1,012,000 to 1,016,499 | 222,000 | 1 (1) | 4 (1) |
+| With [that refusal](bug-moved-state-finds-a-field-empty.md) mended | 1,020,000 to 1,025,999 | 296,000 | 0 | 0 |
+| The same | 1,030,000 to 1,038,999 | 443,000 | 18 (7) | 0 |
+| With three of those mended | 1,040,000 to 1,048,999 | 444,000 | 23 (10) | 0 |
+
+Version 8 loses a value in each of the last ten too. All that are left have an expected failure.
 
 **Cost.** CI plays 300 pairs, and some 50 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 

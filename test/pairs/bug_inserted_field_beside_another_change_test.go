@@ -10,3 +10,8 @@ func TestBugInsertedFieldBesideAnotherChange(t *testing.T) {
 		1031113,          // it is a struct, which is written with another length than was read
 		1030633, 1036183) // it takes the byte that another field's pointer had, so the form is as long as it was
 }
+
+// Each of these adds or removes a field in the middle of a form. They have not all been studied.
+func TestBugShiftedFieldsKeepTheirDigests(t *testing.T) {
+	replay(t, 1041903, 1041960, 1041991, 1042039, 1043769, 1045919, 1046155, 1046239, 1047035, 1048815)
+}
