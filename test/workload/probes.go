@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -138,6 +139,7 @@ func (w *Workload) readStream(ctx context.Context, node Node, actor string, from
 		return
 	}
 	request.Header.Set(api.HeaderTimeout, strconv.FormatInt(watchSilence.Milliseconds(), 10))
+	request.Header.Set(api.HeaderRecoveries, fmt.Sprint(uint32(math.MaxUint32))) // its position is of the history as that now is
 	response, err := w.client.Do(request)
 	if err != nil {
 		return

@@ -3,6 +3,7 @@ package stage
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,9 +58,12 @@ func (s *stage) startWatchers(more []string) {
 	var over atomic.Bool
 	for _, actor := range slices.Concat(shipments[:16], accounts[:4], more) {
 		watchers.Go(func() {
+			var token []string // which a restored cluster needs
 			for last := int64(0); !over.Load(); sleep(0.1) {
 				var e record.Event
-				e, last = s.stream(s.anyNode(), actor, last, &over)
+				if e, last = s.stream(s.anyNode(), actor, last, &over, token...); len(e.Turns) > 0 {
+					token = []string{"Keelhaul-Last-Token", fmt.Sprint(e.Turns[len(e.Turns)-1].Token)}
+				}
 				s.record.Add(e)
 			}
 		})
