@@ -19,6 +19,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/internal/env"
 	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/wake"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 
@@ -30,6 +31,7 @@ type mesh struct {
 	narrows atomic.Pointer[func(from, to ident.Node) bool] // which links drop the dialler's large packets
 	silent  atomic.Uint64                                  // the node that is not heard from
 	mute    atomic.Uint64                                  // the node to which signals are lost
+	trip    atomic.Int64                                   // a dial takes three of these round trips, as with keys
 	signals atomic.Int32
 }
 
@@ -48,8 +50,9 @@ func withMesh(t *testing.T, size ident.Node, test func(*testing.T, *mesh)) {
 					Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry(),
 				},
 				Listen: addr, Self: id, Gossip: meshNode{mesh: m, id: id},
-				Cluster: func() ident.Cluster { return 1 },
-				Resolve: func(id ident.Node) (string, bool) { return meshIP(id) + ":7001", true },
+				Cluster:   func() ident.Cluster { return 1 },
+				RoundTrip: func() time.Duration { return time.Duration(m.trip.Load()) },
+				Resolve:   func(id ident.Node) (string, bool) { return meshIP(id) + ":7001", true },
 			}))
 			n.HandleCall(kindEcho, func(_ ident.Node, payload []byte, answer func([]byte)) { answer(payload) })
 			n.HandleStream(kindEcho, func(_ ident.Node, c net.Conn) { io.CopyN(c, c, 1<<20) })
@@ -89,6 +92,9 @@ func (n meshNode) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	if (*n.mesh.blocks.Load())(n.id, n.byAddr[addr]) {
 		<-ctx.Done()
 		return nil, ctx.Err()
+	}
+	if trip := time.Duration(n.mesh.trip.Load()); trip > 0 {
+		wake.After(ctx, 3*trip)
 	}
 	c, err := n.Network.Dial(ctx, addr)
 	if narrows := &n.mesh.narrows; err == nil && narrows.Load() != nil {

@@ -32,7 +32,8 @@ type peer struct {
 	tunnelsIn  atomic.Int32  // see [tunnelled]
 	tunnelAt   atomic.Uint64 // directs, when the latest of those came in
 	searching  atomic.Bool
-	volunteers chan ident.Node // see search.go
+	lostTunnel atomic.Pointer[path] // one that has just failed, for the next search
+	volunteers chan ident.Node      // see search.go
 
 	shunnedUntil atomic.Pointer[time.Time] // see shun.go
 
@@ -73,7 +74,9 @@ func (t *Transport) connect(ctx context.Context, p *peer, by *path, purpose purp
 	p.noteRefusal(err)
 	// A verdict has come from the other end. And while all handshakes are slow, more of them would not help.
 	if _, judged := errors.AsType[verdict](err); err != nil && !judged {
-		p.path.CompareAndSwap(by, nil)
+		if p.path.CompareAndSwap(by, nil) && by.tunnels() {
+			p.lostTunnel.Store(by)
+		}
 		if !errors.Is(err, errNoGreeting) || t.greetings.patience() == greetTimeout {
 			t.searchFor(p)
 		}

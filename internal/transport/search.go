@@ -96,12 +96,20 @@ func (t *Transport) searchFor(p *peer) {
 	failed, directs := time.Now(), p.directs.Load()
 	t.spawn(func() {
 		defer p.searching.Store(false)
+		lost := p.lostTunnel.Swap(nil)
+		if lost != nil && !t.sole(lost) {
+			if by := (&path{via: ident.Node(lost.spare.Load())}); t.works(t.ctx, p, by) {
+				t.take(p, by)
+				return
+			}
+		}
 		for !t.cfg.Gossip.HeardSince(p.id, failed) {
 			if time.Since(failed) > proofWithin || !wake.After(t.ctx, tick) {
 				return
 			}
 		}
-		if p.directs.Load() != directs || t.survey(p) {
+		// While a tunnel lasts the nearer paths are tried all the time, so they need not be tried first now.
+		if p.directs.Load() != directs || lost == nil && t.survey(p) {
 			return
 		}
 		if via := t.findGoBetween(p, nil); via != 0 {
@@ -167,8 +175,9 @@ func (t *Transport) findGoBetween(p *peer, present *path) ident.Node {
 
 	unasked := slices.DeleteFunc(t.cfg.Gossip.Alive(), unfit)
 	t.cfg.Env.Rand.Shuffle(len(unasked), func(i, j int) { unasked[i], unasked[j] = unasked[j], unasked[i] })
-	// After the last question, a volunteer has to survey both ends, and to be surveyed.
-	lastAsked, patience := time.Now(), 4*dialTimeout+6*t.Slack()
+	// After the last question, a volunteer has to survey both ends, and to be surveyed, and then the tunnel is tried.
+	// With keys that takes 17 round trips, and two more for an echo.
+	lastAsked, patience := time.Now(), 4*dialTimeout+19*t.roundTrip()
 	for width := firstRound; time.Since(lastAsked) < patience && wanted(); width = min(2*width, questionsPerSecond) {
 		if len(unasked) > 0 {
 			lastAsked = time.Now()

@@ -301,12 +301,17 @@ const farAway = 300 * time.Millisecond
 
 // Slack is what must be added to any limit on a peer's answer. It is zero unless the network is slow.
 func (t *Transport) Slack() time.Duration {
-	if t.cfg.RoundTrip != nil {
-		if trip := t.cfg.RoundTrip(); trip >= farAway {
-			return 2 * trip
-		}
+	if trip := t.roundTrip(); trip >= farAway {
+		return 2 * trip
 	}
 	return 0
+}
+
+func (t *Transport) roundTrip() time.Duration {
+	if t.cfg.RoundTrip == nil {
+		return 0
+	}
+	return t.cfg.RoundTrip()
 }
 
 // signal wakes one goroutine without ever blocking the waker.
