@@ -565,6 +565,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		index     int       // of the state's own field that is being checked
 		chain     []*column // from that to the field of the latest entry, or as far as there are any
 		lacksZero bool      // a struct lacks a field that was zero
+		rewritten bool      // the state is known to be written as it was stored
 	)
 	for ; len(digests) > 0; digests = digests[digestEntry:] {
 		depth, key, want := int(digests[0]), binary.BigEndian.Uint32(digests[1:]), binary.BigEndian.Uint32(digests[5:])
@@ -580,6 +581,12 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		}
 		if c != nil {
 			chain = append(chain, c)
+		}
+		if !in.program && !rewritten && (c == nil || c.digest() != want) && slices.ContainsFunc(chain, func(c *column) bool { return c.shared }) {
+			// The writer had a value of its own there. What is shared here cannot be compared with that, and may only stand in for it.
+			if rewritten = writesAgain(state.(Binary), form); !rewritten {
+				return errNoPlace(v.Type())
+			}
 		}
 		if c != nil && c.digest() == want || slices.ContainsFunc(chain, func(c *column) bool { return c.ignored }) {
 			continue

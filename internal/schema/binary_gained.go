@@ -155,8 +155,8 @@ func (w *gainWalk) judge(form *ownForm) {
 			continue
 		}
 		written := form.with(gained, func(reflect.Value) {})
-		start, end := changedBytes(written, form.with(gained, reflect.Value.SetZero))
-		if start == end || !w.hasBytesUpTo(written[:start], form.whole) { // a default that is left out takes no bytes
+		start, end := form.place(gained, written)
+		if start < 0 || !w.hasBytesUpTo(written[:start], form.whole) {
 			continue
 		}
 		follows := func(f formField) bool {
@@ -184,6 +184,20 @@ func (w *gainWalk) hasBytesUpTo(before []byte, whole bool) bool {
 		return bytes.HasPrefix(w.form[:len(w.form)-1], before)
 	}
 	return bytes.Contains(w.form[:len(w.form)-1], before)
+}
+
+// place returns some bytes of a field with a value, none of which is its name or tag, or -1 and -1. A change of size may take those away,
+// or alter a length that comes before them. So it counts only if it turns a flag or a count from 1 to 0, which leaves no room for a tag.
+func (o *ownForm) place(f formField, written []byte) (start, end int) {
+	changed := o.with(f, reflect.Value.SetZero)
+	start, end = changedBytes(written, changed)
+	if start < 0 || len(changed) == len(written) || start < len(changed) && len(changed) < len(written) && written[start] == 1 && changed[start] == 0 && nullable(f.value.Type()) {
+		return start, end
+	}
+	if changed = o.with(f, func(v reflect.Value) { alterSlightly(v, maxDisturbDepth) }); len(changed) != len(written) {
+		return -1, -1
+	}
+	return changedBytes(written, changed)
 }
 
 // with returns the form while a field is changed, or nil if it cannot be written so.
@@ -216,4 +230,42 @@ func changedBytes(form, other []byte) (start, end int) {
 		end--
 	}
 	return start, end
+}
+
+// alterSlightly changes a low bit of the first part of a value that has one, and reports whether it could. It changes nothing that the value points to.
+func alterSlightly(v reflect.Value, depth int) bool {
+	switch kind := v.Kind(); {
+	case depth == 0 || guarded(v.Type()) || nullable(v.Type()) && vacant(v):
+	case v.CanInt():
+		v.SetInt(v.Int() ^ 2)
+		return true
+	case v.CanUint():
+		v.SetUint(v.Uint() ^ 2)
+		return true
+	case v.CanFloat():
+		v.SetFloat(v.Float()*1.0625 + 0x1p-1074)
+		return true
+	case kind == reflect.Bool || isTime(v):
+		return disturb(v, 1)
+	case kind == reflect.String && v.Len() > 0:
+		v.SetString(string([]byte{v.String()[0] ^ 1}) + v.String()[1:])
+		return true
+	case kind == reflect.Pointer:
+		inner := reflect.New(v.Type().Elem())
+		inner.Elem().Set(v.Elem())
+		v.Set(inner)
+		return alterSlightly(inner.Elem(), depth-1)
+	case kind == reflect.Slice:
+		v.Set(reflect.AppendSlice(reflect.Zero(v.Type()), v))
+		return alterSlightly(v.Index(0), depth-1)
+	case kind == reflect.Array && v.Len() > 0:
+		return alterSlightly(v.Index(0), depth-1)
+	case kind == reflect.Struct:
+		for i := range v.NumField() {
+			if mayHoldData(v.Type().Field(i)) && alterSlightly(exposed(v.Field(i)), depth-1) {
+				return true
+			}
+		}
+	}
+	return false
 }

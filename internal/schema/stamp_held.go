@@ -20,9 +20,11 @@ func (s *shape) mayOmitValue(f *slot) bool {
 	return (f.hidden || f.omits) && f.canBeSummed() && has(s.typ, jsonMarshaler) && s.writesObject()
 }
 
-// canBeSummed leaves out maps, which other goroutines may use, and times, whose fields differ for one instant.
+// canBeSummed takes only what has a size that its type bounds, since many elements may lead to one list. A time's fields differ for one instant.
 func (f *slot) canBeSummed() bool {
-	return !f.cache && !leadsToMap(f.typ) && !anyTypeIn(f.typ, map[reflect.Type]bool{}, func(t reflect.Type) bool { return t.ConvertibleTo(timeType) })
+	return !f.cache && !anyTypeIn(f.typ, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+		return t.ConvertibleTo(timeType) || nullable(t) && (t.Kind() != reflect.Pointer || t.Elem().Kind() >= reflect.Array && t.Elem().Kind() != reflect.String)
+	})
 }
 
 // summed has the fields of a type that are to be summed up, as true, and those that only lead to them, as false.
@@ -46,27 +48,27 @@ func (d described) summing(wanted func(*shape, *slot) bool) summed {
 	return fields
 }
 
-// sums adds up the values of some fields. It enters no other.
+// sums adds up the values of some fields. It enters no other, and none that leads where another has.
 func (d described) sums(v reflect.Value, fields summed) map[*slot]uint64 {
-	sums := map[*slot]uint64{}
+	sums, seen := map[*slot]uint64{}, visits{}
 	d.walk(v, false, func(f *slot, _ *shape, v reflect.Value) bool {
 		counts, entered := fields[f]
 		if counts && v.IsValid() {
-			sums[f] += sumOfValue(v, maxSumDepth)
+			sums[f] += sumOfValue(v)
+		}
+		if kind := v.Kind(); entered && (kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map) {
+			return seen.first(v.UnsafePointer(), v.Type())
 		}
 		return entered
 	})
 	return sums
 }
 
-const maxSumDepth = 8 // which ends a cycle
-
-// sumOfValue is 0 for a zero. It takes a value without maps or interfaces, which may be unexported and not addressable.
-func sumOfValue(v reflect.Value, depth int) (sum uint64) {
+// sumOfValue is 0 for a zero. It takes that of a field that [slot.canBeSummed], which may be unexported and not addressable.
+func sumOfValue(v reflect.Value) (sum uint64) {
 	switch kind := v.Kind(); {
 	case vacant(v):
 		return 0
-	case depth == 0 || guarded(v.Type()):
 	case v.CanInt():
 		sum = uint64(v.Int())
 	case v.CanUint():
@@ -76,15 +78,15 @@ func sumOfValue(v reflect.Value, depth int) (sum uint64) {
 	case kind == reflect.String:
 		sum = digestOfBytes([]byte(v.String()))
 	case kind == reflect.Pointer:
-		sum = sumOfValue(v.Elem(), depth-1)
-	case kind == reflect.Slice || kind == reflect.Array:
+		sum = sumOfValue(v.Elem())
+	case kind == reflect.Array:
 		for i := range v.Len() {
-			sum = mix(sum, sumOfValue(v.Index(i), depth-1))
+			sum = mix(sum, sumOfValue(v.Index(i)))
 		}
 	case kind == reflect.Struct:
 		for i := range v.NumField() {
 			if mayHoldData(v.Type().Field(i)) {
-				sum = mix(sum, sumOfValue(v.Field(i), depth-1))
+				sum = mix(sum, sumOfValue(v.Field(i)))
 			}
 		}
 	}
