@@ -13,7 +13,7 @@
 - The stamps of a table's rows say who had a seat just after its recovery. If two tables of one lineage differ in that, they are of two recoveries. That is never so within one history.
 - In a cluster that has been recovered, each node asks the living nodes that have no seat in its table for theirs. If a quorum of a rival table runs on trusted disks, the node withholds its own lease,
   and `/readyz`, `status` and the log say why. It makes no plan of recovery meanwhile.
-- No node takes a rival's table from a node that has no seat in its own, although that table's version may be higher.
+- No node takes a rival's table, [from any node](bug-rival-table-comes-by-a-node-with-two-seats.md), although that table's version may be higher.
 
 The operator chooses by stopping one side. The other then serves by itself. Nothing is written to any disk, so the choice can be changed.
 

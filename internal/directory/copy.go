@@ -39,6 +39,9 @@ type rumour struct {
 	version uint64
 	// unchecked has when a peer last said that its disk is not trusted yet, unless it has said otherwise since.
 	unchecked map[ident.Node]time.Time
+	// rivals has the lineage in which a peer was last found to have a rival's table. Its versions
+	// there are no news, and if they are higher they would drown those of this node's own side.
+	rivals map[ident.Node]uint64
 }
 
 // uncheckedFor is for how long that is believed. A node that is being checked says so far more often.
@@ -78,7 +81,7 @@ func (d *Directory) believes(peer ident.Node, version uint64) bool {
 
 // Heard notes that a peer has that version of the table. It never blocks.
 func (d *Directory) Heard(from ident.Node, version uint64) {
-	if version <= versionOf(d.Table()) || !d.believes(from, version) {
+	if version <= versionOf(d.Table()) || !d.believes(from, version) || d.rumour.isRival(from, version) {
 		return
 	}
 	r := &d.rumour
@@ -88,6 +91,22 @@ func (d *Directory) Heard(from ident.Node, version uint64) {
 		r.from, r.version = from, version
 		wake.Up(r.wake)
 	}
+}
+
+func (r *rumour) noteRival(peer ident.Node, version uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rivals[peer] = lineage(version)
+	if r.from == peer {
+		r.from, r.version = 0, 0
+	}
+}
+
+func (r *rumour) isRival(peer ident.Node, version uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	rivalIn, ok := r.rivals[peer]
+	return ok && rivalIn == lineage(version)
 }
 
 // take returns a peer that has something newer than have, or zero, and forgets it.
@@ -114,12 +133,17 @@ func (d *Directory) follow() {
 			d.askTheRemoved()
 			continue
 		}
-		t, err := d.fetch(d.ctx, peer, d.Table())
+		own := d.Table()
+		t, err := d.fetch(d.ctx, peer, own)
 		if err == nil && t.Version > d.Table().Version && d.believes(peer, t.Version) {
 			err = d.adopt(d.ctx, t)
 		}
 		if err != nil {
 			d.Env.Log.Debug("could not pull the table", "from", peer, "error", err)
+		}
+		if errors.Is(err, errRival) && !d.rumour.isRival(peer, own.Version) {
+			d.Env.Log.Error("a node has the table of another forced recovery; stop every node of the side that is to be given up", "node", nameOf(own, peer))
+			d.rumour.noteRival(peer, own.Version)
 		}
 		if errors.Is(err, errUnfit) {
 			pause(d.ctx, unfitPause, nil, nil)
@@ -168,7 +192,7 @@ func (d *Directory) pull(ctx context.Context, peer ident.Node) error {
 // fetch returns the newer of have, which may be nil, and the peer's table.
 func (d *Directory) fetch(ctx context.Context, peer ident.Node, have *placement.Table) (*placement.Table, error) {
 	a, err := d.call(ctx, peer, &pb.Request{Kind: &pb.Request_Pull{Pull: versionOf(have)}, Page: new(pb.Cursor)})
-	if err == nil && a.Update != nil && !a.Update.Whole && mayBeRival(have, peer) {
+	if err == nil && a.Update != nil && !a.Update.Whole && mayHaveRivals(have) {
 		a, err = d.call(ctx, peer, &pb.Request{Kind: &pb.Request_Pull{}, Page: new(pb.Cursor)})
 	}
 	switch {
@@ -176,7 +200,7 @@ func (d *Directory) fetch(ctx context.Context, peer ident.Node, have *placement.
 		return nil, err
 	case a.Update != nil:
 		t, err := patch(have, a.Update)
-		if err == nil && mayBeRival(have, peer) && areRivals(have, t) {
+		if err == nil && mayHaveRivals(have) && areRivals(have, t) {
 			err = errRival
 		}
 		if err != nil {

@@ -127,7 +127,7 @@ func New(c Config) (*Directory, error) {
 		return nil, c.Disk.Err()
 	}
 	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1), vouchNews: make(chan struct{}, 1)}
-	d.rumour.wake, d.rumour.unchecked = make(chan struct{}, 1), map[ident.Node]time.Time{}
+	d.rumour.wake, d.rumour.unchecked, d.rumour.rivals = make(chan struct{}, 1), map[ident.Node]time.Time{}, map[ident.Node]uint64{}
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.surveyor.take = d.takeInventory
 	d.table.Store(t)

@@ -20,7 +20,7 @@ import (
 // So neither wins. A node never takes a rival's table, and it gives up its lease for as long as it can reach a quorum
 // of a rival. The other side does the same. An operator chooses by stopping one side, and nothing is changed on any disk.
 
-var errRival = errors.New("it is of another forced recovery")
+var errRival = errors.New("it is of another forced recovery; stop that node if its side is to be given up")
 
 // areRivals reports whether two tables of one lineage began with different rosters. It is never true of one history.
 func areRivals(a, b *placement.Table) bool {
@@ -44,12 +44,11 @@ func areRivals(a, b *placement.Table) bool {
 	return false
 }
 
-// mayBeRival reports whether a peer's table must be seen whole before it is taken. A difference in rows would not show a rival.
-func mayBeRival(own *placement.Table, peer ident.Node) bool {
-	return own != nil && lineage(own.Version) > 0 && !own.Seated(peer)
-}
+// mayHaveRivals reports whether a peer's table must be seen whole before it replaces this one. A difference in rows would
+// not show a rival. That the peer has a seat proves nothing: a plan leaves theirs to silent members that had nothing of a lost shard.
+func mayHaveRivals(t *placement.Table) bool { return lineage(versionOf(t)) > 0 }
 
-// An outsider is a living node of this cluster that has no seat in this node's table.
+// An outsider is a living node of this cluster that has no seat in this node's table, or may be on a rival's side although it has one.
 type outsider struct {
 	table *placement.Table // its own, if that was of this node's lineage
 	// mayServe says that its disk is trusted. One that waits, as a node does that returns with the older table, harms nobody.
@@ -58,7 +57,7 @@ type outsider struct {
 
 // watchRivals withholds the lease while a rival could serve. It calls nobody in a cluster that was never recovered.
 func (d *Directory) watchRivals() {
-	for changed := d.Changed(); lineage(versionOf(d.Table())) == 0; changed = d.Changed() {
+	for changed := d.Changed(); !mayHaveRivals(d.Table()); changed = d.Changed() {
 		select {
 		case <-changed:
 		case <-d.ctx.Done():
@@ -75,8 +74,17 @@ func (d *Directory) watchRivals() {
 }
 
 func (d *Directory) askOutsiders(t *placement.Table, known map[ident.Node]outsider) map[ident.Node]outsider {
+	suspected := make(map[ident.Node]bool) // a rival's quorum may need those that have a seat on both sides
+	for _, o := range known {
+		if o.table != nil && areRivals(t, o.table) {
+			for _, m := range o.table.Members {
+				suspected[m.ID] = true
+			}
+		}
+	}
 	members := slices.DeleteFunc(d.members.View().Members(), func(m membership.Member) bool {
-		return !m.Enrolled() || !mayBeRival(t, m.ID) || !t.Seated(d.Self.ID)
+		isOutsider := !t.Seated(m.ID) || suspected[m.ID] || d.rumour.isRival(m.ID, t.Version)
+		return !m.Enrolled() || !isOutsider || !t.Seated(d.Self.ID) || m.ID == d.Self.ID
 	})
 	answers := make([]outsider, len(members))
 	var all sync.WaitGroup

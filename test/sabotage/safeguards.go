@@ -1067,6 +1067,13 @@ var safeguards = []safeguard{
 		unseen: "no simulated cluster is recovered on both sides of a cut",
 	},
 	{
+		name: "recovery: no rival's table is taken, even from a member",
+		file: "internal/directory/copy.go",
+		find: "&& areRivals(have, t) {", put: "&& !BROKEN && areRivals(have, t) {",
+		pkg: "test/memcluster", test: "TestBugRivalTableComesByANodeWithTwoSeats",
+		unseen: "no simulated cluster is recovered on both sides of a cut",
+	},
+	{
 		name: "old disk: no table is taken from a disk that is being checked",
 		file: "internal/directory/copy.go",
 		find: "if unchecked &&", put: "if !BROKEN && unchecked &&",
