@@ -33,9 +33,11 @@ func writeBesideASlowCopy(t *testing.T, perTable time.Duration) {
 		for range 8 * room / size {
 			w.set(l, 0, make([]byte, size))
 			time.Sleep(50 * time.Millisecond)
-			if kept := sender.Store.Logged(rig.Shard); kept > 4*room {
-				t.Fatalf("the sender keeps %d KiB of log, and has room for %d", kept>>10, room>>10)
+			kept := sender.Store.Logged(rig.Shard)
+			if kept > 2*room {
+				t.Fatalf("the sender keeps %d KiB of log, and has %d beyond its reserve", kept>>10, 2*room>>10)
 			}
+			sender.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: total, AvailBytes: uint64(reserve + 2*room - kept)})
 		}
 		if slow.Metric("keelhaul_replication_snapshots_installed_total") > 0 {
 			t.Fatal("the story failed: the copy was quick")
