@@ -14,3 +14,5 @@ That is twice the room that the shares add up to, so logs that are kept for a de
 **Tests.** `TestBugNarrowLinkFillsTheSoundDisks` and `TestBugOneFailingDiskFillsTheSoundOnes`. In the tester's script the sound disks now keep 176 MiB free, and every send gets 200.
 
 **Cost.** A replica is not rebuilt while the writes during one copy take more than half of its leader's spare room. The copy is begun again and again, and the shard counts as under-replicated.
+
+That limit was too low, and [has been raised](bug-rebuild-is-begun-again-for-ever.md).

@@ -8,7 +8,7 @@
 
 **The cause.** The library that made the schemas does not follow `encoding/json` there.
 
-**The fix.** We walk structs, maps and lists ourselves, and leave it the scalars. A recursive type is now "any" only where it recurs.
+**The fix.** We walk structs, maps and lists ourselves, and leave it the scalars.
 
 **Test.** `TestBugOpenAPIMisdescribesFields`.
 

@@ -76,9 +76,10 @@ type Disk struct {
 	compactions *scheduler
 	growing     atomic.Bool // see [Disk.growBuffers]
 
-	alarmed atomic.Pointer[time.Time] // see [Disk.alarmIf]
-	forLogs atomic.Int64              // see [Disk.RoomForLogs]; zero until it is measured
-	short   chan struct{}             // wakes [Disk.reclaimLoop]
+	alarmed     atomic.Pointer[time.Time] // see [Disk.alarmIf]
+	forLogs     atomic.Int64              // see [Disk.RoomForLogs]; zero until it is measured
+	nearReserve atomic.Bool
+	short       chan struct{} // wakes [Disk.reclaimLoop]
 
 	name    string
 	node    ident.Node

@@ -56,6 +56,9 @@ func (d *Disk) Brimming() bool {
 // snapshots, so they must never be why turns are held back. There is no limit until [Disk.WatchRoom] has measured.
 func (d *Disk) RoomForLogs() int { return int(cmp.Or(d.forLogs.Load(), math.MaxInt)) }
 
+// NearReserve reports whether less than a quarter of the reserve was free beyond it, when [Disk.WatchRoom] last measured.
+func (d *Disk) NearReserve() bool { return d.nearReserve.Load() }
+
 // roomForLogs is half of what is free beyond the reserve. The logs themselves are not free, so they stop at a third
 // of the room that they found, and the rest is for compacting them and for what a truncation has yet to give back.
 // A little is always allowed, or a replica that is a moment behind would need a snapshot, which takes far more room.
@@ -124,6 +127,7 @@ func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
 				wake.Up(d.short)
 			}
 			d.forLogs.Store(roomForLogs(usage, d.buffer))
+			d.nearReserve.Store(usage.AvailBytes < reserveOf(usage, d.buffer)/4*5)
 		}
 		if !wake.After(ctx, d.env.Pulse.Until(measureEvery)) {
 			return

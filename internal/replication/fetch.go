@@ -117,7 +117,7 @@ func (g *group) fetch(ctx context.Context, leader ident.Node) (again bool) {
 	}) {
 		return false
 	}
-	if release, err := s.memory.in.reserve(ctx, int(ask.Bytes)); err == nil {
+	if release, err := s.memory.in.reserve(ctx, leader, int(ask.Bytes)); err == nil {
 		defer release()
 		if w := s.call(ctx, leader, &ask); w != nil && locked(func() {
 			committed := g.hard.commit

@@ -73,6 +73,7 @@ type peer struct {
 	applied uint64             // as it last said
 	copying bool               // a snapshot is on its way to it
 	endCopy context.CancelFunc // gives that up
+	gaveUp  bool               // a copy was given up for want of room, which is logged once
 	copyAt  tick               // the earliest time for another
 	catchUp catchUp            // from its last snapshot
 	misses  misses             // of snapshots, while this replica leads it

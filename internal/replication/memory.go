@@ -13,7 +13,7 @@ import (
 // memory divides [Config.Memory] in five, between all that holds entries or rows.
 //
 // An entry may be larger than a pool, and then has it to itself. So the bound is that memory and
-// three of the largest entries, with the copies that are made in passing, the rows that one entry changes, and three
+// two of the largest entries, with the copies that are made in passing, the rows that one entry changes, and three
 // of the largest from each [peerPool].
 type memory struct {
 	forWindows int // appends that leaders send unasked
@@ -23,8 +23,8 @@ type memory struct {
 	// A holder of in may wait for read, here or on another node, and one of out for another
 	// node's in. A holder of answers may wait for read and for the network, and is waited for by another node's in.
 	// A holder of read may wait for overdraft, whose holder waits only for the disk. So there is no cycle.
-	in   pool // fetched entries, and snapshots being received
-	read pool // entries read from the disk, to be applied or sent, and the rows that entries are changing
+	in   *peerPool // fetched entries, and snapshots being received
+	read pool      // entries read from the disk, to be applied or sent, and the rows that entries are changing
 
 	// These two share a fifth.
 	out     *peerPool // snapshots being sent
@@ -36,7 +36,7 @@ type memory struct {
 func newMemory(bytes int) *memory {
 	part := bytes / 5
 	return &memory{
-		forWindows: part, forTails: part, in: newPool(part), out: newPeerPool(part / 2), read: newPool(part),
+		forWindows: part, forTails: part, in: newPeerPool(part), out: newPeerPool(part / 2), read: newPool(part),
 		answers: newPeerPool(part / 2), overdraft: make(chan struct{}, 1),
 	}
 }

@@ -67,7 +67,7 @@ func (s *Store) roomForVoter(shard ident.Shard, bytes int) error {
 }
 
 func (s *Store) receiveSnapshot(from ident.Node, conn net.Conn) {
-	st, closeStream := s.newStream(s.ctx, conn)
+	st, closeStream := s.newStream(s.ctx, from, conn)
 	defer closeStream()
 	verdict := new(pb.Verdict)
 	stop := s.sayPending(st)

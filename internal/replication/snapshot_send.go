@@ -52,7 +52,9 @@ func (g *group) copyTo(id uint64) {
 		}
 		g.do(func() {
 			p.copying, p.copyAt = false, s.now()+beat
-			p.misses.note(err, s.now())
+			if ctx.Err() == nil { // or else it was given up here, which says nothing of the link
+				p.misses.note(err, s.now())
+			}
 			if status == raft.SnapshotFinish {
 				p.catchUp = beginCatchUp(s.now(), s.now()-began)
 			}
@@ -85,7 +87,7 @@ func (g *group) sendSnapshot(ctx context.Context, to ident.Node) error {
 	if err != nil {
 		return err
 	}
-	st, closeStream := s.newStream(ctx, conn)
+	st, closeStream := s.newStream(ctx, to, conn)
 	defer closeStream()
 	if err := st.write(&pb.Offer{Desc: rows.desc.proto(), Applied: rows.applied}); err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
@@ -28,6 +29,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type stream struct {
 	ctx    context.Context
 	conn   net.Conn
+	peer   ident.Node // whose share of the memory its rows take; replays have one between them
 	memory *memory
 
 	writing  chan struct{} // held for the whole of a frame
@@ -35,9 +37,9 @@ type stream struct {
 	moved    atomic.Bool   // part of a frame has come
 }
 
-func (s *Store) newStream(ctx context.Context, conn net.Conn) (st *stream, closeStream func()) {
+func (s *Store) newStream(ctx context.Context, peer ident.Node, conn net.Conn) (st *stream, closeStream func()) {
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	return &stream{ctx: ctx, conn: conn, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
+	return &stream{ctx: ctx, conn: conn, peer: peer, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
 		stop()
 		conn.Close()
 	}
@@ -89,7 +91,7 @@ func (st *stream) read(m codec.Message, use func() error) error {
 		return errors.New("snapshot frame too large")
 	}
 	if use != nil {
-		release, err := st.memory.in.reserve(st.ctx, int(size))
+		release, err := st.memory.in.reserve(st.ctx, st.peer, int(size))
 		if err != nil {
 			return err
 		}

@@ -60,9 +60,9 @@ func (s *Store) logShare() int {
 	return s.share(s.LogBytes)
 }
 
-// overfull reports whether the logs take more than is left free beyond the disk's reserve. Their shares come to half of
-// that, so the rest is kept for snapshots. No replica is worth a sound node: those are then given up, and begun again.
-func (s *Store) overfull() bool { return s.logged/2 > s.Disk.RoomForLogs() }
+// overfull reports whether the logs have outgrown their shares, which only snapshots make them do, and the disk is about
+// to touch its reserve. No replica is worth a sound node: the snapshots are then given up, and begun again.
+func (s *Store) overfull() bool { return s.logged > s.Disk.RoomForLogs() && s.Disk.NearReserve() }
 
 // truncate drops the part of the log that every replica has. For one that lags
 // it keeps up to maxBytes, so that a pause or a restart costs no snapshot.
@@ -108,7 +108,10 @@ func (g *group) truncate(maxBytes int) {
 func (g *group) giveUpCopies() {
 	for _, p := range g.peers {
 		if p.copying {
-			p.endCopy()
+			if p.endCopy(); !p.gaveUp {
+				p.gaveUp = true
+				g.log.Warn("gave up copying a shard, since there is no room for the writes that come meanwhile; if it stays short of a replica, make room on this node", "to", p.node)
+			}
 		}
 		p.catchUp = catchUp{}
 	}

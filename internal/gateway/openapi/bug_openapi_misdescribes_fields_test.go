@@ -38,3 +38,15 @@ func TestBugOpenAPIMisdescribesFields(t *testing.T) {
 		}
 	}
 }
+
+type (
+	linkedA struct{ B, C *linkedB }
+	linkedB struct{ A, B []linkedA }
+)
+
+// Types that refer to each other are not written out once for each path between them.
+func TestBugOpenAPIOfLinkedTypes(t *testing.T) {
+	if s := schemaOf(reflect.TypeFor[linkedA]()); len(s.Properties) > 0 {
+		t.Errorf("a recursive type is unrolled: %s", must.Get(json.Marshal(s)))
+	}
+}

@@ -15,12 +15,20 @@ import (
 )
 
 // schemaOf describes a Go type's JSON. A schema may be vague but must not be
-// wrong, so where a type is too hard, as where it recurs, it says "any".
+// wrong, so a type that is too hard, such as a recursive one, is "any".
 // It allows for other fields, since a later release may add some.
-func schemaOf(t reflect.Type) *jsonschema.Schema { return describer{}.describe(t) }
+func schemaOf(t reflect.Type) *jsonschema.Schema { return describeWhole(t, false) }
 
 // schemaOfMessage says that there may be no other fields, since a node refuses those.
-func schemaOfMessage(t reflect.Type) *jsonschema.Schema { return describer{closed: true}.describe(t) }
+func schemaOfMessage(t reflect.Type) *jsonschema.Schema { return describeWhole(t, true) }
+
+func describeWhole(t reflect.Type, closed bool) *jsonschema.Schema {
+	d := describer{closed: closed, recurs: new(false)}
+	if s := d.describe(t); !*d.recurs {
+		return s
+	}
+	return anyJSON()
+}
 
 // anyJSON has a description because an empty schema is written as `true`, which
 // many OpenAPI tools cannot read.
@@ -30,10 +38,11 @@ func anyJSON() *jsonschema.Schema { return &jsonschema.Schema{Description: "Any 
 type describer struct {
 	closed bool
 	within []reflect.Type
+	recurs *bool // ends the walk, since the paths among types that refer to each other are countless
 }
 
 func (d describer) describe(t reflect.Type) *jsonschema.Schema {
-	if slices.Contains(d.within, t) {
+	if *d.recurs = *d.recurs || slices.Contains(d.within, t); *d.recurs {
 		return anyJSON()
 	}
 	d.within = append(d.within, t)
@@ -104,7 +113,7 @@ func (d describer) addFields(s *jsonschema.Schema, t reflect.Type, always bool) 
 		case f.Tag.Get("json") == "-", !f.IsExported() && !embeds:
 		case embeds && tag[0] == "":
 			if !slices.Contains(d.within, plain) {
-				describer{d.closed, append(d.within, plain)}.addFields(s, plain, always && plain == f.Type)
+				describer{d.closed, append(d.within, plain), d.recurs}.addFields(s, plain, always && plain == f.Type)
 			}
 		case s.Properties[name] != nil: // either may be the one that counts, or neither
 			s.Properties[name] = anyJSON()

@@ -1,0 +1,23 @@
+package replication
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// While a large entry or row trickles in from one node, there is memory for one from another.
+func TestBugNarrowFetchStopsOtherShards(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMemory(16 << 20)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := m.in.reserve(ctx, 1, 4<<20); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := m.in.reserve(ctx, 2, 4<<20); err != nil {
+			t.Errorf("the second node's entry waits for the first's: %v", err)
+		}
+	})
+}
