@@ -12,4 +12,4 @@
 
 **Cost.** A state with an unexported map, or with an interface, is decoded once more at each load. For a map of 1,000 numbers a load took 2.15 ms (2.07 to 2.19) against 2.15 (1.86 to 2.30), in three alternate runs on a busy machine. No format has changed, but an empty shared map no longer has a digest.
 
-**What is left.** By reading, a JSON type with methods may still have such a map entered, if its unmarshaler attaches it and its elements are structs, pointers or interfaces. Keep it behind a pointer to a struct with its lock.
+**What is left.** [A type with JSON methods](bug-json-state-ranges-over-a-shared-map.md) may still have such a map entered.

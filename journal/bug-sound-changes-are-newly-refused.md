@@ -12,5 +12,5 @@
 
 **Cost.** A new part of the stamp: some 5 bytes for each such field that is not zero, and a walk of the value at each save, for types with a marshaler and unexported or omitted fields.
 
-**What is left.** A value that was last saved before version 9 still waits, and so does a field with a list, a map, an interface, a time or a pointer to a struct.
+**What is left.** A value that was last saved before version 9 still waits, and so does a field with a list, a map, an interface, a time or a pointer to a struct, or one that may lie in an unexported map.
 For the first no fix exists: its bytes are those of a value that would be misread, as `TestEarlierStampsDoNotTellADefaultFromAZero` shows. Give the field a new name in Go.

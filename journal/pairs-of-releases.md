@@ -55,8 +55,10 @@ Of the first 600, 55 had a silent loss, most through [fields without a digest](b
 | With [that refusal](bug-moved-state-finds-a-field-empty.md) mended | 1,020,000 to 1,025,999 | 296,000 | 0 | 0 |
 | The same | 1,030,000 to 1,038,999 | 443,000 | 18 (7) | 0 |
 | With three of those mended | 1,040,000 to 1,048,999 | 444,000 | 23 (10) | 0 |
+| The same | 1,050,000 to 1,054,499 | 222,000 | 12 (6) | 0 |
+| With [tagged defaults](bug-gained-default-is-refused-despite-its-tag.md) served | 1,010,000 to 1,012,999 | 147,000 | 3 (2) | 0 |
 
-Version 8 loses a value in each of the last ten too. All that are left have an expected failure.
+Version 8 loses a value in each of those ten too. All that are left have an expected failure.
 
 **Cost.** CI plays 300 pairs, and some 50 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 

@@ -310,9 +310,10 @@ type digester struct {
 	unsure bool
 	lax    bool // the walk is in a type that [comparesItself]
 	// visited has the pointers, slices and maps of the value. The second of two values must share none, or it is not made from the form alone.
-	visited map[unsafe.Pointer]bool
-	second  bool
-	shared  bool // the walk is in something that the two share
+	visited   map[unsafe.Pointer]bool
+	second    bool
+	shared    bool // the walk is in something that the two share
+	metShared bool // it has been, or has passed over what its sight calls shared
 	// open has the structs that the walk is in. One within another of its type uses that one's columns, so a tree has few.
 	open    map[reflect.Type]*column
 	nonzero int  // counts what has been added to digests
@@ -373,7 +374,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 	}
 	kind, before, shared, lax := v.Kind(), d.nonzero, d.shared, d.lax
 	if d.sight.shared.has(v) {
-		c.ignored, c.loose, c.shared = true, true, true
+		c.ignored, c.loose, c.shared, d.metShared = true, true, true, true
 		return
 	}
 	d.lax = lax || comparesItself(v.Type())
@@ -500,7 +501,7 @@ func (d *digester) whole(key reflect.Value, in *column, depth int) uint64 {
 
 func (d *digester) visit(v reflect.Value) {
 	if d.second && d.visited[v.UnsafePointer()] {
-		d.shared = true
+		d.shared, d.metShared = true, true
 	} else if !d.second && d.visited != nil {
 		d.visited[v.UnsafePointer()] = true
 	}
@@ -516,21 +517,23 @@ func (d *digester) of(p part, key uint32) *column {
 
 // withDigests appends to a form the digests of the value that it was made from, and that it has been read back as.
 func withDigests(form []byte, was, is reflect.Value, in sight) []byte {
-	digests := digestsOf(form, was, is, in)
+	digests, _ := digestsOf(form, was, is, in)
 	return append(binary.BigEndian.AppendUint16(append(form, digests...), uint16(len(digests)/digestEntry)), digestMagic...)
 }
 
 // digestsOf gives none to a field that might be read as something else later, by the very same code. Those beside it still get theirs.
-func digestsOf(form []byte, was, is reflect.Value, in sight) (digests []byte) {
+// It reports whether it has left out a field for leading to what is shared, or for being too deep, as one with a cycle is.
+func digestsOf(form []byte, was, is reflect.Value, in sight) (digests []byte, leftOut bool) {
 	if comparesItself(was.Type()) {
-		return nil
+		return nil, false
 	}
 	parts, back := partsOf(was, in), partsOf(is, in)
 	for i, key := range keysOf(parts) {
 		d := digester{sight: in, visited: map[unsafe.Pointer]bool{}}
 		c := d.of(parts[i], key)
 		d.second = true
-		if c.loosenWhereUnlike(d.of(back[i], key)); d.unsure {
+		c.loosenWhereUnlike(d.of(back[i], key))
+		if leftOut = leftOut || d.metShared || d.unsure; d.unsure {
 			continue
 		}
 		c.noteVacancies(was.Type(), in, form, i)
@@ -538,7 +541,7 @@ func digestsOf(form []byte, was, is reflect.Value, in sight) (digests []byte) {
 			digests = more
 		}
 	}
-	return digests
+	return digests, leftOut
 }
 
 // cutDigests undoes [withDigests]. State that was stored before there were digests has none.

@@ -22,25 +22,29 @@ import (
 
 // checkGained takes a reading that is the caller's own, and the fields of its writer.
 func checkGained(state reflect.Value, in sight, form []byte, root *storedField) error {
-	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{}, judged: map[gainBeside]bool{}}
+	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{}, judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}}
 	w.sameSize = func() bool {
 		again, err := marshalBinary(state.Addr().Interface())
 		return err == nil && len(again) == len(form) || isSameGob(state.Addr().Interface(), form)
 	}
-	if w.walk(state, root, nil, func() {}, 0); w.doubted != "" {
-		return &UnknownField{Name: w.doubted, In: state.Type(), because: fmt.Sprintf(
-			"has a new field %q that may have been read from the stored bytes of another: a binary form may gain fields only at its end", w.doubted)}
+	w.walk(state, root, nil, func() {}, 0)
+	for _, f := range w.doubted {
+		if !w.undigested[f] {
+			return &UnknownField{Name: f.gained, In: state.Type(), because: fmt.Sprintf(
+				"has a new field %q that may have been read from the stored bytes of another: a binary form may gain fields only at its end", f.gained)}
+		}
 	}
 	return nil
 }
 
 type gainWalk struct {
-	in      sight
-	form    []byte
-	budget  int
-	open    map[reflect.Type]*storedField // as in [digester]
-	judged  map[gainBeside]bool           // a form has its fields in one order, so one element of a list stands for the rest
-	doubted string
+	in         sight
+	form       []byte
+	budget     int
+	open       map[reflect.Type]*storedField // as in [digester]
+	judged     map[gainBeside]bool           // a form has its fields in one order, so one element of a list stands for the rest
+	doubted    []gainBeside
+	undigested map[gainBeside]bool // the fields that may not be new at all
 	// sameSize reports whether the state takes no more bytes than it did. A gained field then only holds what was there already, such as a version.
 	sameSize func() bool
 }
@@ -80,7 +84,7 @@ func writerOf(v reflect.Value) func() ([]byte, error) {
 // walk takes an addressable value, what is stored of it, and the form that it lies in.
 func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store func(), depth int) {
 	kind := v.Kind()
-	if w.budget--; w.budget < 0 || depth > maxDigestDepth || w.doubted != "" || kind < reflect.Array || kind == reflect.String || isTime(v) || digestedByText(v.Type()) ||
+	if w.budget--; w.budget < 0 || depth > maxDigestDepth || kind < reflect.Array || kind == reflect.String || isTime(v) || digestedByText(v.Type()) ||
 		w.in.shared.has(v) || guarded(v.Type()) {
 		return
 	}
@@ -136,14 +140,23 @@ func (w *gainWalk) walkFields(parts []part, stored *storedField, in *ownForm, st
 			}
 			w.walk(p.value, f, in, store, depth+1)
 		case renamed: // that is judged by its values: see binary_hidden.go
-		case !slices.ContainsFunc(in.gained, func(other formField) bool { return other.of == stored && other.name == p.name }) && w.hasValue(p):
+		case w.hasValue(p, stored) && !slices.ContainsFunc(in.gained, func(other formField) bool { return other.of == stored && other.name == p.name }):
 			in.gained = append(in.gained, formField{p, stored, lacks, store})
 		}
 	}
 }
 
-func (w *gainWalk) hasValue(p part) bool {
-	return !vacant(p.value) && (p.value.Kind() != reflect.Struct || (&digester{sight: w.in}).of(p, 0).total() != 0)
+// hasValue takes a field that the stamp does not list, and its struct. It also notes one that its writer may have had, and given no digest.
+func (w *gainWalk) hasValue(p part, in *storedField) bool {
+	if vacant(p.value) {
+		return false
+	}
+	d := digester{sight: w.in}
+	c := d.of(p, 0)
+	if c.loose || d.unsure {
+		w.undigested[gainBeside{gained: p.name, in: in}] = true
+	}
+	return c.total() != 0
 }
 
 // judge holds the rule against the gained fields of one form.
@@ -151,7 +164,7 @@ func (w *gainWalk) judge(form *ownForm) {
 	for _, gained := range form.gained {
 		others := slices.DeleteFunc(slices.Clone(form.stored), func(f formField) bool { return !w.firstTime(gained, f.of) })
 		lacks := gained.lacks && w.firstTime(gained, nil)
-		if w.doubted != "" || len(others) == 0 && !lacks {
+		if len(others) == 0 && !lacks {
 			continue
 		}
 		written := form.with(gained, func(reflect.Value) {})
@@ -164,7 +177,7 @@ func (w *gainWalk) judge(form *ownForm) {
 			return start >= end
 		}
 		if lacks || slices.ContainsFunc(others, follows) && !w.sameSize() {
-			w.doubted = gained.name
+			w.doubted = append(w.doubted, gainBeside{gained: gained.name, in: gained.of})
 		}
 	}
 }

@@ -194,7 +194,7 @@ func (r *gobReader) value(number int, f *gobField, depth int) {
 			r.topValue(held, f, depth+1)
 		}
 	case number == gobBytes || number == gobString || t.kind > gobMap:
-		if data := r.bytes(); t.kind <= gobMap || !f.addGob(data, depth+1) {
+		if data := r.bytes(); number == gobString || !f.addGob(data, depth+1) {
 			f.add(data)
 		}
 	default:

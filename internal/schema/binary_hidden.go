@@ -31,8 +31,8 @@ type hiddenField struct {
 
 // WithHiddenFields returns what [EncodeStateStamped] has made of a state, with that list, and with the digests of binary_program.go.
 // Either may take as long as the rest of a save, so it calls renew before each.
-// From cluster version 9 those digests may also note nil elements.
-func WithHiddenFields(data []byte, state any, nilElements bool, renew func()) []byte {
+// From cluster version 9 those digests also note nil elements, and the list has every field if they leave one out that is shared or has a cycle.
+func WithHiddenFields(data []byte, state any, version9 bool, renew func()) []byte {
 	t := reflect.TypeOf(state).Elem()
 	if _, binary := state.(Binary); !binary {
 		return data
@@ -49,7 +49,11 @@ func WithHiddenFields(data []byte, state any, nilElements bool, renew func()) []
 		r.shared = sharedBy(r.state, r.twin)
 	}
 	renew()
-	st.hidden, st.program = r.fields.entries(0), programDigests(form, r, nilElements)
+	var leftOut bool
+	if st.program, leftOut = programDigests(form, r, version9); leftOut && version9 {
+		r.fields, _ = fieldsOfTwins(r.state, r.twin, true)
+	}
+	st.hidden = r.fields.entries(0)
 	return st.on(slices.Clip(value))
 }
 
@@ -178,10 +182,17 @@ func readTwice(t reflect.Type, form []byte) reading {
 	state, twin := reflect.New(t), reflect.New(t)
 	r := reading{state.Elem(), twin.Elem(), new(hiddenField), sharing{}}
 	if unmarshalBinary(bytes.Clone(form), state.Interface()) == nil && unmarshalBinary(bytes.Clone(form), twin.Interface()) == nil {
-		w := twinWalk{own: sightOf(t), budget: limits.Output, seen: visits{}, shared: r.shared, open: map[reflect.Type]*hiddenField{}}
-		w.walk(state.Elem(), twin.Elem(), r.fields, false, 0)
+		r.fields, r.shared = fieldsOfTwins(r.state, r.twin, false)
 	}
 	return r
+}
+
+// fieldsOfTwins returns the fields of a state, and what it shares with its twin. If all is set, each counts as hidden.
+func fieldsOfTwins(state, twin reflect.Value, all bool) (*hiddenField, sharing) {
+	fields := new(hiddenField)
+	w := twinWalk{own: sightOf(state.Type()), budget: limits.Output, seen: visits{}, shared: sharing{}, open: map[reflect.Type]*hiddenField{}}
+	w.walk(state, twin, fields, all, 0)
+	return fields, w.shared
 }
 
 type twinWalk struct {

@@ -22,11 +22,12 @@ import (
 // They bind only a reader of another layout, so that no program is stopped by what it has always been able to read.
 // A reader may lack one of these fields, which binary_hidden.go then judges.
 
-// programDigests returns that part of the stamp.
-func programDigests(form []byte, r reading, nilElements bool) []byte {
+// programDigests returns that part of the stamp, and whether [digestsOf] has left a field out.
+func programDigests(form []byte, r reading, nilElements bool) (_ []byte, leftOut bool) {
 	in := programSight(r.state.Type(), r.shared)
 	in.nilElements = nilElements
-	return append(layoutOf(r.state.Type()), digestsOf(form, r.twin, r.state, in)...)
+	digests, leftOut := digestsOf(form, r.twin, r.state, in)
+	return append(layoutOf(r.state.Type()), digests...), leftOut
 }
 
 // checkProgramDigests reports a field that has not been read as it was stored. It also takes the digests that follow the form.

@@ -40,12 +40,12 @@ func TestBugFirstDigestsRangeOverASharedMap(t *testing.T) {
 	for i := range 20_000 {
 		tariffs[i] = i
 	}
-	leavesTableAlone(t, &ratedFee{9, tariffs})
-	leavesTableAlone(t, &gobbed[feeNote[ratedFee]]{feeNote[ratedFee]{[]*ratedFee{{9, tariffs}}, []byte("[1, 2]")}})
-	leavesTableAlone(t, &gobbed[feeNote[quotedFee]]{feeNote[quotedFee]{[]*quotedFee{{9, tariffs}}, []byte("[1, 2]")}})
+	leavesTableAlone(t, &ratedFee{9, tariffs}, len(tariffs))
+	leavesTableAlone(t, &gobbed[feeNote[ratedFee]]{feeNote[ratedFee]{[]*ratedFee{{9, tariffs}}, []byte("[1, 2]")}}, len(tariffs))
+	leavesTableAlone(t, &gobbed[feeNote[quotedFee]]{feeNote[quotedFee]{[]*quotedFee{{9, tariffs}}, []byte("[1, 2]")}}, len(tariffs))
 }
 
-func leavesTableAlone[S any](t *testing.T, state *S) {
+func leavesTableAlone[S any](t *testing.T, state *S, entries int) {
 	var data []byte
 	save := func() (err error) {
 		if data, err = EncodeStateStamped(state); err == nil {
@@ -58,7 +58,7 @@ func leavesTableAlone[S any](t *testing.T, state *S) {
 			if err := step(); err != nil {
 				t.Fatal(err)
 			}
-		}) >= float64(len(tariffs)) {
+		}) >= float64(entries) {
 			t.Errorf("a %s of a %T has looked into the table", []string{"save", "load"}[i], state)
 		}
 	}

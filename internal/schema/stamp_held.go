@@ -41,6 +41,13 @@ func (d described) summing(wanted func(*shape, *slot) bool) summed {
 		return false
 	}, map[*shape]bool{})
 	for _, outer := range d.allFields {
+		if outer.hidden && leadsToMap(outer.typ) { // which other goroutines may write. To sum up a field only elsewhere would vouch for too much.
+			for _, f := range outer.slots(map[*shape]bool{}) {
+				delete(fields, f)
+			}
+		}
+	}
+	for _, outer := range d.allFields {
 		if !fields[outer] && !outer.cache && slices.ContainsFunc(outer.slots(map[*shape]bool{}), func(f *slot) bool { return fields[f] }) {
 			fields[outer] = false
 		}
