@@ -17,10 +17,10 @@ A token is still always above the shard's last, so a wrong clock spoils nothing 
 
 **What is left.** The new tokens are not above the lost ones if the survivor's clock is behind the time of their last fence, or if the disk missed two recoveries or more, since the count outweighs the date.
 `TestBugUnknownRecoveryOutranksTokens` shows the first.
+Nor are they in a shard that the missed recovery restarted, and that still has a majority among these survivors. It goes on with its old tokens, whatever the date: `TestBugUnknownRecoveryOutranksAShardThatGoesOn`.
+Restarting every shard at each recovery would put those under the date too. It was not built: every ordinary recovery would then cast doubt on the mail and the watches of shards that have lost nothing.
 
-**No node can fix that.** Take a survivor, its disk and its clock, and let it recover and give out a token T. In another world the same disk lay unused while other nodes were recovered so often, or so much later by their clocks,
+**No node can fix all of that.** Take a survivor, its disk and its clock, and let it recover and give out a token T. In another world the same disk lay unused while other nodes were recovered so often, or so much later by their clocks,
 that they gave out a token above T. Then they were lost. The survivor reads the same bytes and the same time in both worlds, so it gives out T in both. Whatever rule chooses T, the second world exists unless T is the last token of all.
 
-**So the operator can now say it.** `keelhaul recover --tokens-above TOKEN`, like the flag of `restore`, makes the shards that it restarts count 64 more recoveries, as often as it takes to exceed that token.
-The remainder, by which receivers of mail know that turns were lost, is as without the flag. The plan's code depends on the token, so a confirmation cannot leave it out.
-`TestRecoveryExceedsATokenThatItIsTold` has a survivor whose clock is behind. The request has one more field, which a node of an earlier release refuses. Nothing changes between nodes or on disk.
+**What was tried.** A flag let the operator name a token to exceed. It caused two wrong answers, and [was taken out again](bug-recover-tokens-above.md).

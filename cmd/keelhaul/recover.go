@@ -18,7 +18,7 @@ import (
 )
 
 func (c *cli) recoverCommand() *cobra.Command {
-	var request api.Recover
+	var confirm string
 	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Restart shards that have lost most of their disks, at the cost of data",
@@ -35,7 +35,7 @@ run this during a network cut, or while a missing disk could still be brought ba
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.urls = c.urls[:1] // a plan is one node's view
-			plan, err := c.recovery(cmd.Context(), request)
+			plan, err := c.recovery(cmd.Context(), confirm)
 			if err != nil {
 				return err
 			}
@@ -45,26 +45,24 @@ run this during a network cut, or while a missing disk could still be brought ba
 			if err := c.askFor(cmd.Context(), plan.Confirm); err != nil {
 				return err
 			}
-			request.Confirm = plan.Confirm
-			if _, err := c.recovery(cmd.Context(), request); err != nil {
+			if _, err := c.recovery(cmd.Context(), plan.Confirm); err != nil {
 				return err
 			}
 			fmt.Fprintln(c.out, recovered)
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&request.Confirm, "confirm", "", "carry out the plan that an earlier run gave this code")
-	cmd.Flags().Uint64Var((*uint64)(&request.TokensAbove), "tokens-above", 0, "the highest `token` of an earlier recovery that the survivors have missed, for the new ones to exceed")
+	cmd.Flags().StringVar(&confirm, "confirm", "", "carry out the plan that an earlier run gave this code")
 	return cmd
 }
 
 const recovered = "Recovery has begun. `keelhaul status` shows the shards regaining their replicas."
 
 // recovery keeps asking for a plan while a node is busy reading a disk that it has set aside.
-func (c *cli) recovery(ctx context.Context, request api.Recover) (plan api.Recovery, err error) {
+func (c *cli) recovery(ctx context.Context, confirm string) (plan api.Recovery, err error) {
 	for deadline := time.Now().Add(c.timeout); ; {
-		err = c.call(ctx, http.MethodPost, "/v1/cluster/recover", request, &plan)
-		if request.Confirm != "" || !api.HasCode(err, api.CodeUnavailable) || time.Now().After(deadline) || !wake.After(ctx, initPoll) {
+		err = c.call(ctx, http.MethodPost, "/v1/cluster/recover", api.Recover{Confirm: confirm}, &plan)
+		if confirm != "" || !api.HasCode(err, api.CodeUnavailable) || time.Now().After(deadline) || !wake.After(ctx, initPoll) {
 			return plan, err
 		}
 	}

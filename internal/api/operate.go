@@ -21,8 +21,6 @@ type NodeChange struct {
 // Recover is the body of POST /v1/cluster/recover. Without Confirm it changes nothing.
 type Recover struct {
 	Confirm string `json:"confirm,omitempty"`
-	// TokensAbove is a token for those of the restarted shards to exceed. An earlier recovery, of which no survivor knows, may have given it out.
-	TokensAbove ident.Token `json:"tokens_above,omitempty"`
 }
 
 // Recovery is a plan to restart the shards that have lost most of their disks.

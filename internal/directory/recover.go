@@ -31,9 +31,6 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 }
 
 func (d *Directory) recover(ctx context.Context, request api.Recover, why string) (api.Recovery, error) {
-	if request.TokensAbove/api.TokensPerRecovery > api.MaxRecoveries {
-		return api.Recovery{}, api.Errorf(api.CodeInvalid, "tokens cannot be raised above %d, which is too large; name one that the cluster gave out", request.TokensAbove)
-	}
 	// A confirmation goes by the reading that its plan had. Another might outlast every call.
 	found, err := d.survey(ctx, request.Confirm == "")
 	if err != nil {
@@ -42,7 +39,6 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	t := found.table
 	d.limitReplays(t, found.survivors)
 	salvage := found.withPromises().Salvage(found.survivors, d.Self.ID, found.successors...)
-	raiseTokens(salvage, request.TokensAbove)
 	next := t.With(t.Version, salvage.Rows)
 	if !next.Seated(d.Self.ID) {
 		return api.Recovery{}, api.Errorf(api.CodeConflict, "%s has no seat in the cluster; ask a node that has", d.Self.Name)
@@ -59,7 +55,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	if err := d.compareLogs(ctx, next, salvage, found.survivors); err != nil {
 		return api.Recovery{}, err
 	}
-	plan := describeSalvage(next, salvage, found.unread, request.TokensAbove)
+	plan := describeSalvage(next, salvage, found.unread)
 	switch {
 	case request.Confirm == "":
 		return plan, nil
@@ -90,21 +86,6 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	}
 	plan.Done = true
 	return plan, nil
-}
-
-// raiseTokens has the shards that restart count so many recoveries that their tokens exceed one that was given out.
-// It adds whole restores, since receivers of mail tell by the remainder that turns were lost.
-func raiseTokens(salvage placement.Salvage, above ident.Token) {
-	restarts := make(map[ident.Shard]bool)
-	for _, r := range salvage.Rescues {
-		restarts[r.Shard] = r.Shard != ident.Directory
-	}
-	for i := range salvage.Rows.Shards {
-		row := &salvage.Rows.Shards[i]
-		for row.Recovering && restarts[row.ID] && ident.Token(row.Epoch)*api.TokensPerRecovery <= above {
-			row.Epoch += api.RecoveriesPerRestore
-		}
-	}
 }
 
 // electionWait is long enough for the directory to elect a leader, as it must just after a vouch.
@@ -308,7 +289,7 @@ func checkForks(t *placement.Table, salvage placement.Salvage) error {
 	return nil
 }
 
-func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []string, tokensAbove ident.Token) api.Recovery {
+func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []string) api.Recovery {
 	plan := api.Recovery{Retire: names(t, salvage.Retire), Replace: names(t, salvage.Replace), Readmit: names(t, salvage.Readmit), Directory: salvage.Forced}
 	digest := xxhash.New()
 	fmt.Fprint(digest, t.Cluster, lineage(t.Version), salvage.Retire, salvage.Replace)
@@ -349,9 +330,6 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []str
 	if len(plan.Shards) > 0 && len(unread) > 0 {
 		plan.Unread = slices.Sorted(slices.Values(unread))
 		fmt.Fprint(digest, plan.Unread)
-	}
-	if tokensAbove != 0 { // so that a confirmation cannot leave it out
-		fmt.Fprintln(digest, "tokens above", tokensAbove)
 	}
 	if len(salvage.Rescues) > 0 {
 		plan.Confirm = fmt.Sprintf("%08x", uint32(digest.Sum64()))

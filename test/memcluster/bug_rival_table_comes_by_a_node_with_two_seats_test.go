@@ -22,8 +22,8 @@ func TestBugRivalTableComesByANodeWithTwoSeats(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		c.Net.Cut(twinsIPs(kept), twinsIPs(other))
 		time.Sleep(10 * time.Second)
-		recoverSide(t, c, kept[0], "")
-		recoverSide(t, c, other[0], "")
+		recoverSide(t, c, kept[0])
+		recoverSide(t, c, other[0])
 		for i := range shipments {
 			twinsPay(t, c, kept[0], i, "on one side")
 		}
@@ -49,12 +49,12 @@ func TestBugRivalTableComesByANodeWithTwoSeats(t *testing.T) {
 	})
 }
 
-// recoverSide confirms whatever plan a node makes. The fields, if any, begin with a comma.
-func recoverSide(t *testing.T, c *memcluster.Cluster, n *memcluster.Node, fields string) {
+// recoverSide confirms whatever plan a node makes.
+func recoverSide(t *testing.T, c *memcluster.Cluster, n *memcluster.Node) {
 	t.Helper()
 	var plan api.Recovery
 	for range 2 {
-		status, body := lastCopyAsk(c, n, "POST", "/v1/cluster/recover", "", fmt.Sprintf(`{"confirm": %q%s}`, plan.Confirm, fields))
+		status, body := lastCopyAsk(c, n, "POST", "/v1/cluster/recover", "", fmt.Sprintf(`{"confirm": %q}`, plan.Confirm))
 		if status != http.StatusOK || json.Unmarshal(body, &plan) != nil {
 			t.Fatalf("%s answers a recovery with %d %s", n.Config.Name, status, body)
 		}
