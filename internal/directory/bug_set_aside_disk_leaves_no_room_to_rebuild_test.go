@@ -67,3 +67,25 @@ func TestDiskThatMayBeNeededIsNotDeletedForItsRoom(t *testing.T) {
 		})
 	}
 }
+
+// Every shard works, but only one of its two other voters says what it has.
+func TestDiskIsNotDeletedOnTheWordOfOneVoter(t *testing.T) {
+	withFounded(t, 3, func(c *testCluster) {
+		n, other := c.nodes[0], c.nodes[1].Directory
+		busy := func(calls int) {
+			other.mu.Lock()
+			defer other.mu.Unlock()
+			other.calls += calls
+		}
+		n.setAsideOnASmallDisk(disk.ErrCorrupt, true)
+		for !n.store.Cramped() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		busy(maxCalls)
+		if time.Sleep(time.Minute); len(n.superseded()) != 1 {
+			t.Fatal("it has deleted the disk")
+		}
+		busy(-maxCalls)
+		c.awaitWhole(2 * time.Minute)
+	})
+}

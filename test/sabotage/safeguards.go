@@ -2065,6 +2065,13 @@ var safeguards = []safeguard{
 		unseen: "its nodes do not all condemn their disks at once",
 	},
 	{
+		name: "deleted for its room only on the word of two voters",
+		file: "internal/directory/supersede.go",
+		find: "case copies >= 2:", put: "case copies >= 2 || BROKEN && copies >= 1:",
+		test:   "TestDiskIsNotDeletedOnTheWordOfOneVoter",
+		unseen: "its nodes do not all condemn their disks at once",
+	},
+	{
 		name: "not superseded by a forced recovery",
 		file: "internal/directory/supersede.go",
 		find: "|| !descendsFrom(t, store)", put: "|| !BROKEN && !descendsFrom(t, store)",
