@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 )
 
 // minCrashWindow is as many as the sandbox repeats at a time after a crash.
@@ -41,6 +43,29 @@ func (w *crashWindow) enter(ctx context.Context) bool {
 		w.admit()
 	}
 	return false
+}
+
+// mailboxPatience is how long a retry keeps its place while it waits behind its actor's other messages.
+const mailboxPatience = 250 * time.Millisecond
+
+// holdFor keeps a place that has been entered, unless its retry is slow to begin: a busy actor must not hold up
+// the others. That retry then runs without one. It returns what to call in place of leave.
+func (w *crashWindow) holdFor(begun *atomic.Bool) (leave func(harmless bool)) {
+	var once sync.Once
+	late := time.AfterFunc(mailboxPatience, func() {
+		if !begun.Load() {
+			once.Do(func() {
+				w.mu.Lock()
+				defer w.mu.Unlock()
+				w.running--
+				w.admit()
+			})
+		}
+	})
+	return func(harmless bool) {
+		late.Stop()
+		once.Do(func() { w.leave(harmless) })
+	}
 }
 
 // leave is told whether the retry has ended, and without a crash.

@@ -14,7 +14,7 @@ import (
 // [Host.Send], it never blocks.
 func (h *Host) Unpark(a ident.Actor, id string, skip bool, done func(api.Ack, error)) {
 	if sh := h.shardOf(a.Slice()); sh != nil {
-		sh.accept(a, admission.Promised, &job{order: &order{id, skip}, done: done})
+		sh.accept(a, admission.Promised, &job{order: &order{id: id, skip: skip}, done: done})
 	} else {
 		done(api.Ack{}, ErrNotHost)
 	}

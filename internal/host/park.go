@@ -167,12 +167,14 @@ func (a *activation) parkDoubtful(j *job, reason string) error {
 
 // order is what is to be done with a parked message.
 type order struct {
-	id   string
-	skip bool
+	id    string
+	skip  bool
+	begun atomic.Bool // it has left the mailbox
 }
 
 // screenOrder turns an order into the job of the message that it names.
 func (a *activation) screenOrder(j *job) (owed bool, err error) {
+	j.order.begun.Store(true)
 	p, err := a.journal.Parked(j.order.id)
 	if err != nil {
 		return false, err

@@ -97,14 +97,16 @@ func (r *retries) retry(actor ident.Actor) {
 // retryOne reports false if the session ends first. To be refused for memory is no try.
 func (r *retries) retryOne(actor ident.Actor, stuck *pb.Stuck) bool {
 	ctx, tried, harmless := r.session.Context(), make(chan error, 1), false
+	o := &order{id: idOf(stuck)}
 	if stuck.Crash != "" && !r.ofCalls { // a call is retried outside its actor's turns
 		if !r.crashWindow.enter(ctx) {
 			return false
 		}
-		defer func() { r.crashWindow.leave(harmless) }()
+		leave := r.crashWindow.holdFor(&o.begun)
+		defer func() { leave(harmless) }()
 	}
 	for {
-		j := &job{order: &order{id: idOf(stuck)}, done: func(_ api.Ack, err error) { tried <- err }}
+		j := &job{order: o, done: func(_ api.Ack, err error) { tried <- err }}
 		r.accept(actor, admission.Promised, j)
 		select {
 		case err := <-tried:

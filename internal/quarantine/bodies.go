@@ -25,14 +25,17 @@ const (
 	readPatience = time.Second
 	// readRetry is how often it tries again, while the sandbox starts.
 	readRetry = 20 * time.Millisecond
+	// standByEvery is how often the sandbox is woken while the places are jammed. An idle one ends after twice that.
+	standByEvery = 5 * time.Second
 )
 
 // readers has the places.
 type readers struct {
-	places    chan struct{}
-	spares    chan struct{}
-	jammed    atomic.Bool // a wait has been in vain, and no place has been given back since
-	byHandler sync.Map    // of *atomic.Int32, by *app.Handler: its reads that are under way
+	places     chan struct{}
+	spares     chan struct{}
+	jammed     atomic.Bool // a wait has been in vain, and no place has been given back since
+	standingBy atomic.Bool
+	byHandler  sync.Map // of *atomic.Int32, by *app.Handler: its reads that are under way
 }
 
 func newReaders(cores int) *readers {
@@ -137,6 +140,7 @@ func (q *Quarantine) admitBody(ctx context.Context, c *Call, h *app.Handler) boo
 		c.Input.BodyRead = q.readers.placed(h)
 		return true
 	}
+	q.standBy()
 	for {
 		err := q.pool.Ready(ctx, startPatience[0])
 		if err == nil || ctx.Err() != nil {
@@ -147,5 +151,17 @@ func (q *Quarantine) admitBody(ctx context.Context, c *Call, h *app.Handler) boo
 		} else if !wake.After(ctx, readRetry) {
 			return false
 		}
+	}
+}
+
+// standBy keeps the sandbox running while the places are jammed, since hung reads may have the spares too.
+func (q *Quarantine) standBy() {
+	if r := q.readers; q.pool != nil && r.standingBy.CompareAndSwap(false, true) {
+		go func() {
+			defer r.standingBy.Store(false)
+			for wake.After(q.life, standByEvery) && r.jammed.Load() {
+				_ = q.pool.Ready(q.life, 0)
+			}
+		}()
 	}
 }

@@ -72,7 +72,13 @@ func explains(proof, d *pb.Death) bool {
 	if _, known := culprit(d); known {
 		codes, calls = codes[:1], calls[:1]
 	}
-	return slices.Contains(calls, proof.Calls[0]) || proof.TimeMs >= d.TimeMs && slices.Contains(codes, proof.Codes[0])
+	for i, call := range calls {
+		// A code's own id in place of a call says only that it had run at some time: see [recorder.noteCode].
+		if call == proof.Calls[0] || proof.TimeMs >= d.TimeMs && codes[i] == proof.Codes[0] && call != codes[i] {
+			return true
+		}
+	}
+	return false
 }
 
 // streak returns the newest deaths, as far as each came within an hour of the term that those before it had earned.

@@ -286,13 +286,25 @@ func (q *Quarantine) Abandon(c *Call, delta int) {
 func (q *Quarantine) convict(c *Call, failure *sandbox.Failure) {
 	id := c.id()
 	q.crashed.Inc()
-	q.prove(id)
+	// A known crasher has not run in a node since, so a fresh proof of it would explain deaths that are another's.
+	if !c.Crashed || !q.provedLately(id.code) {
+		q.prove(id)
+	}
 	if failure.Late {
 		q.prove(callID{code: id.code})
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.crashes[c.Code] = crash{id, c.Input.Actor.String(), failure, time.Now()}
+}
+
+// provedLately reports whether some code has a proof that names a call, and is far from lapsing.
+func (q *Quarantine) provedLately(code uint64) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return slices.ContainsFunc(q.suspects.codes[code], func(d *pb.Death) bool {
+		return d.Proven && d.Id == code && q.suspects.bears(d) && age(d, q.env.Now()) < recently/2
+	})
 }
 
 // tryReader finds out whether a handler's crash came of reading its state. If so, each of
