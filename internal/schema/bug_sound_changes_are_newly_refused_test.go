@@ -40,11 +40,9 @@ func (p *anyPrice) read(data []byte, currency string) error {
 }
 
 func TestBugSoundChangesAreNewlyRefused(t *testing.T) {
-	if _, err := fate(t, euroPrice{900, "EUR"}, new(anyPrice)); err != nil {
-		t.Errorf("a sound change is refused: %v", err)
-	}
+	wantFateFromVersion9(t, fits, euroPrice{900, "EUR"}, new(anyPrice))
 	prices := map[string][]sparingPrice{"Oslo": {{900, "EUR"}, {5, "NOK"}}, "Kiel": {{7, "EUR"}}}
-	wantFate(t, fits, prices, new(map[string][]anyPrice))
+	wantFateFromVersion9(t, fits, prices, new(map[string][]anyPrice))
 
 	// The default must be what the field held, in every element.
 	wantFate(t, added, euroPrice{900, "EUR"}, new(dollarPrice))

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +16,29 @@ import (
 )
 
 // fate saves a value with its stamp, and says how it fares when another release reads it: as fits, added or lost.
+// Values from cluster version 8 stay stored for good, so one of those must fare the same.
 func fate(t *testing.T, value, into any) (int, error) {
+	t.Helper()
+	from8, from9 := saved(t, value)
+	earlier, why := fateOf(from8, reflect.New(reflect.TypeOf(into).Elem()).Interface())
+	got, err := fateOf(from9, into)
+	if got != earlier {
+		t.Errorf("%#v as a %T fares as %d (%v), but from version 8 as %d (%v)", value, into, got, err, earlier, why)
+	}
+	return got, err
+}
+
+// wantFateFromVersion9 is wantFate for what only the stamp of that version can tell.
+func wantFateFromVersion9(t *testing.T, want int, value, into any) {
+	t.Helper()
+	_, from9 := saved(t, value)
+	if got, err := fateOf(from9, into); got != want {
+		t.Errorf("%#v as a %T fares as %d, want %d: %v", value, into, got, want, err)
+	}
+}
+
+// saved returns what a node stores of a value at cluster versions 8 and 9.
+func saved(t *testing.T, value any) (from8, from9 []byte) {
 	t.Helper()
 	pointer := reflect.New(reflect.TypeOf(value))
 	pointer.Elem().Set(reflect.ValueOf(value))
@@ -23,12 +46,19 @@ func fate(t *testing.T, value, into any) (int, error) {
 	if err != nil {
 		t.Fatalf("saving %#v: %v", value, err)
 	}
-	data = WithHiddenFields(WithHeldValues(data, pointer.Interface()), pointer.Interface(), true, func() {})
+	from8 = WithHiddenFields(slices.Clone(data), pointer.Interface(), false, func() {})
+	from9 = WithHiddenFields(WithHeldValues(data, pointer.Interface()), pointer.Interface(), true, func() {})
 	booksDays++
-	if err := DecodeState(data, reflect.New(pointer.Type().Elem()).Interface()); err != nil {
-		t.Errorf("%T cannot read what it has saved: %v", value, err)
+	for _, data := range [][]byte{from8, from9} {
+		if err := DecodeState(data, reflect.New(pointer.Type().Elem()).Interface()); err != nil {
+			t.Errorf("%T cannot read what it has saved: %v", value, err)
+		}
 	}
-	err = DecodeState(data, into)
+	return from8, from9
+}
+
+func fateOf(data []byte, into any) (int, error) {
+	err := DecodeState(data, into)
 	if _, waits := errors.AsType[*UnknownField](err); waits {
 		return added, err
 	} else if err != nil {
