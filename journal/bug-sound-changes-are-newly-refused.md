@@ -14,3 +14,4 @@
 
 **What is left.** A value that was last saved before version 9 still waits, and so does a field with a list, a map, an interface, a time or a pointer to a struct, or one that may lie in an unexported map.
 For the first no fix exists: its bytes are those of a value that would be misread, as `TestEarlierStampsDoNotTellADefaultFromAZero` shows. Give the field a new name in Go.
+The second is open, and `TestBugDefaultOfATimeIsRefused` is expected to fail.
