@@ -1,6 +1,6 @@
 # A late panic beside busy handlers was never contained
 
-`late_panic_beside_busy_handlers_kills_for_ever`. It came with [rehearsals](bug-sandbox-refusal-is-final.md): `379c13b` took a suspect's turns in the sandbox, so the node never ran its timer.
+`late_panic_beside_busy_handlers_kills_for_ever`. Fixed in part, and still open. It came with [rehearsals](bug-sandbox-refusal-is-final.md): `379c13b` took a suspect's turns in the sandbox, so the node never ran its timer.
 
 **Who found it.** One of our testers.
 
@@ -18,6 +18,7 @@ And a busy handler could crowd the culprit out of the 1,024 calls that had last 
 Go's report cannot name the handler: the function of a timer gets no profiling labels, and is "created by time.goFunc".
 
 **Test.** `TestBugLatePanicBesideBusyHandlersKillsForEver` and `TestBugBusyHandlersCrowdALatePanicOutOfTheRecord`. The tester's script now has 7 deaths beside one sound handler and 6 beside twenty, and then none.
+P72 allows fewer, so the script now fails on more deaths than there are nodes, and is expected to fail.
 
 **Cost.** That is more than the 3 deaths of `379c13b`: each round of the search can kill the nodes that host the handler, and narrows the suspects to an eighth. It is the price of saving nothing that a sandbox returns.
 A timer of 15 s takes longer, since the hold must first outgrow it: 12 deaths in the first two minutes, and 2 in the next two.
