@@ -279,6 +279,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	out <- prometheus.MustNewConstMetric(versionDesc, prometheus.GaugeValue, float64(versionOf(c.d.Table())))
 	shards := status.Shards
+	if status.OneReplica { // none is missing, and the alert would never end
+		shards.UnderReplicated = 0
+	}
 	out <- prometheus.MustNewConstMetric(shardsDesc, prometheus.GaugeValue, float64(shards.Total))
 	for condition, n := range map[string]int{
 		"unavailable": shards.Unavailable, "under_replicated": shards.UnderReplicated,

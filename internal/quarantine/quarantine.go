@@ -183,7 +183,12 @@ func Open(c Config) *Quarantine {
 		addCalls(d, q.recorder.returned[:])
 	}
 	blame(d, report, stack)
-	q.suspects.begin(c.Env.Now(), len(d.Calls) != 0)
+	now := c.Env.Now()
+	if q.suspects.begin(now, len(d.Calls) != 0); len(d.Calls) == 0 {
+		q.recorder.orderlyStart().Store(uint64(now.UnixMilli()))
+	} else if ms := int64(q.recorder.orderlyStart().Load()); ms <= now.UnixMilli() {
+		q.suspects.sinceMs = max(q.suspects.sinceMs, ms) // a kill does not bring back what a deploy has ended
+	}
 	if len(d.Calls) > 0 {
 		d.Id, d.TimeMs = c.Env.Rand.Uint64(), c.Env.Now().UnixMilli()
 		deaths = append(deaths, d)

@@ -32,7 +32,7 @@ const (
 type recorder struct {
 	slots *[slotCount]slot
 	// returned begins with a slot for each piece of code that has ever returned in this process.
-	// The rest has the latest calls to return, each until another takes its place.
+	// The rest has the latest calls to return, each until another takes its place. The last is [recorder.orderlyStart].
 	returned *[returnedCount]slot
 	history  []byte
 }
@@ -73,7 +73,7 @@ func (r recorder) enter(id callID) *slot {
 
 func (r recorder) leave(s *slot, id callID) {
 	r.noteCode(id.code)
-	last := &r.returned[codeCount+id.call%(returnedCount-codeCount)]
+	last := &r.returned[codeCount+id.call%(returnedCount-codeCount-1)]
 	last.call.Store(id.call)
 	last.code.Store(id.code)
 	s.call.CompareAndSwap(id.call, 0)
@@ -92,6 +92,10 @@ func (r recorder) noteCode(code uint64) {
 		}
 	}
 }
+
+// orderlyStart is the time, in milliseconds, of the latest start that followed no death. Its slot
+// has no call, so earlier releases pass it over. They may leave any number there.
+func (r recorder) orderlyStart() *word { return &r.returned[returnedCount-1].code }
 
 // running returns the calls that have not returned, as a death that lacks its id and time.
 func (r recorder) running() *pb.Death {
