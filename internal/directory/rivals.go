@@ -67,7 +67,7 @@ func (d *Directory) watchRivals() {
 	for known := map[ident.Node]outsider{}; d.ctx.Err() == nil; {
 		t, changed := d.Table(), d.members.Changed()
 		known = d.askOutsiders(t, known)
-		d.setRivals(servingRivals(t, known))
+		d.setRivals(servingRivals(t, known, d.members.View().Alive))
 		pause(d.ctx, askInterval/10, nil, nil) // gossip may change all the time
 		pause(d.ctx, d.Env.Pulse.Until(askInterval), changed, nil)
 	}
@@ -128,10 +128,12 @@ func (d *Directory) askOutsider(t *placement.Table, m membership.Member, known o
 	return known
 }
 
-// servingRivals names the outsiders that have a rival's table, and are a quorum of it.
-func servingRivals(t *placement.Table, outsiders map[ident.Node]outsider) (rivals []string) {
+// servingRivals names the outsiders that have a rival's table, and could get a lease under it.
+func servingRivals(t *placement.Table, outsiders map[ident.Node]outsider, alive func(ident.Node) bool) (rivals []string) {
 	for id, o := range outsiders {
-		if o.mayServe && areRivals(t, o.table) && o.table.Seated(id) && o.table.Quorum(func(n ident.Node) bool { return outsiders[n].mayServe }) {
+		// This side's own nodes answer the beats of one that has a seat here too.
+		helps := func(n ident.Node) bool { return outsiders[n].mayServe || t.Seated(id) && t.Seated(n) && alive(n) }
+		if o.mayServe && areRivals(t, o.table) && o.table.Seated(id) && o.table.Quorum(helps) {
 			rivals = append(rivals, o.table.Member(id).Name+" at "+o.table.Member(id).Addr)
 		}
 	}
