@@ -14,5 +14,5 @@ func TestBugInsertedFieldBesideAnotherChange(t *testing.T) {
 // Each of these adds or removes a field in the middle of a form. They have not all been studied.
 func TestBugShiftedFieldsKeepTheirDigests(t *testing.T) {
 	replay(t, 1041903, 1041960, 1041991, 1042039, 1043769, 1045919, 1046155, 1046239, 1047035, 1048815,
-		1012527, 1050606, 1050718, 1052105, 1052413, 1053381, 1054009)
+		1012527, 1050606, 1050718, 1052105, 1052413, 1053381, 1054009, 1061057, 1061667)
 }
