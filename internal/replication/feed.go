@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -227,7 +228,11 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 	if err != nil {
 		return
 	}
-	gone = sent
+	left := new(atomic.Bool)
+	gone = func() {
+		left.Store(true)
+		sent()
+	}
 	release, err := s.memory.read.reserve(s.ctx, bytes)
 	if err != nil {
 		return
@@ -243,6 +248,7 @@ func (g *group) serve(from ident.Node, ask *pb.Fetch, answer func([]byte, func()
 		} else if len(entries) > 0 {
 			f := &g.peers[ask.From].feed
 			f.fetches.note(first)
+			f.fetches.served, f.fetches.left = s.now(), left
 			if end := entries[len(entries)-1].GetIndex(); end+1 >= g.entries.tailStart() {
 				f.joining = joining{after: end, until: s.now() + roundTime}
 			}

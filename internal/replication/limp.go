@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -23,7 +24,7 @@ import (
 //
 // A link may also lose only its large packets. Heartbeats are then prompt, and what
 // gives it away is that followers fetch the same entries again and again. One with
-// a slow disk or a narrow link takes long over a fetch, but does not repeat it. Entries that
+// a slow disk takes long over a fetch, but does not repeat it. A narrow link shows by an answer that does not leave. Entries that
 // are pushed block the heartbeats behind them, so the followers elect another by themselves.
 // Either way the replica is a perfect follower afterwards, and must not take the shard straight back.
 
@@ -46,6 +47,8 @@ const (
 	// applyPatience is longer than a sync that is just short of a stall.
 	applyPatience tick = 30
 
+	// crawlAfter leaves time to hand over within 15 s.
+	crawlAfter tick = 90
 	// lostFetches in a row are blamed on the link.
 	lostFetches = 2
 	// Nothing shows that such a link is mended, short of leading over it. So the replica declines
@@ -93,6 +96,13 @@ func (r reply) age(term uint64, now tick) tick {
 type fetches struct {
 	first   uint64
 	repeats int
+	served  tick         // the last time
+	left    *atomic.Bool // that answer has been written to its connection
+}
+
+// crawls reports whether the last answer has long been on its way. That takes no disk, so the link is to blame.
+func (f *fetches) crawls(now tick) bool {
+	return f.left != nil && !f.left.Load() && now-f.served > crawlAfter
 }
 
 func (f *fetches) note(first uint64) {
@@ -180,7 +190,7 @@ func (g *group) undelivered(now tick) bool {
 		if p.starved || g.store.starved.Load() {
 			enough *= 2
 		}
-		if p.feed.fetches.repeats < enough {
+		if p.feed.fetches.repeats < enough && !p.feed.fetches.crawls(now) {
 			return g.responsive(id, now)
 		}
 		pr, _ := g.progress(id)

@@ -2389,7 +2389,7 @@ var safeguards = []safeguard{
 	{
 		name: "fetches: answers are counted until written",
 		file: "internal/replication/feed.go",
-		find: "gone = sent\n", put: "if BROKEN {\nsent()\n} else {\ngone = sent\n}\n",
+		find: "left := new(atomic.Bool)\n", put: "left := new(atomic.Bool)\nif BROKEN {\nsent()\nsent = func() {}\n}\n",
 		pkg: "internal/replication", test: "TestBugFetchAnswersOutgrowMemory",
 		unseen: "it does not measure memory",
 	},
