@@ -6,7 +6,7 @@
 
 **The cause.** The stamp does not say whether a [hidden field](bug-old-host-erases-field-of-another-package.md) is in the form, or is only a cache. The reader went by whether the gob had shrunk as a whole.
 
-**The fix.** A gob describes itself, so the reader measures it field by field, and any gob within it too (`binary_gob_fields.go`). Each stored field must be written again with as many bytes, or with all of its bytes and more.
+**The fix.** A gob describes itself, so the reader measures it field by field, and any gob within it too (`binary_gob_fields.go`). Each stored field must be written again with [all of its values](bug-old-host-erases-a-bit-within-a-gob.md).
 
 **Tests.** `TestBugGrownGobHidesALostField` and `TestGobIsMeasuredByItsFields`.
 

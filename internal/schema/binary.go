@@ -114,7 +114,7 @@ func DecodeState(data []byte, state any) error {
 		!slices.ContainsFunc(formerSights(own, digests, st.occupied), asItsWriterSaw) {
 		return err
 	}
-	if err := cmp.Or(checkHidden(b, form, st.hidden), checkProgramDigests(b, form, digests, st)); err != nil {
+	if err := cmp.Or(checkHidden(b, form, digests, st), checkProgramDigests(b, form, digests, st)); err != nil {
 		return err
 	}
 	return restoreOriginals(st.originals, v, scope{true, own.shared})

@@ -587,7 +587,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		}
 		if !in.program && !rewritten && (c == nil || c.digest() != want) && slices.ContainsFunc(chain, func(c *column) bool { return c.shared }) {
 			// The writer had a value of its own there. What is shared here cannot be compared with that, and may only stand in for it.
-			if rewritten = writesAgain(state.(Binary), form); !rewritten {
+			if rewritten = writesAgain(state.(Binary), form, false); !rewritten {
 				return errNoPlace(v.Type())
 			}
 		}

@@ -1,15 +1,24 @@
 package schema
 
-import "strconv"
+import (
+	"maps"
+	"strconv"
+)
 
 // A gob grows by each array or struct that a release adds, though it is zero. So its size does not show that a reader has kept all of it.
-// But a gob describes itself, and can be measured field by field. The format is in the documentation of encoding/gob.
+// But a gob describes itself, and can be compared field by field. The format is in the documentation of encoding/gob.
 
-// gobField counts the bytes of one field's values, in all the elements of the lists and maps that it lies in.
+// gobField counts the values of one field, in all the elements of the lists and maps that it lies in. A list may have
+// been made by ranging over a map, so their order is not noted. So may some bytes, and each of those counts as a value.
 type gobField struct {
 	size   int
-	census [256]int32
+	values map[gobValue]int
 	within map[string]*gobField
+}
+
+type gobValue struct {
+	keys   uint64 // stands for those of the maps that it lies in
+	digest uint64
 }
 
 func (f *gobField) child(name string) *gobField {
@@ -22,34 +31,40 @@ func (f *gobField) child(name string) *gobField {
 	return f.within[name]
 }
 
-// keeps reports whether each field of a stored gob has as many bytes here, or else has all of its bytes and more.
-func (f *gobField) keeps(stored *gobField) bool {
-	for b, count := range stored.census {
-		if f.size != stored.size && f.census[b] < count {
+// keeps reports whether each field of a stored gob has all of its values here, and no others unless it may grow.
+// It takes a second writing of the same state too. A field that differs there, such as a nonce, has only its size to go by.
+func (f *gobField) keeps(stored, second *gobField, mayGrow bool) bool {
+	varies := !maps.Equal(f.values, second.values)
+	if !mayGrow && !varies && f.size != stored.size {
+		return false
+	}
+	for value, count := range stored.values {
+		if f.values[value] < count && (!varies || f.size != stored.size) {
 			return false
 		}
 	}
 	for name, inner := range stored.within {
-		if !f.child(name).keeps(inner) {
+		if !f.child(name).keeps(inner, second.child(name), mayGrow) {
 			return false
 		}
 	}
 	return true
 }
 
-// gobKeeps reports whether two forms are gobs, and the first [gobField.keeps] the second.
-func gobKeeps(form, stored []byte) bool {
-	var is, was gobField
-	return is.addGob(form, 0) && was.addGob(stored, 0) && is.keeps(&was)
+// gobKeeps reports whether two forms are gobs, and if so whether the first [gobField.keeps] the stored one.
+func gobKeeps(form, second, stored []byte, mayGrow bool) (keeps, areGobs bool) {
+	var is, again, was gobField
+	areGobs = is.addGob(form, 0, 0) && again.addGob(second, 0, 0) && was.addGob(stored, 0, 0)
+	return areGobs && is.keeps(&was, &again, mayGrow), areGobs
 }
 
 // addGob counts a form, and reports whether it is a gob.
-func (f *gobField) addGob(form []byte, depth int) (ok bool) {
+func (f *gobField) addGob(form []byte, keys uint64, depth int) (ok bool) {
 	stream, _ := cutGob(form)
 	if stream == nil {
 		return false
 	}
-	r := gobReader{rest: stream, types: map[int]gobType{}}
+	r := gobReader{rest: stream, types: map[int]gobType{}, keys: keys}
 	for len(r.rest) > 0 {
 		r.number() // the length of a message
 		r.topValue(r.typeNumber(), f, depth)
@@ -83,6 +98,7 @@ type gobType struct {
 type gobReader struct {
 	rest   []byte
 	types  map[int]gobType
+	keys   uint64 // as in [gobValue]
 	failed bool
 }
 
@@ -176,6 +192,9 @@ func (r *gobReader) value(number int, f *gobField, depth int) {
 	case depth > maxDigestDepth || number >= gobFirstOwn && t.kind == 0:
 		r.fail()
 	case t.kind == gobStruct:
+		for _, name := range t.names {
+			f.child(name) // one that is left out is a stored zero
+		}
 		r.eachField(func(field uint64) {
 			if field-1 < uint64(len(t.parts)) {
 				r.value(t.parts[field-1], f.child(t.names[field-1]), depth+1)
@@ -183,6 +202,15 @@ func (r *gobReader) value(number int, f *gobField, depth int) {
 				r.fail()
 			}
 		})
+	case t.kind == gobMap && len(t.parts) == 2 && t.parts[0] < gobInterface: // any other key may be written in other bytes next time
+		outer := r.keys
+		for range r.count() {
+			key := r.rest
+			r.value(t.parts[0], f.child("0"), depth+1)
+			r.keys = mix(outer, digestOfBytes(key[:len(key)-len(r.rest)]))
+			r.value(t.parts[1], f.child("1"), depth+1)
+			r.keys = outer
+		}
 	case t.kind == gobArray || t.kind == gobSlice || t.kind == gobMap:
 		for i := range r.count() * len(t.parts) {
 			r.value(t.parts[i%len(t.parts)], f.child(strconv.Itoa(i%len(t.parts))), depth+1)
@@ -193,21 +221,26 @@ func (r *gobReader) value(number int, f *gobField, depth int) {
 			r.number() // its length
 			r.topValue(held, f, depth+1)
 		}
-	case number == gobBytes || number == gobString || t.kind > gobMap:
-		if data := r.bytes(); number == gobString || !f.addGob(data, depth+1) {
-			f.add(data)
+	case number == gobString:
+		f.add(r.bytes(), r.keys)
+	case number == gobBytes || t.kind > gobMap:
+		if data := r.bytes(); !f.addGob(data, r.keys, depth+1) {
+			for i := range data {
+				f.add(data[i:i+1], r.keys)
+			}
 		}
 	default:
 		if r.number(); number == gobComplex {
 			r.number()
 		}
-		f.add(before[:len(before)-len(r.rest)])
+		f.add(before[:len(before)-len(r.rest)], r.keys)
 	}
 }
 
-func (f *gobField) add(data []byte) {
-	f.size += len(data)
-	for _, b := range data {
-		f.census[b]++
+func (f *gobField) add(data []byte, keys uint64) {
+	if f.values == nil {
+		f.values = map[gobValue]int{}
 	}
+	f.size += len(data)
+	f.values[gobValue{keys, digestOfBytes(data)}]++
 }

@@ -36,6 +36,10 @@ func TestGobIsMeasuredByItsFields(t *testing.T) {
 		}
 		return data
 	}
+	keeps := func(form, stored []byte) bool {
+		kept, _ := gobKeeps(form, form, stored, true)
+		return kept
+	}
 	whole := form(func(*everyGob) {})
 	for i, lose := range []func(*everyGob){
 		func(g *everyGob) { g.Flag = false },
@@ -44,15 +48,15 @@ func TestGobIsMeasuredByItsFields(t *testing.T) {
 		func(g *everyGob) { g.Owed = nil },
 		func(g *everyGob) { g.Written.V.V = 0 },
 	} {
-		if less := form(lose); !gobKeeps(whole, less) {
+		if less := form(lose); !keeps(whole, less) {
 			t.Errorf("case %d: a gob that has gained a value has lost one", i)
-		} else if gobKeeps(form(func(g *everyGob) { lose(g); g.Text += " in full, at the port, in cash, and on time" }), whole) {
+		} else if keeps(form(func(g *everyGob) { lose(g); g.Text += " in full, at the port, in cash, and on time" }), whole) {
 			t.Errorf("case %d: a longer text hides a lost value", i)
 		}
 	}
 	for i := range whole { // none of these may panic
 		damaged := append([]byte(nil), whole...)
 		damaged[i] ^= 0x83
-		gobKeeps(damaged, whole[:i])
+		keeps(damaged, whole[:i])
 	}
 }

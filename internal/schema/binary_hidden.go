@@ -72,8 +72,9 @@ func (f *hiddenField) entries(depth int) (list []byte) {
 	return list
 }
 
-// checkHidden reports a listed field that a state would drop.
-func checkHidden(state Binary, form, list []byte) error {
+// checkHidden reports a listed field that a state would drop. It also takes the digests that follow the form.
+func checkHidden(state Binary, form, first []byte, st stamp) error {
+	list := st.hidden
 	if len(list)%digestEntry != 0 {
 		return errBadStamp
 	}
@@ -81,8 +82,9 @@ func checkHidden(state Binary, form, list []byte) error {
 	if declaresAll(t, list) {
 		return nil
 	}
-	lacksValue, lacksZero := readTwice(t, form).fields.lacks(list)
-	if lacksValue && !writesAgain(state, form) || lacksZero && mayDropZero(state, form) {
+	second := st.program[len(st.program)%digestEntry:] // after the layout
+	lacksValue, lacksZero := readTwice(t, form).fields.lacks(list, storedFields(second, first, st.occupied, list))
+	if lacksValue && !writesAgain(state, form, true) || lacksZero && mayDropZero(state, form) {
 		return errNoPlace(t)
 	}
 	return nil
@@ -119,9 +121,10 @@ func endOfField(list []byte) int {
 	return end
 }
 
-// lacks takes the entries for what lies within f. It reports whether f lacks a field that had a value, and one that was zero.
-func (f *hiddenField) lacks(list []byte) (value, zero bool) {
-	if f.dropped || f.within == nil { // there is no struct here to compare with
+// lacks takes the entries for what lies within f, and all that their writer has named there.
+// It reports whether f lacks a field that had a value, and one that was zero.
+func (f *hiddenField) lacks(list []byte, named *storedField) (value, zero bool) {
+	if f.dropped || f.within == nil || named == nil { // there is no struct here to compare with
 		return false, false
 	}
 	type entry struct {
@@ -129,11 +132,11 @@ func (f *hiddenField) lacks(list []byte) (value, zero bool) {
 		within      []byte
 	}
 	var stored []entry
-	unlisted := maps.Clone(f.within)
+	unlisted := maps.Clone(f.within) // a field that the writer had too is not another under a new name, whatever it holds
+	maps.DeleteFunc(unlisted, func(key uint32, _ *hiddenField) bool { return named.within[key] != nil })
 	for len(list) > 0 {
 		end := endOfField(list)
 		e := entry{binary.BigEndian.Uint32(list[1:]), binary.BigEndian.Uint32(list[5:]), list[digestEntry:end]}
-		delete(unlisted, e.key)
 		stored, list = append(stored, e), list[end:]
 	}
 	for _, e := range stored {
@@ -146,7 +149,7 @@ func (f *hiddenField) lacks(list []byte) (value, zero bool) {
 		}
 		lacksValue, lacksZero := e.digest != 0, e.digest == 0
 		if own != nil {
-			lacksValue, lacksZero = own.lacks(e.within)
+			lacksValue, lacksZero = own.lacks(e.within, named.within[e.key])
 		}
 		value, zero = value || lacksValue, zero || lacksZero
 	}
@@ -154,16 +157,20 @@ func (f *hiddenField) lacks(list []byte) (value, zero bool) {
 }
 
 // writesAgain reports whether a state is written as a form, or with more at the end. One that ranges over a map has its bytes in any order.
-func writesAgain(state Binary, form []byte) bool {
+// A gob may gain fields anywhere, but those that it had gain no values unless they may grow.
+func writesAgain(state Binary, form []byte, mayGrow bool) bool {
 	again, err := marshalBinary(state)
+	if err != nil || bytes.HasPrefix(again, form) {
+		return err == nil
+	}
+	third, err := marshalBinary(state)
 	if err != nil {
 		return false
-	} else if bytes.HasPrefix(again, form) || census(again) == census(form) || gobKeeps(again, form) {
-		return true
+	} else if keeps, areGobs := gobKeeps(again, third, form, mayGrow); areGobs {
+		return keeps
 	}
 	// One that is never the same twice, as when it is encrypted, has only its length to go by.
-	third, err := marshalBinary(state)
-	return err == nil && census(third) != census(again) && len(again) == len(form)
+	return census(again) == census(form) || census(third) != census(again) && len(again) == len(form)
 }
 
 // reading is what a form is read as.
