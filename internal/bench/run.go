@@ -199,13 +199,14 @@ func (r *run) awaitStart(ctx context.Context) (time.Time, error) {
 	if r.Start.IsZero() {
 		return time.Now(), nil
 	}
-	wait := time.Until(r.Start)
+	now := time.Now() // read once, since a busy machine may stop the process between two readings
+	wait := r.Start.Sub(now)
 	if wait < 0 {
 		return r.Start, fmt.Errorf("this part was ready %v after the common start; give a later --start, and a new --run", -wait.Round(time.Millisecond))
 	}
 	r.say("Starting in %v", wait.Round(time.Second))
-	start := time.Now().Add(wait) // by the monotonic clock, so that a step of the wall clock does not matter
-	wake.After(ctx, wait)
+	start := now.Add(wait) // by the monotonic clock, so that a step of the wall clock does not matter
+	wake.After(ctx, time.Until(start))
 	return start, ctx.Err()
 }
 
