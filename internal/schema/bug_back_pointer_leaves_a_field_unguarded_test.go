@@ -33,7 +33,7 @@ func TestBugBackPointerLeavesAFieldUnguarded(t *testing.T) {
 		before struct{ Port int }
 		after  struct{ Port, Fee int }
 	)
-	wantFate(t, added, touringOf(after{1, 250}), new(touring[before]))
+	wantFateFromVersion9(t, added, touringOf(after{1, 250}), new(touring[before]))
 	wantFate(t, fits, touringOf(after{1, 0}), new(touring[before]))
 	wantFate(t, fits, touringOf(before{1}), new(touring[after]))
 }

@@ -54,7 +54,7 @@ func TestBugPointerIntoATablePassesForANewField(t *testing.T) {
 }
 
 func TestBugOldHostErasesAPointerIntoATable(t *testing.T) {
-	wantFate(t, added, handwritten[hauledLater]{hauledLater{hauliers[1], 9}}, new(handwritten[bareHaul]))
+	wantFateFromVersion9(t, added, handwritten[hauledLater]{hauledLater{hauliers[1], 9}}, new(handwritten[bareHaul]))
 	wantFate(t, fits, handwritten[tabledHaul]{tabledHaul{9, hauliers[1]}}, new(handwritten[bareHaul]))
 }
 
