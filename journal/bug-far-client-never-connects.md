@@ -22,7 +22,7 @@
 They allowed 2 s, and did not adapt, so beyond that round trip every call failed.
 
 **The fix.** When an attempt ends in silence, the client leaves the node as before, and also sends it one small request that may take 15 s. The time of that answer is the node's distance, which later attempts get on top of theirs,
-within their call's time-out. TypeScript adds it three times, since `fetch` does not report its handshakes. Any quicker answer lowers it, as after a pause. Nodes that are learned of later begin with the distance of the one that named them.
+within their call's time-out. TypeScript adds it three times, since `fetch` does not report its handshakes. Any quicker answer lowers it, as after a pause. At first each node had its own, but [now all share one](bug-python-keeps-to-a-slow-node.md).
 
 With TLS and a round trip of 3 s, a first send now takes 16 to 22 s.
 

@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
 
 import keelhaul
-from keelhaul._exchange import Node
+from keelhaul._exchange import Node, Request
 from keelhaul._window import FIRST, Window
 
 ANSWER = b'{"position": 1, "state": {}, "token": 1, "duplicate": false, "reply": null}'
@@ -43,6 +43,24 @@ class ConnectionsTest(unittest.TestCase):
     def test_a_far_node_gets_more_time(self) -> None:
         with keelhaul.Client(self.serve(delay=0.3), attempt_timeout=0.2) as client:
             self.assertEqual(client.actor("t", "k").send("m").position, 1)
+
+    def test_a_slow_node_gets_no_more_time_than_a_near_one(self) -> None:
+        actor = keelhaul.Client(["http://a", "http://b"]).actor("t", "k")
+        slow, near = actor._process.get().nodes._routes._nodes.values()
+        now, given = [0.0], list[float]()
+
+        def answer(node: Node, _: Request, patience: float, __: float) -> tuple[mock.Mock, mock.Mock]:
+            given.append(patience)
+            if node is slow:
+                near.open(Request("/"), 2, 2)
+                now[0] += 6
+            return mock.Mock(), mock.Mock()
+
+        with mock.patch.object(Node, "_open", answer), mock.patch("time.monotonic", lambda: now[0]):
+            slow._measure()
+            given.clear()
+            slow.open(Request("/"), 2, 2)
+        self.assertEqual(given[0], 2)
 
     def test_a_closed_connection_puts_no_message_in_doubt(self) -> None:
         with keelhaul.Client(self.serve(), attempt_timeout=30) as client:

@@ -1,4 +1,5 @@
 import { Actor } from "./actor.js";
+import { Distance } from "./distance.js";
 import type { ActorType } from "./documents.js";
 import { type Fetch, Node } from "./exchange.js";
 import { Identity } from "./identity.js";
@@ -37,8 +38,8 @@ export class Client {
     }
     const bases = urls.map((url) => url.replace(/\/+$/, ""));
     const currentToken = typeof token === "function" ? token : () => token;
-    const identity = new Identity(bases);
-    const routes = new Routes(bases, (url) => new Node(url, currentToken, fetch, identity), attemptTimeoutMs);
+    const [identity, distance] = [new Identity(bases), new Distance()];
+    const routes = new Routes(bases, (url) => new Node(url, currentToken, fetch, identity, distance), attemptTimeoutMs);
     this.#nodes = new Nodes(routes, attemptTimeoutMs);
     this.#lines = new Lines(this.#nodes);
     this.#timeoutMs = timeoutMs;

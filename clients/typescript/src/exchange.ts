@@ -1,6 +1,7 @@
 // One attempt at one node.
 
 import { Asks } from "./asks.js";
+import { Distance } from "./distance.js";
 import { Problem, verdictOf } from "./errors.js";
 import { clusterHeader, type Identity } from "./identity.js";
 import { parse } from "./json.js";
@@ -90,6 +91,8 @@ export interface Patience {
   /** What the node is told, in place of the usual share of that. */
   answerWithinMs?: number;
   signal?: AbortSignal;
+  /** Its answer is to be compared with the latest of the others. */
+  isMeasurement?: boolean;
 }
 
 /** A 200, with what its headers say of the node's load. */
@@ -120,8 +123,6 @@ export class Rejected {
 /** One address. */
 export class Node {
   readonly asks = new Asks();
-  /** Its quickest answer since it was measured. */
-  distanceMs = 0;
   #silent = false;
   #measuring = false;
 
@@ -130,6 +131,7 @@ export class Node {
     private readonly token: () => string | undefined,
     private readonly fetch: Fetch,
     readonly identity: Identity,
+    private readonly distance = new Distance(),
   ) {}
 
   /** Makes one attempt, and reads all of its answer. */
@@ -143,7 +145,7 @@ export class Node {
   /** Makes one attempt, as far as the headers of a 200. */
   async open(
     request: Request,
-    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal }: Patience,
+    { ms, deadline = Infinity, answerWithinMs = answerWithin * ms, signal, isMeasurement }: Patience,
   ): Promise<Answer<AsyncIterable<string>> & { headers: Headers }> {
     const headers: Record<string, string> = { ...request.headers };
     headers["Keelhaul-Timeout-Ms"] = String(Math.max(Math.floor(answerWithinMs), 1));
@@ -159,7 +161,7 @@ export class Node {
 
     // The time that it takes to reach a far node is not silence.
     const began = performance.now();
-    ms = Math.max(ms, Math.min(ms + Math.min(mostTrips * this.distanceMs, longestDistanceMs), deadline - began));
+    ms = Math.max(ms, Math.min(ms + Math.min(mostTrips * this.distance.ms, longestDistanceMs), deadline - began));
 
     const attempt = new AbortController();
     const abort = () => attempt.abort(new Error(`${this.url} stayed silent for too long`));
@@ -194,7 +196,6 @@ export class Node {
       throw error;
     });
     this.#silent = false;
-    this.distanceMs = Math.min(this.distanceMs, performance.now() - began);
     // Nodes of earlier releases give no echo, and a proxy may drop it.
     if (response.redirected || (response.headers.get(echoHeader) ?? echo) !== echo) {
       response.body?.cancel().catch(() => {});
@@ -221,6 +222,7 @@ export class Node {
     const number = (header: string) => Number(response.headers.get(header)) || 0;
     const retryAfterMs = Math.min(1000 * number("Retry-After"), longestRetryAfterMs);
     if (response.status === 200) {
+      if (!isMeasurement) this.distance.answered(began);
       return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs, headers: response.headers };
     }
     const rejected = new Rejected(response.status, await whole(body()), retryAfterMs);
@@ -241,9 +243,9 @@ export class Node {
     this.#measuring = true;
     const began = performance.now();
     try {
-      const deadline = began + longestDistanceMs;
-      await this.document({ path: standingPath }, { ms: longestDistanceMs, deadline, signal });
-      this.distanceMs = performance.now() - began;
+      const patience = { ms: longestDistanceMs, deadline: began + longestDistanceMs, signal, isMeasurement: true };
+      await this.document({ path: standingPath }, patience);
+      this.distance.measured(began);
     } catch {} // it is gone, or no longer needed
     this.#measuring = false;
   }

@@ -143,7 +143,7 @@ export class Routes {
       const { id } = await this.#get<Standing>(node, standingPath);
       const table = await this.#get<Table>(node, "/v1/cluster/routes");
       if (id && !node.identity.heard(id)) this.lost(node); // a proxy may have dropped the header
-      else if (id && table.shards.length > 0) this.#adopt(id, table, node.distanceMs);
+      else if (id && table.shards.length > 0) this.#adopt(id, table);
     } catch {
       this.lost(node); // the old table will do, and another node is asked next time
     }
@@ -153,16 +153,13 @@ export class Routes {
     return (await node.document<T>({ path }, { ms: this.patienceMs })).body;
   }
 
-  #adopt(cluster: string, { urls, shards }: Table, distanceMs: number): void {
+  #adopt(cluster: string, { urls, shards }: Table): void {
     const nodes = new Map(this.#seeds.map((seed) => [seed.url, seed]));
     const nodeAt = (address = "") => {
       if (!this.#scheme.test(address)) return undefined;
       const url = address.replace(/\/+$/, "");
       const node = nodes.get(url) ?? this.#nodes.get(url) ?? this.newNode(url);
-      if (!this.#nodes.has(url)) {
-        this.lost(node, 0); // from here, it may lead nowhere, or to another cluster
-        node.distanceMs = distanceMs; // or a far one could pass no probe
-      }
+      if (!this.#nodes.has(url)) this.lost(node, 0); // from here, it may lead nowhere, or to another cluster
       nodes.set(url, node);
       return node;
     };

@@ -505,6 +505,35 @@ test("a far node gets more time, and is measured only while a call waits", async
   assert.equal(underWay, 0);
 });
 
+test("a slow node gets no more time than a near one", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(Math, "random", () => 0);
+  let [now, longestMs] = [0, 0];
+  let slow: string | undefined; // the one that is asked first
+  t.mock.method(performance, "now", () => now);
+  const fetch: Fetch = (url, { signal }) =>
+    new Promise<Response>((resolve, reject) => {
+      const [began, { host, pathname }] = [now, new URL(url)];
+      const isSlow = host === (slow ??= host);
+      const busy = !isSlow && pathname.includes("stuck");
+      const answer = () =>
+        busy ? Response.json({ status: 503, code: "unavailable" }, { status: 503 }) : Response.json({ position: 1, state: {} });
+      setTimeout(() => resolve(answer()), isSlow ? 6000 : 0);
+      signal.addEventListener("abort", () => reject(signal.reason));
+      if (pathname.includes("stuck")) signal.addEventListener("abort", () => (longestMs = Math.max(longestMs, now - began)));
+    });
+  const client = new Client({ urls: ["http://a", "http://b"], fetch });
+  let end: string | undefined;
+  void client.actor("t", "stuck").read().then(() => (end = "by the slow node"), (error) => (end = error.name));
+  for (; !end; await settle()) {
+    now += 100;
+    t.mock.timers.tick(100);
+    if (now > 2000 && now % 1000 === 0) void client.actor("t", "sound").read().catch(() => {});
+  }
+  assert.equal(end, "Unavailable");
+  assert.ok(longestMs <= 2500, `an attempt took ${longestMs} ms`);
+});
+
 test("a crowd of watches asks in turn, and gets past a node that is silent", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   let [underWay, most] = [0, 0];

@@ -2,6 +2,7 @@ import os
 from collections.abc import Callable, Sequence
 
 from ._actor import Actor
+from ._distance import Distance
 from ._exchange import Node
 from ._identity import Identity
 from ._nodes import Nodes
@@ -36,10 +37,10 @@ class Client:
             raise ValueError("a token is never sent in the clear; use https:// addresses")
         tls = Trust(ca)
         current_token = token if callable(token) else lambda: token
-        identity = Identity(urls)
+        identity, distance = Identity(urls), Distance()
 
         def new_nodes() -> Nodes:
-            routes = Routes(urls, lambda url: Node(url, tls, current_token, identity), attempt_timeout)
+            routes = Routes(urls, lambda url: Node(url, tls, current_token, identity, distance), attempt_timeout)
             return Nodes(routes, attempt_timeout)
 
         self._process = PerProcess(new_nodes)

@@ -15,6 +15,7 @@ from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnec
 from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
+from ._distance import Distance
 from ._documents import parse
 from ._errors import Problem, verdict_of
 from ._identity import HEADER, Identity
@@ -131,6 +132,7 @@ class Node:
         tls: Callable[[], ssl.SSLContext],
         token: Callable[[], str | None],
         identity: Identity | None = None,
+        distance: Distance | None = None,
     ) -> None:
         self._address, self.identity = url, identity or Identity([url])
         self.url = urlsplit(url)
@@ -142,7 +144,7 @@ class Node:
         self._idle: list[HTTPConnection] = []
         self._last_used = 0.0
         self.spare_asks = threading.Semaphore(MAX_SPARE_ASKS)
-        self.distance = 0.0  # its quickest answer since it was measured, in seconds
+        self._distance = distance or Distance()
         self._measuring = threading.Lock()
 
     def fetch(self, request: Request, patience: float, answer_within: float | None = None) -> Answer:
@@ -162,8 +164,8 @@ class Node:
         self, request: Request, patience: float, answer_within: float
     ) -> tuple[HTTPConnection, HTTPResponse]:
         """Make one attempt, as far as the headers of a 200. The time that it takes to reach a far node is not silence."""
-        began = time.monotonic()
-        patience = max(patience, min(patience + self.distance, request.deadline - began))
+        began, distance = time.monotonic(), min(self._distance.seconds, LONGEST_DISTANCE)
+        patience = max(patience, min(patience + distance, request.deadline - began))
         try:
             opened = self._open(request, patience, answer_within)
         except TimeoutError:
@@ -171,7 +173,7 @@ class Node:
                 if request.path != STANDING and not self._measuring.locked():  # every probe may hang
                     threading.Thread(target=self._measure, name="keelhaul-distance", daemon=True).start()
             raise
-        self.distance = min(self.distance, time.monotonic() - began)
+        self._distance.answered(began)
         return opened
 
     def _measure(self) -> None:
@@ -184,7 +186,7 @@ class Node:
         began = time.monotonic()
         with suppress(Exception):
             connection, response = self._open(Request(STANDING), LONGEST_DISTANCE, LONGEST_DISTANCE)
-            self.distance = min(time.monotonic() - began, LONGEST_DISTANCE)
+            self._distance.measured(began)
             response.close()
             connection.close()
         self._measuring.release()

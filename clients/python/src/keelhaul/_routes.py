@@ -141,17 +141,16 @@ class Routes:
             if not node.identity.heard(cluster):  # a proxy may have dropped the header
                 self.lost(node)
             elif shards := [(shard["start"], shard["host"]) for shard in table["shards"]]:
-                self._adopt(cluster, table["urls"], shards, node.distance)
+                self._adopt(cluster, table["urls"], shards)
         except Exception:  # the old table will do, and another node is asked next time
             self.lost(node)
 
-    def _adopt(self, cluster: str, urls: dict[str, str], shards: list[tuple[int, str]], distance: float = 0) -> None:
+    def _adopt(self, cluster: str, urls: dict[str, str], shards: list[tuple[int, str]]) -> None:
         urls = {name: url.rstrip("/") for name, url in urls.items() if url.startswith(self._schemes)}
         old = self._nodes
         nodes = self._seeds | {url: old.get(url) or self._new_node(url) for url in urls.values()}
         for url in nodes.keys() - old.keys():
             self._down[nodes[url]] = _Down()  # from here, it may lead nowhere, or to another cluster
-            nodes[url].distance = distance  # or a far one could pass no probe
         for url in old.keys() - nodes.keys():
             old[url].close()
         for url in nodes.keys() - self._seeds.keys():
