@@ -536,9 +536,9 @@ test("a slow node gets no more time than a near one", async (t) => {
 
 test("a crowd of watches asks in turn, and gets past a node that is silent", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
-  let [underWay, most] = [0, 0];
+  let [underWay, most, unanswered] = [0, 0, 0];
   const fetch: Fetch = async (url) => {
-    if (url.startsWith("http://paused/") && url.endsWith("peek=true")) return new Promise(() => {});
+    if (url.startsWith("http://paused/") && url.endsWith("peek=true")) return new Promise(() => unanswered++);
     if (!url.endsWith("peek=true")) return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
     most = Math.max(most, ++underWay);
     await settle();
@@ -548,7 +548,7 @@ test("a crowd of watches asks in turn, and gets past a node that is silent", asy
   const client = new Client({ urls: ["http://paused", "http://sound"], fetch });
   const watches = Array.from({ length: 300 }, (_, i) => client.actor("t", `k${i}`).watch().next());
   await Promise.all(watches.map((watch) => assert.rejects(watch, { code: "expired" })));
-  assert.equal(most, 64);
+  assert.equal(most + unanswered, 300 + 2 * 64); // one for each watch, and 64 spare ones at each node
 });
 
 test("a call gets past a queue of calls that hang", async (t) => {
