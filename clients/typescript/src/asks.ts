@@ -1,23 +1,23 @@
-// Paces the questions of a crowd of watches about where they start.
+// Paces the spare questions of a crowd of watches about where they start.
 //
-// Each watch asks several nodes. All at once, thousands would use up every node's connections, and keep this process so
-// busy that answers came later, or counted as silence. In turn they share a few connections, and most need only one node.
+// Each watch asks one node at once, since a late start skips turns. As a rule that will do, so its questions to others are
+// spare. All at once, thousands of those would use up every node's connections, and keep this process so busy that
+// answers came later, or counted as silence. In turn they share a few connections, and most are never asked.
 
 const maxUnderWay = 64;
 const slotMs = 250; // after which a question no longer counts, so that those about a stuck shard hold others up little
 const longestWaitMs = 15_000; // a late start skips turns
 
-/** The questions to one node. */
-export class Asks {
-  readonly #firsts = new Set<() => void>();
-  readonly #spares = new Set<() => void>();
+/** The spare questions to one node. */
+export class SpareAsks {
+  readonly #waiting = new Set<() => void>();
   #underWay = 0;
 
-  /** Asks in its turn, unless the signal says that another node has answered. Each watch's first goes ahead of spare ones. */
-  async run<T>(ask: () => Promise<T>, first: boolean, signal: AbortSignal): Promise<T> {
+  /** Asks in its turn, unless the signal says that another node has answered. */
+  async run<T>(ask: () => Promise<T>, signal: AbortSignal): Promise<T> {
     const began = performance.now();
     if (this.#underWay < maxUnderWay) this.#underWay++;
-    else await new Promise<void>((start) => (first ? this.#firsts : this.#spares).add(start));
+    else await new Promise<void>((start) => this.#waiting.add(start));
     let holdsSlot = true;
     const leave = () => {
       if (holdsSlot) this.#passOn();
@@ -35,9 +35,8 @@ export class Asks {
   }
 
   #passOn(): void {
-    const waiting = this.#firsts.size > 0 ? this.#firsts : this.#spares;
-    const [start] = waiting;
-    if (start && waiting.delete(start)) start();
+    const [start] = this.#waiting;
+    if (start && this.#waiting.delete(start)) start();
     else this.#underWay--;
   }
 }

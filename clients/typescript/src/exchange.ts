@@ -1,6 +1,6 @@
 // One attempt at one node.
 
-import { Asks } from "./asks.js";
+import { SpareAsks } from "./asks.js";
 import { Distance } from "./distance.js";
 import { Problem, verdictOf } from "./errors.js";
 import { clusterHeader, type Identity } from "./identity.js";
@@ -122,7 +122,7 @@ export class Rejected {
 
 /** One address. */
 export class Node {
-  readonly asks = new Asks();
+  readonly spareAsks = new SpareAsks();
   #silent = false;
   #measuring = false;
 

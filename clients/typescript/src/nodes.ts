@@ -133,7 +133,7 @@ export class Nodes {
     try {
       const nodes = this.routes.several(this.routes.host(request.slice), askedAtOnce);
       const first = this.routes.anyUp(nodes);
-      const asks = nodes.map((node) => node.asks.run(() => ask(node), node === first, over.signal));
+      const asks = nodes.map((node) => (node === first ? ask(node) : node.spareAsks.run(() => ask(node), over.signal)));
       const answer = await Promise.any(asks).catch((all: AggregateError) => all);
       if (answer instanceof Stream) return answer;
       if (answer instanceof Problem) throw answer;

@@ -566,3 +566,13 @@ test("a call gets past a queue of calls that hang", async (t) => {
   await settle();
   assert.equal(position, 1);
 });
+
+test("no watch of a crowd waits to ask its first node", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let asked = 0;
+  const fetch: Fetch = (url) => new Promise(() => (asked += Number(url.endsWith("peek=true"))));
+  const client = new Client({ urls: ["http://far"], fetch });
+  for (let i = 0; i < 300; i++) void client.actor("t", `k${i}`).watch().next();
+  await settle();
+  assert.equal(asked, 300);
+});
