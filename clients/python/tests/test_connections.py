@@ -1,5 +1,6 @@
 """Connections that are far, closed or scarce."""
 
+import math
 import socket
 import threading
 import time
@@ -11,6 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from unittest import mock
 
 import keelhaul
+from keelhaul._distance import Distance
 from keelhaul._exchange import Node, Request
 from keelhaul._window import FIRST, Window
 
@@ -61,6 +63,14 @@ class ConnectionsTest(unittest.TestCase):
             given.clear()
             slow.open(Request("/"), 2, 2)
         self.assertEqual(given[0], 2)
+
+    def test_a_stream_keeps_no_old_pause_as_distance(self) -> None:
+        distance = Distance()
+        distance.seconds = 15
+        connection, response = Node(self.serve(), mock.Mock(), lambda: None, None, distance).open(Request("/"), 30, 30)
+        self.addCleanup(connection.close)
+        self.addCleanup(response.close)
+        self.assertLess(connection.sock.gettimeout() or math.inf, 30 + 15)
 
     def test_a_closed_connection_puts_no_message_in_doubt(self) -> None:
         with keelhaul.Client(self.serve(), attempt_timeout=30) as client:

@@ -161,7 +161,9 @@ export class Node {
 
     // The time that it takes to reach a far node is not silence.
     const began = performance.now();
-    ms = Math.max(ms, Math.min(ms + Math.min(mostTrips * this.distance.ms, longestDistanceMs), deadline - began));
+    const withDistance = () =>
+      Math.max(ms, Math.min(ms + Math.min(mostTrips * this.distance.ms, longestDistanceMs), deadline - began));
+    let silenceMs = withDistance();
 
     const attempt = new AbortController();
     const abort = () => attempt.abort(new Error(`${this.url} stayed silent for too long`));
@@ -169,10 +171,10 @@ export class Node {
     const heard = () => {
       if (watchdog === undefined) return;
       clearTimeout(watchdog);
-      watchdog = setTimeout(abort, Math.min(ms, deadline - performance.now()));
+      watchdog = setTimeout(abort, Math.min(silenceMs, deadline - performance.now()));
     };
     const patiently = async <T>(step: Promise<T>): Promise<T> => {
-      watchdog = setTimeout(abort, ms);
+      watchdog = setTimeout(abort, silenceMs);
       signal?.addEventListener("abort", abort);
       if (signal?.aborted) abort();
       try {
@@ -223,6 +225,7 @@ export class Node {
     const retryAfterMs = Math.min(1000 * number("Retry-After"), longestRetryAfterMs);
     if (response.status === 200) {
       if (!isMeasurement) this.distance.answered(began);
+      silenceMs = withDistance(); // a stream would keep a distance that this answer has corrected
       return { body: body(), waitedMs: number("Keelhaul-Queue-Ms"), retryAfterMs, headers: response.headers };
     }
     const rejected = new Rejected(response.status, await whole(body()), retryAfterMs);

@@ -4,6 +4,7 @@ import itertools
 import json
 import math
 import os
+import socket
 import ssl
 import threading
 import time
@@ -12,7 +13,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 from urllib.parse import urlsplit
 
 from ._distance import Distance
@@ -114,6 +115,10 @@ class Stranger(Rejected):
 class _FinalResponse(HTTPResponse):
     """Reads on past interim answers, such as 103 Early Hints. The base class knows only 100."""
 
+    def __init__(self, sock: socket.socket, *args: Any, **kwargs: Any) -> None:
+        super().__init__(sock, *args, **kwargs)
+        self.sock = sock  # the connection lets go of it if this answer is its last
+
     def begin(self) -> None:
         for _ in range(MAX_INTERIM_ANSWERS):
             super().begin()
@@ -164,17 +169,23 @@ class Node:
         self, request: Request, patience: float, answer_within: float
     ) -> tuple[HTTPConnection, HTTPResponse]:
         """Make one attempt, as far as the headers of a 200. The time that it takes to reach a far node is not silence."""
-        began, distance = time.monotonic(), min(self._distance.seconds, LONGEST_DISTANCE)
-        patience = max(patience, min(patience + distance, request.deadline - began))
+        began = time.monotonic()
+
+        def with_distance() -> float:
+            distance = min(self._distance.seconds, LONGEST_DISTANCE)
+            return max(patience, min(patience + distance, request.deadline - began))
+
         try:
-            opened = self._open(request, patience, answer_within)
+            connection, response = self._open(request, with_distance(), answer_within)
         except TimeoutError:
             with suppress(RuntimeError):  # no thread can start while the interpreter exits
                 if request.path != STANDING and not self._measuring.locked():  # every probe may hang
                     threading.Thread(target=self._measure, name="keelhaul-distance", daemon=True).start()
             raise
         self._distance.answered(began)
-        return opened
+        with suppress(OSError):  # the connection has ended with its answer
+            response.sock.settimeout(with_distance())  # a stream would keep a distance that this answer has corrected
+        return connection, response
 
     def _measure(self) -> None:
         """Find out whether a silent node is only far. No call waits for this, so a paused one is left as soon as ever.
@@ -191,7 +202,7 @@ class Node:
             connection.close()
         self._measuring.release()
 
-    def _open(self, request: Request, patience: float, answer_within: float) -> tuple[HTTPConnection, HTTPResponse]:
+    def _open(self, request: Request, patience: float, answer_within: float) -> tuple[HTTPConnection, _FinalResponse]:
         headers = {**request.headers, "Keelhaul-Timeout-Ms": b"%d" % max(answer_within * 1000, 1)}
         headers[ECHO] = (echo := os.urandom(8).hex()).encode()
         if "%" in (path := request.path.partition("?")[0]):  # so that the node can tell if a proxy has changed it
@@ -211,7 +222,7 @@ class Node:
             was_uncertain, request.uncertain = request.uncertain, True
             method = "GET" if request.body is None else "POST"
             connection.request(method, self.url.path.rstrip("/") + request.path, request.body, headers)
-            response = connection.getresponse()
+            response = cast(_FinalResponse, connection.getresponse())
             # Nodes of earlier releases give no echo, and a proxy may drop it.
             if response.getheader(ECHO, echo) != echo:
                 raise HTTPException("got the answer to another request, as from a cache or a faulty proxy")
