@@ -13,9 +13,21 @@ export class SpareAsks {
   readonly #waiting = new Set<() => void>();
   #underWay = 0;
 
-  /** Asks in its turn, unless the signal says that another node has answered. */
+  /**
+   * Asks in its turn, unless the signal says that another node has answered. In a crowd it has a second turn, since
+   * this process may have been too busy to hear the answer to the first.
+   */
   async run<T>(ask: () => Promise<T>, signal: AbortSignal): Promise<T> {
-    const began = performance.now();
+    const [deadline, crowded] = [performance.now() + longestWaitMs, this.#underWay >= maxUnderWay];
+    try {
+      return await this.#inTurn(ask, deadline, signal);
+    } catch (error) {
+      if (!crowded || signal.aborted || performance.now() > deadline) throw error;
+      return this.#inTurn(ask, deadline, signal);
+    }
+  }
+
+  async #inTurn<T>(ask: () => Promise<T>, deadline: number, signal: AbortSignal): Promise<T> {
     if (this.#underWay < maxUnderWay) this.#underWay++;
     else await new Promise<void>((start) => this.#waiting.add(start));
     let holdsSlot = true;
@@ -26,7 +38,7 @@ export class SpareAsks {
     const timer = setTimeout(leave, slotMs);
     try {
       signal.throwIfAborted();
-      if (performance.now() > began + longestWaitMs) throw new Error("too many watches began at once");
+      if (performance.now() > deadline) throw new Error("too many watches began at once");
       return await ask();
     } finally {
       clearTimeout(timer);

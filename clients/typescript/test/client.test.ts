@@ -576,3 +576,22 @@ test("no watch of a crowd waits to ask its first node", async (t) => {
   await settle();
   assert.equal(asked, 300);
 });
+
+test("a spare question that has waited in a crowd has a second turn", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const asked = new Set<string>();
+  const fetch: Fetch = async (url) => {
+    if (!url.endsWith("peek=true")) return Response.json({ status: 410, code: "expired" }, { status: 410 }); // it has begun
+    const fails = url.includes("/last/") && !asked.has(url);
+    asked.add(url);
+    await settle();
+    if (!fails) return new Response("id: 0\n\n");
+    now += 1000; // too late for a repeat at once
+    throw new Error("silence");
+  };
+  const client = new Client({ urls: ["http://a", "http://b"], fetch });
+  const keys = [...Array.from({ length: 300 }, (_, i) => `k${i}`), "last"];
+  await Promise.all(keys.map((key) => assert.rejects(client.actor("t", key).watch().next(), { code: "expired" })));
+});
