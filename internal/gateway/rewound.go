@@ -106,11 +106,14 @@ func (w *watcher) locate(ctx context.Context) (err error) {
 		}
 	}
 	recoveries = max(recoveries, recoveriesBefore(token)) // this node may not have heard yet
+	byCount := (w.token == 0 || token == 0) && last > 0   // there are no two tokens to compare
 	switch {
 	case w.token != 0 && token != 0 && w.token != token:
 		return w.errRewound()
-	case (w.token == 0 || token == 0) && last > 0 && max(w.recoveries, recoveriesBefore(w.token)) < recoveries: // with no two tokens to compare
+	case byCount && max(w.recoveries, recoveriesBefore(w.token)) < recoveries:
 		return w.errMayBeRewound()
+	case byCount && w.recoveries > recoveries && w.recoveries != anyRecoveries:
+		return w.errUnknownRecovery(recoveries)
 	}
 	w.token, w.recoveries = cmp.Or(token, w.token), recoveries
 	return nil
@@ -159,6 +162,12 @@ const afterARead = "read the state and watch after that read, which takes its po
 func (w *watcher) errMayBeRewound() error {
 	return api.Errorf(api.CodeExpired, "turn %d of %s may be from before a forced recovery or a restore, which gives positions out again; "+
 		"name that turn's token, or "+afterARead+", or watch from 1", w.next-1, w.x.actor)
+}
+
+// errUnknownRecovery is no verdict: this node may be behind, or the position may be from a history that a restore has replaced.
+func (w *watcher) errUnknownRecovery(known uint32) error {
+	return api.Errorf(api.CodeUnavailable, "turn %d of %s is meant as of %d recoveries, and this node knows of %d; "+
+		"try again, and if that lasts, "+afterARead, w.next-1, w.x.actor, w.recoveries, known)
 }
 
 // errRewound has no position, since nothing says where the two histories part.
