@@ -16,7 +16,7 @@ On a busy machine the process also fell so far behind that hundreds of answers c
 **The second fix.** Each watch has one first node, drawn among those that are up, and its other questions are spare.
 
 - Go and Python ask the first at once. Beyond 256 at a node, a spare question waits for up to a second. Neither had been seen to fail on real nodes.
-- In TypeScript that was worse than before when a node was paused: 470 failed, against 11. There all questions take turns, 64 at a node and the first ones ahead (`asks.ts`). One that has taken 250 ms no longer counts, so a stuck shard cannot block the rest. [Since then](bug-typescript-crowd-starts-late.md) only the spare ones do.
+- In TypeScript that was worse than before when a node was paused: 470 failed, against 11. There all questions take turns, 64 at a node and the first ones ahead (`asks.ts`). One that has taken 250 ms no longer counts, so a stuck shard cannot block the rest. [Since then](bug-typescript-crowd-starts-late.md) only the spare ones do, and the bug is **open again** for a machine that is short of CPU.
 
 None of 2,000 now fails, with or without a paused node. On a busy machine half had their start after 5.6 s, against 8.2 s, and the last after 10 s, as before.
 
