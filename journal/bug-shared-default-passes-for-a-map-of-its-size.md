@@ -10,5 +10,5 @@
 
 **Test.** `TestBugSharedDefaultPassesForAMapOfItsSize`.
 
-**Cost.** Another encoding at such a load. No format has changed. If the writer held a copy of the shared map, the reader now waits when anything else in the gob has changed, such as a version or a clock in seconds: have the handler attach the shared map itself.
+**Cost.** Another encoding at such a load. No format has changed. If the writer held a copy of the shared map, the reader now waits when anything else in the gob has changed, such as a version. That has since been [narrowed](bug-unstored-table-stops-a-deploy.md).
 The order of a list or of bytes is not compared, since it may come from a map, and an encrypted part still has only its size to go by.

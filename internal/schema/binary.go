@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 
@@ -79,6 +80,8 @@ func encodeBinary(b Binary, back reflect.Value) (_ []byte, in sight, _ error) {
 	}
 	in = sightOf(v.Type())
 	in.shared = sharedBy(v, back.Elem())
+	// The handler may hold a copy of what all readings share. No reader could check a digest of that.
+	maps.Copy(in.shared, sharedIn(back.Elem(), data))
 	return withDigests(data, v, back.Elem(), in), in, (&comparison{binary: true}).check(v, back.Elem())
 }
 
@@ -125,8 +128,12 @@ func checkFields(state Binary, in sight, form, digests, occupied []byte) error {
 	if err := checkDigests(state, in, form, digests); err != nil {
 		return err
 	}
-	if err := checkOccupied(reflect.TypeOf(state).Elem(), in, occupied); err != nil {
-		return err
+	t := reflect.TypeOf(state).Elem()
+	if err := checkOccupied(t, in, occupied); err != nil {
+		// It may lack unexported fields that the form does not hold, such as a shared table.
+		if in.mayLack = true; checkOccupied(t, in, occupied) != nil || !plainlyWritesAgain(state, form) {
+			return err
+		}
 	}
 	return checkFilled(state, in, form, occupied)
 }

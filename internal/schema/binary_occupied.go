@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -87,7 +88,7 @@ func checkOccupied(t reflect.Type, in sight, list []byte) error {
 		parts := partsOf(reflect.New(outer).Elem(), in)
 		siblings, exported := int(word%unexportedBit), word&unexportedBit == 0
 		switch i := slices.Index(keysOf(parts), key); {
-		case i < 0 && word&occupiedBit != 0 && (exported || len(parts) < siblings):
+		case i < 0 && word&occupiedBit != 0 && (exported || len(parts) < siblings && !in.mayLack):
 			return errNoPlace(t)
 		case i < 0 && exported && len(parts) >= siblings:
 			return &UnknownField{In: t, because: "lacks a field that is stored with a nil in its binary form, and has a new one, as if it were renamed"}
@@ -99,6 +100,17 @@ func checkOccupied(t reflect.Type, in sight, list []byte) error {
 		}
 	}
 	return nil
+}
+
+// plainlyWritesAgain is [writesAgain] that takes nothing on its size, as a cipher's padding may hide a value.
+func plainlyWritesAgain(state Binary, form []byte) bool {
+	again, err := marshalBinary(state)
+	if err != nil || bytes.HasPrefix(again, form) {
+		return err == nil
+	} else if keeps, areGobs := gobKeeps(again, again, form, false); areGobs {
+		return keeps
+	}
+	return census(again) == census(form)
 }
 
 // checkFilled reports an exported field that is listed as occupied, and that has been read as empty. gob does that to one whose name

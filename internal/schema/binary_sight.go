@@ -21,6 +21,7 @@ type sight struct {
 
 	formerKeys  map[uint64]uint32 // see [storedField.formerKeys]
 	nilElements bool              // its digests are to say where there is one: see [heldNil]
+	mayLack     bool              // [checkOccupied] is to excuse the unexported fields that it lacks
 }
 
 func sightOf(state reflect.Type) sight { return sight{pkg: state.PkgPath()} }

@@ -1,0 +1,32 @@
+# A table that is not stored stopped a deploy
+
+**Who found it.** One of our testers, in [two](bug-shared-default-hides-a-stored-map.md) [fixes](bug-shared-default-passes-for-a-map-of-its-size.md) that had not been released.
+
+**How it showed.** A binary state had an unexported field for a package's table, which its form did not hold. Its actors got 503 when a release removed that field, or when one that added it was rolled back.
+A gob with the time of its saving, in seconds, could not lose a cache. If the handler held a copy of the table, even the unchanged program could not read such a gob a second later.
+
+**The cause.** There were three.
+
+- The writer looked for what its handler's state shared with a reading, and the reader for what two readings share. So a copy got a digest that no reader could check.
+- A reader that lacked a shared field was refused, whether the form held it or not.
+- A gob's field counted as varying only if two writings in a row differed, and seconds seldom do.
+
+**The fix.** The writer also leaves out what two readings share. A reader may lack an unexported field if it writes the form again, with nothing but the clock taken on its size.
+A gob's field varies if the reader writes the present time there, as a `time.Time` or a Unix time.
+
+**Test.** `TestBugUnstoredTableStopsADeploy`.
+
+**Cost.** A state with an unexported map, or with an interface, is decoded once more at each save. Not measured. No format has changed.
+A stored time is not compared if the reader puts one within 2 s of the present in its place.
+
+## What is left
+
+`sound_changes_are_newly_refused`. **Open.** Some forms are not written again as they were: those with a cipher, a checksum of a gob, a new version byte, or a clock that is a text or is not in a gob.
+Their bytes do not show that what differs is not the table, so the actor waits, and loses nothing, if:
+
+- a release removes the field for the table, or swaps each state's copy for the table itself. Keep the field as it is.
+- a release removes a cache from a gob with such a checksum or text. Keep it as `actor.Dropped`.
+- an earlier release of Keelhaul saved the state while its handler held a copy of the table, though the program is unchanged. Have the handler attach the table itself, and save each actor before you upgrade.
+
+The writer could try its form without the table, and say in the stamp that it is the same. That has not been built.
+`TestBugDatedFormCannotLoseATable` is expected to fail.
