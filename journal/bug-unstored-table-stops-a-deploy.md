@@ -21,10 +21,10 @@ A stored time is not compared if the reader puts one within 2 s of the present i
 
 ## What is left
 
-`sound_changes_are_newly_refused`. **Open.** Some forms are not written again as they were: those with a cipher, a checksum of a gob, a new version byte, or a clock that is a text or is not in a gob.
+`sound_changes_are_newly_refused`. **Open.** Some forms are not written again as they were: those with a cipher, a checksum of a gob, a new version byte, a new member of JSON, or a clock that is a text or is not in a gob.
 Their bytes do not show that what differs is not the table, so the actor waits, and loses nothing, if:
 
-- a release removes the field for the table, or swaps each state's copy for the table itself. Keep the field as it is.
+- a release removes the field for a table or for a cycle, or swaps each state's copy for the table itself. Keep the field as it is.
 - a release removes a cache from a gob with such a checksum or text. Keep it as `actor.Dropped`.
 - an earlier release of Keelhaul saved the state while its handler held a copy of the table, though the program is unchanged. Have the handler attach the table itself, and save each actor before you upgrade.
 
