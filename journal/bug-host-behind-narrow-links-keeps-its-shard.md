@@ -12,4 +12,4 @@
 
 **Test.** `TestBugHostBehindNarrowLinksKeepsItsShard`.
 
-**Cost.** Where no quorum can be sent an entry within about 10 s from any host, that entry never commits, and each try moves the shard. So it was at version 8.
+**Cost.** Where all links are as narrow, the shard [moves in vain](bug-narrow-links-hand-a-large-write-round-for-ever.md).

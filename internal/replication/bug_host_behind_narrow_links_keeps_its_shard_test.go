@@ -24,3 +24,23 @@ func TestBugHostBehindNarrowLinksKeepsItsShard(t *testing.T) {
 		}
 	})
 }
+
+// Where all links are narrow, a write that is retried gets through in the end.
+func TestBugNarrowLinksHandALargeWriteRoundForEver(t *testing.T) {
+	inWorld(t, rig.Config{Nodes: 3, Replicas: 3}, func(t *testing.T, w *world) {
+		w.Prefer(w.Nodes[0], rig.Shard)
+		for _, n := range w.Nodes {
+			n.Narrow(100 << 10)
+			defer n.Narrow(0)
+		}
+		value := make([]byte, 3<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(time.Second) {
+			_, l := w.Leader(rig.Shard)
+			if _, err := l.Commit(t.Context(), append(cellKey(0), value...)); err == nil {
+				return
+			}
+		}
+		t.Error("the write has not got through")
+	})
+}

@@ -143,6 +143,7 @@ type gait struct {
 	backUntil tick // until when it stands back
 	jammed    bool // commits are late, and wait for large appends
 	decline   decline
+	unwilling bool // it was declining the shard when the leader last changed
 
 	// The leader has had since applyFrom to apply its log up to applyGoal.
 	applyGoal uint64
@@ -190,7 +191,8 @@ func (g *group) undelivered(now tick) bool {
 		if p.starved || g.store.starved.Load() {
 			enough *= 2
 		}
-		if p.feed.fetches.repeats < enough && !p.feed.fetches.crawls(now) {
+		// If the shard has come back all the same, the others' links are no wider, and the entry must be let through.
+		if p.feed.fetches.repeats < enough && (g.gait.unwilling || !p.feed.fetches.crawls(now)) {
 			return g.responsive(id, now)
 		}
 		pr, _ := g.progress(id)
@@ -226,7 +228,7 @@ func (g *group) resetGait(now tick) {
 	if g.limps(now) {
 		rest = now + maxLateness
 	}
-	g.gait = gait{restUntil: rest, backUntil: g.gait.backUntil, decline: g.gait.decline}
+	g.gait = gait{restUntil: rest, backUntil: g.gait.backUntil, decline: g.gait.decline, unwilling: now < g.gait.decline.until}
 }
 
 // standBack begins to leave the shard to the others, if they are enough to elect a leader.
