@@ -129,9 +129,6 @@ func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 	if in.FullStamps {
 		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, in.DigestStamps, func() { renewFor(state, data, in) })
 	}
-	if in.DigestStamps {
-		data = schema.WithHeldValues(data, state)
-	}
 	if in.State.Version == c.version() {
 		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())
 	}

@@ -11,3 +11,5 @@
 **Test.** `TestBugHeldSumsFollowBackPointers`.
 
 **Cost.** A default for a list, or for a pointer to a struct, waits as it did in version 8.
+
+Those sums have since been [taken out](bug-held-sum-vouches-for-a-stored-zero.md), and this test with them.

@@ -6,12 +6,11 @@
 
 **The cause.** It looked just like [a new default for an omitted zero](bug-new-default-replaces-a-stored-zero.md): the stamp did not say that the field held the default.
 
-**The fix.** From cluster version 9 the stamp has a digest of each field that a `MarshalJSON` may leave out (`stamp_held.go`). A default is accepted if the field is then read with that digest. Any other still waits.
+**The fix.** None: it is **open**. Give the field a new name in Go. No fix exists for stored values, whose bytes are those of one that would be misread, as `TestStampsDoNotTellADefaultFromAZero` shows.
 
-**Test.** `TestBugSoundChangesAreNewlyRefused`.
+**Tried, and undone.** The stamp had a digest of the values of each field that a `MarshalJSON` may leave out, and a default was accepted if the field was then read with that digest. That served the plain case.
+But its walk [followed back pointers](bug-held-sums-follow-back-pointers.md), and then it [lost data](bug-held-sum-vouches-for-a-stored-zero.md), which is worse than a refusal. A sound one would have to say which places held a zero, for every place that a marshaler can reach.
 
-**Cost.** A new part of the stamp: some 5 bytes for each such field that is not zero, and a walk of the value at each save, for types with a marshaler and unexported or omitted fields.
+**Test.** `TestBugSoundChangesAreNewlyRefused` and `TestBugDefaultOfATimeIsRefused` are expected to fail.
 
-**What is left.** A value that was last saved before version 9 still waits, and so does a field with a list, a map, an interface, a time or a pointer to a struct, or one that may lie in an unexported map.
-For the first no fix exists: its bytes are those of a value that would be misread, as `TestEarlierStampsDoNotTellADefaultFromAZero` shows. Give the field a new name in Go.
-The second is open, and `TestBugDefaultOfATimeIsRefused` is expected to fail.
+**Cost.** None.

@@ -90,7 +90,7 @@ const (
 
 	// FullStampsVersion has a value's stamp name the forms that its writer converted from, the zeros of its omitted enums, and a binary state's hidden fields.
 	FullStampsVersion = 8
-	// DigestStampsVersion has it also give digests of the fields that JSON methods need not write, and a binary state's nil elements.
+	// DigestStampsVersion has it also tell of a binary state's nil elements, and of the fields that its digests leave out.
 	DigestStampsVersion = 9
 
 	// DeletingVersion lets a node supersede a disk that it has set aside, or delete a damaged one if a rebuild needs the room.

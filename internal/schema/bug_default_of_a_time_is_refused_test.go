@@ -46,3 +46,9 @@ func TestBugDefaultOfATimeIsRefused(t *testing.T) {
 		t.Errorf("a sound change is refused: %v", err)
 	}
 }
+
+func TestBugSoundChangesAreNewlyRefused(t *testing.T) {
+	if _, err := fate(t, euroPrice{900, "EUR"}, new(anyPrice)); err != nil {
+		t.Errorf("a sound change is refused: %v", err)
+	}
+}

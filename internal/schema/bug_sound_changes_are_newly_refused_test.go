@@ -39,19 +39,14 @@ func (p *anyPrice) read(data []byte, currency string) error {
 	return err
 }
 
-func TestBugSoundChangesAreNewlyRefused(t *testing.T) {
-	wantFateFromVersion9(t, fits, euroPrice{900, "EUR"}, new(anyPrice))
-	prices := map[string][]sparingPrice{"Oslo": {{900, "EUR"}, {5, "NOK"}}, "Kiel": {{7, "EUR"}}}
-	wantFateFromVersion9(t, fits, prices, new(map[string][]anyPrice))
-
-	// The default must be what the field held, in every element.
+func TestNewDefaultIsNotTakenForWhatAFieldHeld(t *testing.T) {
 	wantFate(t, added, euroPrice{900, "EUR"}, new(dollarPrice))
 	wantFate(t, added, []sparingPrice{{900, "EUR"}, {5, "USD"}}, new([]dollarPrice))
 	wantFate(t, added, []blankPrice{{900, "EUR"}, {5, ""}}, new([]anyPrice))
 }
 
 // No reader can serve the first of these and refuse the second.
-func TestEarlierStampsDoNotTellADefaultFromAZero(t *testing.T) {
+func TestStampsDoNotTellADefaultFromAZero(t *testing.T) {
 	euros, _ := EncodeStamped(euroPrice{900, "EUR"})
 	blank, _ := EncodeStamped(blankPrice{900, ""})
 	if len(euros) == 0 || string(euros) != string(blank) {

@@ -70,11 +70,11 @@ func (s *schema) decode(data []byte, into any, from source) error {
 	if s.plain() && s.decodePlain(data, into, from) {
 		return nil
 	}
-	return s.decodeFully(data, into, from, nil, nil, nil)
+	return s.decodeFully(data, into, from, nil, nil)
 }
 
-// decodeFully takes the shape of the writer, if that is known, and the part of its stamp that stamp_held.go describes.
-func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writer *shape, held []byte) error {
+// decodeFully takes the shape of the writer, if that is known.
+func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writer *shape) error {
 	lent := data
 	if s.custom || s.dynamic {
 		// If an unmarshaler kept the host's bytes, the handler would change the state that its turn began from.
@@ -88,7 +88,7 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writ
 		return refused
 	}
 	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
-	unknown, err := s.fit(data, into, from, gaps, writer, held, refused == nil && from != request && s.root.lends && rewrites(into, data))
+	unknown, err := s.fit(data, into, from, gaps, writer, refused == nil && from != request && s.root.lends && rewrites(into, data))
 	if err = cmp.Or(refused, err); err == nil && s.custom && len(lent) < len(data) {
 		err = checkMarks(data, reflect.ValueOf(into).Elem())
 	}
@@ -127,7 +127,6 @@ type fitting struct {
 
 	writer   *shape // from the value's stamp, or nil
 	reshaped bool   // and that is not the reader's
-	held     heldValues
 	verdicts verdicts
 
 	digits digitBudget // for a client's body
@@ -149,19 +148,19 @@ var (
 )
 
 // fit takes some JSON, and a pointer to what has been read from it.
-func (s *schema) fit(data []byte, read any, from source, gaps Gaps, writer *shape, held []byte, rewritten bool) (unknownFields, error) {
+func (s *schema) fit(data []byte, read any, from source, gaps Gaps, writer *shape, rewritten bool) (unknownFields, error) {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
 	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, digitBudget{body: data, message: read}
-	f.reshaped, f.held = writer != nil && writer.typ == nil, heldValues{list: held, read: read}
+	f.reshaped = writer != nil && writer.typ == nil
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {
 		f.dec.Reset(&f.input, syntaxOnly...)
 	}
 	err := f.value(s.root, s.root.typ.String())
-	f.digits, f.held = digitBudget{}, heldValues{}
+	f.digits = digitBudget{}
 	return f.unknown, err
 }
 

@@ -23,18 +23,17 @@ type stamp struct {
 	hidden       []byte // from cluster version 8, only if the form is binary: see binary_hidden.go
 	zeroNames    []byte // from cluster version 8: see stamp_zeronames.go
 	program      []byte // from cluster version 8, only if the form is binary: see binary_program.go
-	held         []byte // from cluster version 9: see stamp_held.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program, s.held)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [11][]byte
+	var all [10][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9], all[10]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.
@@ -73,7 +72,7 @@ func EncodeStamped(value any) ([]byte, error) {
 // WithoutShape returns a stored value without that part of its stamp, for a turn that has no room for it.
 func WithoutShape(data []byte) []byte {
 	value, st := cutStamp(data)
-	st.shape, st.unset, st.formerZeros, st.quotes, st.predecessors, st.zeroNames, st.held = nil, nil, nil, nil, nil, nil, nil
+	st.shape, st.unset, st.formerZeros, st.quotes, st.predecessors, st.zeroNames = nil, nil, nil, nil, nil, nil
 	return st.on(value)
 }
 
@@ -99,7 +98,7 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 		return err
 	}
 	if gaps != nil || !s.plain() || !s.decodePlain(data, into, stored) {
-		err = cmp.Or(s.decodeFully(data, into, stored, gaps, writer, st.held), err)
+		err = cmp.Or(s.decodeFully(data, into, stored, gaps, writer), err)
 	}
 	if err != nil {
 		return err

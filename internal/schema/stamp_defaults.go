@@ -7,14 +7,14 @@ import (
 )
 
 // An unmarshaler may give a default to a member that is left out. That is right for a field which the writer lacked. But
-// if the writer had the field, it left out a zero, unless its stamp says otherwise, and rule 5 of the [rules] applies.
+// if the writer had the field, it left out a zero, and rule 5 of the [rules] applies.
 
 // isNewDefault is for a member that was not stored and is written, and the two releases' fields for it.
 //
 // A field may also be worked out from the clock, by the very program that saved it. That takes methods on the writer's side,
 // and such a field is the same whatever it is given. A default yields to a zero, or at least to another value.
 func (w *witness) isNewDefault(d divergence, was, is *slot) bool {
-	if was.cache || was.kind == kindDropped || !was.omits && !was.hidden || !is.holdsMoreThan(was, d.written) || w.cameBack(was) {
+	if was.cache || was.kind == kindDropped || !was.omits && !was.hidden || !is.holdsMoreThan(was, d.written) {
 		return false
 	}
 	value := reflect.New(is.typ)

@@ -15,16 +15,13 @@ type witness struct {
 	probe    *probe // of that part
 	writer   *shape // nil if there is no stamp
 	reshaped bool   // the stamp is not the reader's
-	// cameBack reports whether one of the writer's fields is read with the values that it held.
-	cameBack func(*slot) bool
 
 	placed  map[string]*slot // see [witness.place]
 	placing int              // the bytes that it has had read
 }
 
 func (f *fitting) witnessFor(p *probe) *witness {
-	cameBack := func(was *slot) bool { return f.held.cameBack(f.writer, was) }
-	return &witness{probe: p, writer: f.writerHere(), reshaped: f.reshaped, cameBack: cameBack, placed: map[string]*slot{}}
+	return &witness{probe: p, writer: f.writerHere(), reshaped: f.reshaped, placed: map[string]*slot{}}
 }
 
 // writerHere returns the writer's shape of the part that has just been read, or nil if the value has no stamp.
@@ -121,7 +118,7 @@ func mayHoldLacking(data []byte, writer, reader *shape) (may bool) {
 func (f *slot) takesForZero(data []byte, writer *slot) bool {
 	defer func() { _ = recover() }() // it may be another field's JSON
 	return f.kind != kindDropped && !losesPointer(writer.shape, f.shape) && (&slot{shape: f.shape, tag: omitZero}).wouldOmit(data) &&
-		checkRules(data, nil, writer.shape, shapeOf(f.typ).shape) == nil && schemaOf(f.typ).decodeFully(data, reflect.New(f.typ).Interface(), stored, nil, writer.shape, nil) == nil
+		checkRules(data, nil, writer.shape, shapeOf(f.typ).shape) == nil && schemaOf(f.typ).decodeFully(data, reflect.New(f.typ).Interface(), stored, nil, writer.shape) == nil
 }
 
 // fillsIn is rules 3 and 5, for a member that was not stored, and that a type with methods writes.
