@@ -13,3 +13,5 @@
 **Test.** `TestBugHeldSumVouchesForAStoredZero`.
 
 **Cost.** `sound_changes_are_newly_refused` is wholly open again.
+
+The same tester found a third way, by a list behind a view of its beginning (`held_sum_skips_a_list_behind_its_prefix`). It went with the sums.

@@ -8,8 +8,8 @@
 
 **The cause.** All that a node fetches or receives in snapshots shared one pool of memory, and a slow transfer could now keep the whole of it for minutes.
 
-**The fix.** One peer has at most a third of that pool, as of those for sending.
+**The fix.** One peer has at most two thirds of that pool. At first it had one third, which a tester showed to slow catching up (`one_leader_gets_a_third_of_the_fetches`, `TestBugOneLeaderGetsAThirdOfTheFetches`).
 
 **Test.** `TestBugNarrowFetchStopsOtherShards`.
 
-**Cost.** Three entries that are larger than that third may be in memory at once, where one was. A node that catches up from one leader has a third of the memory for it.
+**Cost.** Three entries that are larger than a third of it may be in memory at once, where one was. A node that catches up from one leader has two thirds of the memory for it.

@@ -36,7 +36,7 @@ type memory struct {
 func newMemory(bytes int) *memory {
 	part := bytes / 5
 	return &memory{
-		forWindows: part, forTails: part, in: newPeerPool(part), out: newPeerPool(part / 2), read: newPool(part),
+		forWindows: part, forTails: part, in: &peerPool{all: newPool(part), twoThirds: true}, out: newPeerPool(part / 2), read: newPool(part),
 		answers: newPeerPool(part / 2), overdraft: make(chan struct{}, 1),
 	}
 }
@@ -46,6 +46,8 @@ func newMemory(bytes int) *memory {
 type peerPool struct {
 	all    pool
 	byPeer sync.Map // of pool, by ident.Node
+	// twoThirds lets a peer have that much, since one leader may be all that a node catches up from. Only one may then be slow.
+	twoThirds bool
 }
 
 func newPeerPool(size int) *peerPool { return &peerPool{all: newPool(size)} }
@@ -54,9 +56,13 @@ func (p *peerPool) reserve(ctx context.Context, to ident.Node, amount int) (rele
 	third := p.all.size / 3
 	own, known := p.byPeer.Load(to)
 	if !known {
-		own, _ = p.byPeer.LoadOrStore(to, newPool(third))
+		share := third
+		if p.twoThirds {
+			share *= 2
+		}
+		own, _ = p.byPeer.LoadOrStore(to, newPool(share))
 	}
-	releaseOwn, err := own.(pool).reserve(ctx, amount)
+	releaseOwn, err := own.(pool).reserve(ctx, min(amount, third))
 	if err != nil {
 		return nil, err
 	}
