@@ -214,6 +214,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [175](175-the-attacks-at-version-7.md) The attacks at version 7.
 - [176](176-what-version-7-costs.md) What version 7 costs.
 - [177](177-the-attacks-at-version-8.md) The attacks at version 8.
+- [178](178-the-attacks-at-version-9.md) The attacks at version 9.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
@@ -227,14 +228,19 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
 - [`answer_behind_a_parked_one_times_out`](bug-answer-behind-a-parked-one-times-out.md) An answer behind parked mail lost to its time-out.
 - [`answer_behind_many_parked_times_out`](bug-answer-behind-many-parked-times-out.md) An answer behind parked mail timed out, if thousands of routes had failed.
+- [`any_200_passes_for_stored`](bug-any-200-passes-for-stored.md) A backup took any 200 to mean that a part was stored.
+- [`appended_tokens_are_ignored`](bug-appended-tokens-are-ignored.md) What followed the list in tokens.json was ignored.
 - [`applies_outgrow_memory`](bug-applies-outgrow-memory.md) A follower with a slow disk took twice its memory.
 - [`asides_in_no_account`](bug-asides-in-no-account.md) Asides put a shard behind, and no caller answered for it.
+- [`back_pointer_leaves_a_field_unguarded`](bug-back-pointer-leaves-a-field-unguarded.md) A cycle left a field of a binary state unguarded.
 - [`backlogs_use_up_their_memory`](bug-backlogs-use-up-their-memory.md) Slow receivers took all the memory for backlogs, and so slowed other mail.
 - [`backup_copies_a_stranger`](bug-backup-copies-a-stranger.md) A backup copied another cluster, and reported success.
 - [`backup_stays_on_one_bad_link`](bug-backup-stays-on-one-bad-link.md) A backup stayed with the one node whose link was bad.
 - [`backup_takes_an_empty_200_for_the_end`](bug-backup-takes-an-empty-200-for-the-end.md) A backup took a proxy's empty 200 for the end of a shard.
 - [`backup_trusts_a_cut_off_nodes_routes`](bug-backup-trusts-a-cut-off-nodes-routes.md) A backup kept asking a cut-off node for the routes.
 - [`backups_at_once_fail_each_other`](bug-backups-at-once-fail-each-other.md) Of two backups that began together, the slower failed.
+- [`bad_certificate_blocks_revocation`](bug-bad-certificate-blocks-revocation.md) A bad certificate for the API held back every revocation.
+- [`bad_large_block_takes_minutes`](bug-bad-large-block-takes-minutes.md) A bad block under a large row took minutes to report.
 - [`bare_watch_skips_turns`](bug-bare-watch-skips-turns.md) A watch from a bare position skips turns after a recovery.
 - [`batch_of_floats_stops_the_node`](bug-batch-of-floats-stops-the-node.md) A batch of tiny floats ended a node.
 - [`batch_with_an_id_twice`](bug-batch-with-an-id-twice.md) A chain that came back to one of its ids lost its order in a batch.
@@ -251,6 +257,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`box_leaves_with_a_fee_unpaid`](bug-box-leaves-with-a-fee-unpaid.md) In the example, a box left with a fee unpaid.
 - [`breaker_stays_open_for_good`](bug-breaker-stays-open-for-good.md) A shard that had recovered got no message.
 - [`bulk_delete_overruns`](bug-bulk-delete-overruns.md) A turn that deleted many large items overran.
+- [`busy_actors_hold_parked_crash_retries`](bug-busy-actors-hold-parked-crash-retries.md) Busy actors held up the retries of parked crashes.
 - [`busy_pair_keeps_its_topic`](bug-busy-pair-keeps-its-topic.md) A pair that never pauses keeps the topic of its first mail.
 - [`bytes_field_lets_a_vast_number_through`](bug-bytes-field-lets-a-vast-number-through.md) A field of bytes let a vast number through.
 - [`bytes_misread_as_raw_message`](bug-bytes-misread-as-raw-message.md) Bytes were misread as raw JSON.
@@ -295,6 +302,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`dev_announces_a_removed_node`](bug-dev-announces-a-removed-node.md) `dev` announced a removed node.
 - [`dev_cannot_resume_after_a_removal`](bug-dev-cannot-resume-after-a-removal.md) `dev` could not resume after a removal.
 - [`dev_drops_the_value_of_a_flag`](bug-dev-drops-the-value-of-a-flag.md) `dev` dropped the value of a flag.
+- [`digest_writes_out_a_vast_float`](bug-digest-writes-out-a-vast-float.md) A digest wrote out a vast `big.Float`.
 - [`disk_is_deleted_across_an_old_vouch`](bug-disk-is-deleted-across-an-old-vouch.md) A damaged disk was deleted for its room, though it had turns that a vouch had given up.
 - [`disk_that_a_vouch_gave_up_is_superseded`](bug-disk-that-a-vouch-gave-up-is-superseded.md) A disk with the only copy of what a vouch had given up was marked for deletion.
 - [`doctor_hides_a_second_plan`](bug-doctor-hides-a-second-plan.md) `doctor` did not say that a shard waited for a second plan.
@@ -320,6 +328,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`end_deletes_unreadable_items`](bug-end-deletes-unreadable-items.md) `End` deleted items whose shape hid what was new in them.
 - [`end_overruns_after_a_number_is_widened`](bug-end-overruns-after-a-number-is-widened.md) `End` overran after a number had been widened.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
+- [`enum_cannot_stop_writing_its_zero`](bug-enum-cannot-stop-writing-its-zero.md) An enum could not stop writing its zero.
 - [`enum_zero_still_changes_its_name`](bug-enum-zero-still-changes-its-name.md) An omitted enum's zero still changed its name.
 - [`eventsource_ends_during_an_upgrade`](bug-eventsource-ends-during-an-upgrade.md) A browser's watch ended during a rolling upgrade.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
@@ -337,10 +346,13 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`failovers_postpone_a_call`](bug-failovers-postpone-a-call.md) Failovers postponed a call for ever.
 - [`far_client_never_connects`](bug-far-client-never-connects.md) A Go client that is further away than its `AttemptTimeout` never gets through.
 - [`far_mail_waits_for_a_whole_local_backlog`](bug-far-mail-waits-for-a-whole-local-backlog.md) Mail from another node waited for a whole local backlog.
+- [`far_nodes_never_go_round`](bug-far-nodes-never-go-round.md) Far nodes never went round a link that dropped large packets.
+- [`far_pair_is_slow_to_replace_its_go_between`](bug-far-pair-is-slow-to-replace-its-go-between.md) Far nodes are slow to replace a go-between.
 - [`far_typescript_client_never_connects`](bug-far-typescript-client-never-connects.md) A far TypeScript client never connected.
 - [`fatal_provider_of_slow_service_kills_for_ever`](bug-fatal-provider-of-slow-service-kills-for-ever.md) A provider that died of a slow answer killed nodes for ever.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
+- [`first_digests_range_over_a_shared_map`](bug-first-digests-range-over-a-shared-map.md) The first digests ranged over a map that other goroutines write.
 - [`five_slow_disks_outlast_a_failover`](bug-five-slow-disks-outlast-a-failover.md) With five replicas on slow disks, a failover takes over 15 s.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
@@ -350,6 +362,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`full_disk_eats_the_room_that_is_made`](bug-full-disk-eats-the-room-that-is-made.md) A node with a full disk never started, however much was freed.
 - [`full_disks_hold_deletes_by_name`](bug-full-disks-hold-deletes-by-name.md) Nearly full disks held back a long list of deletions.
 - [`full_disks_hold_turns_that_delete`](bug-full-disks-hold-turns-that-delete.md) Nearly full disks held back turns that delete.
+- [`gained_default_is_refused_despite_its_tag`](bug-gained-default-is-refused-despite-its-tag.md) A new field's default was refused despite its tag.
 - [`generated_key_pays_twice`](bug-generated-key-pays-twice.md) After a restore, a call from an actor with a made-up key was paid twice.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
@@ -364,7 +377,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`go_client_waits_behind_bad_links`](bug-go-client-waits-behind-bad-links.md) The Go client held messages while one node's links to its peers were bad.
 - [`go_rename_changes_raw_json`](bug-go-rename-changes-raw-json.md) Raw JSON was respelled when a Go field was renamed.
 - [`go_resend_lets_later_message_overtake`](bug-go-resend-lets-later-message-overtake.md) A message that was sent again let a later one overtake.
+- [`go_single_send_is_resent_unseen`](bug-go-single-send-is-resent-unseen.md) A Go client said "not applied" of a single send that `net/http` had repeated.
 - [`gob_cannot_lose_a_cache_and_gain_an_array`](bug-gob-cannot-lose-a-cache-and-gain-an-array.md) A gob could not lose a cache and gain an array in one release.
+- [`gob_in_an_envelope_cannot_lose_a_cache`](bug-gob-in-an-envelope-cannot-lose-a-cache.md) A gob in an envelope could not lose a cache.
 - [`gob_rename_empties_library_value`](bug-gob-rename-empties-library-value.md) A Go rename emptied an address in a gob.
 - [`gob_rename_reads_nil_as_zero`](bug-gob-rename-reads-nil-as-zero.md) A nil in a binary state was read as zero after a rename.
 - [`gob_state_cannot_drop_a_field`](bug-gob-state-cannot-drop-a-field.md) A gob state could not drop a field as advised.
@@ -382,11 +397,17 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
+- [`held_sum_vouches_for_a_stored_zero`](bug-held-sum-vouches-for-a-stored-zero.md) A digest of what fields held let a new default replace a stored zero.
+- [`held_sums_follow_back_pointers`](bug-held-sums-follow-back-pointers.md) The digests of omitted fields followed pointers back.
+- [`hidden_field_passes_for_its_equal`](bug-hidden-field-passes-for-its-equal.md) A hidden field passed for its equal.
 - [`hidden_pause_keeps_lease`](bug-hidden-pause-keeps-lease.md) A machine whose clocks miss a pause wakes with its lease.
 - [`history_ends_well_on_lost_turns`](bug-history-ends-well-on-lost-turns.md) A history can end without an error on turns that were lost.
 - [`history_joins_two_pasts`](bug-history-joins-two-pasts.md) A history that spanned a recovery joined two pasts.
 - [`history_never_ends`](bug-history-never-ends.md) A long history was never returned.
+- [`history_skips_expired_pages_in_silence`](bug-history-skips-expired-pages-in-silence.md) A history jumped over turns that expired between two pages.
+- [`host_behind_narrow_links_keeps_its_shard`](bug-host-behind-narrow-links-keeps-its-shard.md) A host behind narrow links kept its shard while a large write crawled.
 - [`host_that_keeps_pausing`](bug-host-that-keeps-pausing.md) A host that kept pausing kept shards that nobody could reach.
+- [`hung_actors_stop_a_clients_others`](bug-hung-actors-stop-a-clients-others.md) Messages to actors that hung held up a client's others.
 - [`hung_bars_sound_messages`](bug-hung-bars-sound-messages.md) Four hangs barred all messages of their kind until a restart.
 - [`hung_message_blocks_its_sender`](bug-hung-message-blocks-its-sender.md) A message whose handler hung blocked its client's sends to that actor.
 - [`hung_reads_keep_the_shards`](bug-hung-reads-keep-the-shards.md) A node whose reads hung kept its shards.
@@ -397,8 +418,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`init_takes_any_retention`](bug-init-takes-any-retention.md) `init` took a retention of a millisecond, or one that overflowed.
 - [`inserted_field_reads_other_bytes`](bug-inserted-field-reads-other-bytes.md) A field in the middle of a handwritten form may read the bytes of others.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
+- [`json_state_ranges_over_a_shared_map`](bug-json-state-ranges-over-a-shared-map.md) The checks of a JSON value range over a map that other goroutines write.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
+- [`keys_check_trusts_a_stale_roster`](bug-keys-check-trusts-a-stale-roster.md) `keys check` took the list of nodes from one that was cut off.
+- [`keys_new_needs_its_own_output`](bug-keys-new-needs-its-own-output.md) `keys new` failed if the settings named the files that it was to make.
 - [`kill_after_move_ends_shard`](bug-kill-after-move-ends-shard.md) A power cut just after a move left a shard without a leader for good.
+- [`kill_after_the_fix_holds_mended_code`](bug-kill-after-the-fix-holds-mended-code.md) A kill brought back the hold on code that had been mended.
 - [`kill_parks_large_handler`](bug-kill-parks-large-handler.md) Two kills ended a sound handler that needs 160 MiB.
 - [`killed_sandbox_is_proof`](bug-killed-sandbox-is-proof.md) A kill of a sandbox counted as proof against the code in it.
 - [`kills_bar_a_message`](bug-kills-bar-a-message.md) With no sandbox, three kills barred a sound message for an hour.
@@ -410,6 +435,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`large_shard_is_never_rebuilt_on_a_slow_disk`](bug-large-shard-is-never-rebuilt-on-a-slow-disk.md) A large shard was never rebuilt on a slow disk.
 - [`large_slow_actors`](bug-large-slow-actors.md) Sixteen large slow actors made others' timers late.
 - [`large_state_cannot_be_read_by_clients`](bug-large-state-cannot-be-read-by-clients.md) No client could read a state that was slow to show.
+- [`large_state_never_crosses_a_narrow_link`](bug-large-state-never-crosses-a-narrow-link.md) A replica with a large state was never rebuilt over a narrow link.
 - [`large_state_with_clock_member_stops_later`](bug-large-state-with-clock-member-stops-later.md) A large state with a member from the clock stopped later.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
@@ -433,6 +459,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
 - [`lone_go_between_is_found_late`](bug-lone-go-between-is-found-late.md) A lone go-between among hundreds was found late.
+- [`lone_message_fails_behind_a_proxy`](bug-lone-message-fails-behind-a-proxy.md) A Go message that went alone failed behind a proxy that decodes paths.
 - [`lone_node_forgets_its_tail`](bug-lone-node-forgets-its-tail.md) A log that was cut short was accepted in silence.
 - [`long_end_stops_its_handler_for_others`](bug-long-end-stops-its-handler-for-others.md) A long `End` stopped its handler for other actors.
 - [`long_fraction_stops_every_node`](bug-long-fraction-stops-every-node.md) A long fraction ended every node.
@@ -464,15 +491,20 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`mixed_builds`](bug-mixed-builds.md) Builds with different formats served together, and destroyed acknowledged state.
 - [`most_clocks_ahead_fire_early`](bug-most-clocks-ahead-fire-early.md) Timers fire early when most clocks are ahead.
 - [`most_disks_old`](bug-most-disks-old.md) A cluster served from disks that its own pages proved old.
+- [`moved_state_finds_a_field_empty`](bug-moved-state-finds-a-field-empty.md) A state that had moved to another package found a field empty.
 - [`moved_type_stops_a_binary_state`](bug-moved-type-stops-a-binary-state.md) A type that moved to another package stopped a binary state.
 - [`namesake_blocks_admission`](bug-namesake-blocks-admission.md) A stray process blocked admissions, and two empty disks retired a true one.
 - [`namesake_tries_regress`](bug-namesake-tries-regress.md) The tries of 66da3db misread, stopped or hung types that were sound.
+- [`narrow_fetch_stops_other_shards`](bug-narrow-fetch-stops-other-shards.md) A large entry on a narrow link stopped other shards.
+- [`narrow_link_fills_the_sound_disks`](bug-narrow-link-fills-the-sound-disks.md) One node's narrow link filled a sound node's disk.
+- [`narrow_links_hand_a_large_write_round_for_ever`](bug-narrow-links-hand-a-large-write-round-for-ever.md) Where all links were narrow, a large write moved its shard round for ever.
 - [`needless_vouch_spoils_a_first_return`](bug-needless-vouch-spoils-a-first-return.md) A vouch in the history that was given up spoilt the next.
 - [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
 - [`new_command_cannot_go_back`](bug-new-command-cannot-go-back.md) The new command could not restore into the first release's nodes.
 - [`new_default_replaces_a_stored_zero`](bug-new-default-replaces-a-stored-zero.md) A new default replaced a stored zero.
 - [`new_scope_hides_repeated_sibling`](bug-new-scope-hides-repeated-sibling.md) After a forced recovery, mail in a scope that was new to its receiver was applied twice.
 - [`newer_disk_forks_a_vouched_majority`](bug-newer-disk-forks-a-vouched-majority.md) A node that returned with what a vouch had given up forked the logs.
+- [`nil_element_is_read_as_zero`](bug-nil-element-is-read-as-zero.md) A binary state's nil element was read as zero.
 - [`nil_rat_is_read_as_zero`](bug-nil-rat-is-read-as-zero.md) A nil `*big.Rat` was read as 0.
 - [`node_that_cannot_call_out_forwards_nothing`](bug-node-that-cannot-call-out-forwards-nothing.md) A node that could not call out forwarded nothing.
 - [`node_that_cannot_call_out_keeps_its_mail`](bug-node-that-cannot-call-out-keeps-its-mail.md) A node that could not call out kept its shards, and their mail.
@@ -487,9 +519,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`old_convert_takes_newer_message`](bug-old-convert-takes-newer-message.md) An old map form swallowed a new field.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
 - [`old_disk_during_a_change`](bug-old-disk-during-a-change.md) An old disk lost a turn that was committed as its shard changed replicas.
+- [`old_disk_is_superseded_across_a_vouch`](bug-old-disk-is-superseded-across-a-vouch.md) Before version 8, a disk with the only copy of some turns was marked as superseded.
 - [`old_folder_of_a_founder_empties_its_shards`](bug-old-folder-of-a-founder-empties-its-shards.md) A founder's old folder made the cluster empty its shards.
 - [`old_host_drops_explicit_null`](bug-old-host-drops-explicit-null.md) An old host dropped an explicit null.
 - [`old_host_ends_actor_with_newer_items`](bug-old-host-ends-actor-with-newer-items.md) An old host ended an actor whose items it could not read.
+- [`old_host_erases_a_bit_within_a_gob`](bug-old-host-erases-a-bit-within-a-gob.md) An old host erased a bit within a gob.
+- [`old_host_erases_a_pointer_into_a_table`](bug-old-host-erases-a-pointer-into-a-table.md) An old host erased a pointer into a table.
 - [`old_host_erases_a_zero_at_the_end_of_a_form`](bug-old-host-erases-a-zero-at-the-end-of-a-form.md) An old host erased a zero at the end of a binary form.
 - [`old_host_erases_explicit_zero`](bug-old-host-erases-explicit-zero.md) An old host erased an explicit zero.
 - [`old_host_erases_field_of_another_package`](bug-old-host-erases-field-of-another-package.md) An old host erased a field of another package's type.
@@ -512,10 +547,13 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`one_machine_stops_cluster`](bug-one-machine-stops-cluster.md) The loss of a machine with half of the nodes stops the cluster.
 - [`one_parked_message_throttles_its_handler`](bug-one-parked-message-throttles-its-handler.md) One parked message held its handler to one call a second.
 - [`one_rejection_slows_a_burst`](bug-one-rejection-slows-a-burst.md) One rejection slowed a burst.
+- [`one_replica_alerts_for_ever`](bug-one-replica-alerts-for-ever.md) With one replica an alert never ended, and an upgrade never went on.
 - [`one_replica_counts_no_shard_short`](bug-one-replica-counts-no-shard-short.md) A cluster with one replica counts no shard as short.
 - [`one_sender_uses_up_the_room`](bug-one-sender-uses-up-the-room.md) One token or one handler can use up the room of all.
 - [`one_token_fills_the_disk`](bug-one-token-fills-the-disk.md) One token could fill the disks, and the nodes exited.
 - [`open_request_is_converted_twice`](bug-open-request-is-converted-twice.md) An open call's request was converted twice.
+- [`openapi_misdescribes_fields`](bug-openapi-misdescribes-fields.md) /openapi.json described some fields wrongly.
+- [`openapi_of_linked_types`](bug-openapi-of-linked-types.md) One request for /openapi.json could take all memory.
 - [`options_file_forfeits_disk`](bug-options-file-forfeits-disk.md) One bit in a file with no data made a whole disk unreadable.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
@@ -525,13 +563,18 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`page_on_another_port_operates_the_cluster`](bug-page-on-another-port-operates-the-cluster.md) A page on another port could operate a node without keys.
 - [`panic_logs_the_numbers_of_a_body`](bug-panic-logs-the-numbers-of-a-body.md) A panic logged the numbers of a message.
 - [`parked_answer_loses_to_timeout`](bug-parked-answer-loses-to-timeout.md) An answer that came in time lost to its time-out.
+- [`parked_crash_explains_away_a_late_panic`](bug-parked-crash-explains-away-a-late-panic.md) A parked crash was taken for the cause of another handler's late panic.
 - [`parked_crashes_delay_sound_messages`](bug-parked-crashes-delay-sound-messages.md) Retries of parked crashes delay sound messages.
 - [`parked_mail_is_resent_for_ever`](bug-parked-mail-is-resent-for-ever.md) Mail behind a parked message crossed the network again and again.
+- [`parked_reads_are_unbounded`](bug-parked-reads-are-unbounded.md) Retries read parked messages outside the limit on reads.
 - [`parked_retries_stop_actor`](bug-parked-retries-stop-actor.md) Retries of parked messages stopped their actor.
+- [`parked_time_out_beats_its_answer`](bug-parked-time-out-beats-its-answer.md) In actortest a parked time-out took the place of its answer.
+- [`parts_start_apart`](bug-parts-start-apart.md) On a busy machine the parts of a benchmark started apart.
 - [`peer_lobbies_outgrow_memory`](bug-peer-lobbies-outgrow-memory.md) Strangers on the ports between nodes held memory that no share has.
 - [`plan_hides_a_cut_log`](bug-plan-hides-a-cut-log.md) A recovery's plan said nothing of a log that ended in a bad block.
 - [`plan_hides_an_unreadable_disk`](bug-plan-hides-an-unreadable-disk.md) A recovery's plan went without a disk that could not be read, and did not say so.
 - [`plan_hides_replicas_behind_a_cut_log`](bug-plan-hides-replicas-behind-a-cut-log.md) A plan did not warn of replicas that lay beyond the damage in a log.
+- [`pointer_into_a_table_passes_for_a_new_field`](bug-pointer-into-a-table-passes-for-a-new-field.md) A pointer into a table passed for a new field.
 - [`polling_before_a_call_pays_twice`](bug-polling-before-a-call-pays-twice.md) After a restore, a call that came after polling was paid twice.
 - [`power_cut_forgets_warning`](bug-power-cut-forgets-warning.md) A loss of power made a node forget which message is fatal.
 - [`power_cut_while_a_node_joins`](bug-power-cut-while-a-node-joins.md) A power cut while a node was joining left the others waiting for an operator.
@@ -543,6 +586,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`python_client_crosses_answers_after_103`](bug-python-client-crosses-answers-after-103.md) Python gave one request another's answer.
 - [`python_error_hides_unknown`](bug-python-error-hides-unknown.md) A Python send raised a plain exception, and was applied later.
 - [`python_fork_crosses_answers`](bug-python-fork-crosses-answers.md) After a fork, one Python process got the other's answers.
+- [`python_keeps_to_a_slow_node`](bug-python-keeps-to-a-slow-node.md) A Python client kept to a node that was slow to reach.
+- [`python_sends_on_a_closed_connection`](bug-python-sends-on-a-closed-connection.md) Python sent on connections that had been closed.
 - [`python_threads_overtake`](bug-python-threads-overtake.md) Python threads overtook each other on the way to one actor.
 - [`quiet_watch_is_late`](bug-quiet-watch-is-late.md) A quiet watch's comment came after its time-out.
 - [`quoted_null_is_applied_as_zero`](bug-quoted-null-is-applied-as-zero.md) "null" in a field with the option string was applied as zero.
@@ -556,14 +601,18 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`ready_node_takes_no_send`](bug-ready-node-takes-no-send.md) A ready node took no send.
 - [`reboot_behind_a_cut_link_waits`](bug-reboot-behind-a-cut-link-waits.md) Reboots behind one cut link stopped the cluster.
 - [`reboot_on_three_nodes`](bug-reboot-on-three-nodes.md) With one of three replicas down, a reboot of another stops the shard.
+- [`rebuild_is_begun_again_for_ever`](bug-rebuild-is-begun-again-for-ever.md) A rebuild that had room enough was begun again for ever.
 - [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waited at a full disk, though other nodes had room.
 - [`recover_fails_just_after_a_vouch`](bug-recover-fails-just-after-a-vouch.md) `recover --confirm` failed just after a vouch.
+- [`recover_tokens_above`](bug-recover-tokens-above.md) `recover --tokens-above` missed some shards, and outran a later restore.
 - [`recover_waits_for_an_unnamed_vouch`](bug-recover-waits-for-an-unnamed-vouch.md) `recover` waited for a vouch that it did not name.
+- [`recovered_on_both_sides`](bug-recovered-on-both-sides.md) Two sides that were both recovered served two histories after the heal.
 - [`recovered_table_lacks_a_shard`](bug-recovered-table-lacks-a-shard.md) A node crashed when a recovered table lacked a shard that it was waiting for.
 - [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
 - [`recovery_counts_a_provisional_seat`](bug-recovery-counts-a-provisional-seat.md) A recovery waited for ever for a directory that had no lease.
 - [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
+- [`recovery_ignores_a_namesakes_disk`](bug-recovery-ignores-a-namesakes-disk.md) A recovery passed over the best disk in silence, if two nodes had one name.
 - [`recovery_keeps_a_copy`](bug-recovery-keeps-a-copy.md) A forced recovery restarted shards from a copy that had run elsewhere.
 - [`recovery_keeps_uncommitted_turns`](bug-recovery-keeps-uncommitted-turns.md) A recovery kept turns that were never committed, and did not say so.
 - [`recovery_loses_kept_mail`](bug-recovery-loses-kept-mail.md) A turn that a recovery kept was acknowledged, and its mail never applied.
@@ -572,6 +621,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`recovery_repeats_late_mail`](bug-recovery-repeats-late-mail.md) After a forced recovery, mail was applied twice if it came late or of a waived id.
 - [`recovery_repeats_mail`](bug-recovery-repeats-mail.md) After a forced recovery, a shard's mail was applied twice or not at all.
 - [`recovery_repeats_mail_behind_made_up_keys`](bug-recovery-repeats-mail-behind-made-up-keys.md) After a forced recovery, mail by way of an actor with a made-up key was applied twice.
+- [`recovery_repeats_mail_of_a_dropped_hop`](bug-recovery-repeats-mail-of-a-dropped-hop.md) After a forced recovery, mail through three actors with made-up keys was applied twice.
 - [`recovery_repeats_mail_of_a_pool`](bug-recovery-repeats-mail-of-a-pool.md) After a forced recovery, mail by way of one of a pool of actors was applied twice.
 - [`recovery_repeats_mail_of_named_timer`](bug-recovery-repeats-mail-of-named-timer.md) After a forced recovery, the mail of a timer with a made-up name was applied twice.
 - [`recovery_repeats_mail_that_was_direct`](bug-recovery-repeats-mail-that-was-direct.md) After a forced recovery, mail that had come directly was applied again by way of another actor.
@@ -585,6 +635,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`rejections_of_many_actors_stall_a_go_client`](bug-rejections-of-many-actors-stall-a-go-client.md) Rejections at many actors stalled a Go client.
 - [`remnant_lost_in_power_cut`](bug-remnant-lost-in-power-cut.md) A power cut after a snapshot orphaned the rows of a missed split.
 - [`removal_of_the_only_go_between_stops_all`](bug-removal-of-the-only-go-between-stops-all.md) The only go-between could be removed.
+- [`removal_trusts_a_stale_table`](bug-removal-trusts-a-stale-table.md) A removal went by a table that had missed a move.
 - [`remove_trusts_a_node_that_just_died`](bug-remove-trusts-a-node-that-just-died.md) A removal trusted a node that had just died.
 - [`removed_node_cannot_be_keeper`](bug-removed-node-cannot-be-keeper.md) A recovery started a shard empty, though a running node had it.
 - [`removed_node_counts_as_a_go_between`](bug-removed-node-counts-as-a-go-between.md) A removed node passed for a go-between.
@@ -596,6 +647,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`reordered_list_loses_marks`](bug-reordered-list-loses-marks.md) A lenient enum in a list that is written in another order was read as its default.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
 - [`repeating_timer_kills`](bug-repeating-timer-kills.md) One repeating timer killed nodes for ever.
+- [`replaced_machine_ousts_its_successor`](bug-replaced-machine-ousts-its-successor.md) A machine that had been replaced took the seat back when its successor restarted.
 - [`replaced_pods_are_slow_to_meet`](bug-replaced-pods-are-slow-to-meet.md) Replaced pods were slow to meet.
 - [`replay_drops_restored_rows`](bug-replay-drops-restored-rows.md) A recovery's replay dropped the rows of a restore.
 - [`restart_behind_one_cut_link_waits`](bug-restart-behind-one-cut-link-waits.md) A restart behind one cut link waited for the heal.
@@ -628,6 +680,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
 - [`rewritten_path_reaches_another_actor`](bug-rewritten-path-reaches-another-actor.md) A proxy that tidied paths led requests to another actor.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
+- [`rival_table_comes_by_a_node_with_two_seats`](bug-rival-table-comes-by-a-node-with-two-seats.md) One recovered side took the other's table, and deleted its own replicas.
+- [`rivals_that_seat_each_other_both_serve`](bug-rivals-that-seat-each-other-both-serve.md) Two recovered sides went on serving if each had left a seat to a node of the other.
 - [`rollback_strands_new_actors`](bug-rollback-strands-new-actors.md) A rollback stops the actors that a release without its `Migrate` began.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
@@ -647,8 +701,10 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`scan_pays_for_deleted_items`](bug-scan-pays-for-deleted-items.md) A scan paid for deleted items.
 - [`scans_outgrow_memory`](bug-scans-outgrow-memory.md) A dozen scans took a node to twice its memory.
 - [`second_bad_block_empties_actors`](bug-second-bad-block-empties-actors.md) A recovery lost more than its plan said.
+- [`second_bad_link_is_never_counted`](bug-second-bad-link-is-never-counted.md) A second link that dropped large packets was found late, or never.
 - [`second_digests_range_over_a_shared_map`](bug-second-digests-range-over-a-shared-map.md) The second digests ranged over a map that other goroutines write.
 - [`second_node_dies_as_it_joins`](bug-second-node-dies-as-it-joins.md) A cluster of one stops if its second node dies as it joins.
+- [`second_plan_tells_of_a_split`](bug-second-plan-tells-of-a-split.md) A second plan said that a shard loses all since a split, where it lost nothing.
 - [`second_recovery_repeats_tokens`](bug-second-recovery-repeats-tokens.md) A second forced recovery gave out the tokens of the first.
 - [`seized_child_fails_bystander`](bug-seized-child-fails-bystander.md) A sound call failed beside one that was overflowing its stack.
 - [`send_dies_of_a_closed_pipe`](bug-send-dies-of-a-closed-pipe.md) `keelhaul send` died of a closed pipe, and named no id.
@@ -658,6 +714,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
+- [`shared_default_hides_a_stored_map`](bug-shared-default-hides-a-stored-map.md) A shared default hid a stored map.
+- [`shared_default_passes_for_a_map_of_its_size`](bug-shared-default-passes-for-a-map-of-its-size.md) A shared default passed for a map of its size.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`short_number_stops_every_node`](bug-short-number-stops-every-node.md) A batch of 6 kB ended every node.
 - [`short_pause_on_slow_disks_starts_a_duel`](bug-short-pause-on-slow-disks-starts-a-duel.md) On slow disks, a short pause cost more than a kill.
@@ -682,6 +740,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`slow_links_stop_shards`](bug-slow-links-stop-shards.md) On a slow network no failover ended.
 - [`slow_providers_hold_turns`](bug-slow-providers-hold-turns.md) After a crash, slow providers held up turns in the sandbox.
 - [`slow_reading_refuses_every_plan`](bug-slow-reading-refuses-every-plan.md) An operator who waited never got a plan.
+- [`slow_receiver_stops_other_repairs`](bug-slow-receiver-stops-other-repairs.md) One slow receiver stopped the repair of other shards.
 - [`slow_sandbox_proves_nothing`](bug-slow-sandbox-proves-nothing.md) A deadly handler returned to the node, because its sandbox was too slow to crash.
 - [`slow_setup_renews_a_probation_for_ever`](bug-slow-setup-renews-a-probation-for-ever.md) A slow set-up renewed a sound handler's probation for ever.
 - [`slow_setup_stalls_a_handler_after_two_kills`](bug-slow-setup-stalls-a-handler-after-two-kills.md) After two kills, a busy handler waited for a sandbox to start.
@@ -691,6 +750,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`small_body_with_vast_exponent_stops_nodes`](bug-small-body-with-vast-exponent-stops-nodes.md) A body of 24 bytes took a node past its memory.
 - [`small_clients_never_get_past_a_backlog`](bug-small-clients-never-get-past-a-backlog.md) The Python and TypeScript clients never got past an actor's backlog.
 - [`small_map_with_clock_member_stops_actor`](bug-small-map-with-clock-member-stops-actor.md) A small map with a member from the clock stopped its actor.
+- [`small_tables_are_synced_in_turn`](bug-small-tables-are-synced-in-turn.md) A slow disk stopped all its replicas for half a minute after each snapshot.
 - [`snapshot_during_a_cut`](bug-snapshot-during-a-cut.md) An old copy of a disk voted while its one witness was cut off.
 - [`snapshot_ends_doubt`](bug-snapshot-ends-doubt.md) A snapshot ended a replica's doubt.
 - [`snapshot_fills_a_disk`](bug-snapshot-fills-a-disk.md) A lagging voter's snapshot could fill a disk that had room for its shard.
@@ -739,9 +799,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`true_disk_is_taken_for_old`](bug-true-disk-is-taken-for-old.md) The newest disk was taken for an old one, after an old copy had been started in its place.
 - [`true_disk_waits_for_retired_disk`](bug-true-disk-waits-for-retired-disk.md) Both true disks were put back, and their shards stayed down.
 - [`trusting_drops_an_added_authority`](bug-trusting-drops-an-added-authority.md) An authority that a program added was no longer trusted.
+- [`tunnel_drops_large_packets`](bug-tunnel-drops-large-packets.md) A tunnel crossed the very link that dropped large packets.
 - [`tunnelled_peer_is_never_caught_up`](bug-tunnelled-peer-is-never-caught-up.md) A node that could dial all never said that it had caught up.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
+- [`two_hung_handlers_stall_sound_bodies`](bug-two-hung-handlers-stall-sound-bodies.md) After two handlers had hung, sound bodies waited for the sandbox again and again.
 - [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) Two kills from outside fail a sound handler for an hour.
 - [`two_nodes_count_no_shard_short`](bug-two-nodes-count-no-shard-short.md) A cluster of two nodes counted no shard as under-replicated.
 - [`two_nodes_pass_the_check`](bug-two-nodes-pass-the-check.md) A cluster that had shrunk to two nodes passed `status --check`.
@@ -750,6 +812,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
 - [`typescript_burst_jams_a_narrow_uplink`](bug-typescript-burst-jams-a-narrow-uplink.md) A burst from the TypeScript client jams a narrow uplink.
 - [`typescript_client_crashes_its_process`](bug-typescript-client-crashes-its-process.md) The TypeScript client ended its process.
+- [`typescript_crowd_starts_late`](bug-typescript-crowd-starts-late.md) A TypeScript client's crowd of watches started late.
 - [`typescript_getter_becomes_zero`](bug-typescript-getter-becomes-zero.md) TypeScript left a getter's value out of a body.
 - [`typescript_large_number_changes_value`](bug-typescript-large-number-changes-value.md) TypeScript sent a large number as another integer.
 - [`typescript_large_number_is_refused_for_any`](bug-typescript-large-number-is-refused-for-any.md) An `any` refused TypeScript's large numbers.
@@ -769,10 +832,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
 - [`unsaved_field_stops_its_actor`](bug-unsaved-field-stops-its-actor.md) A change to a field that is never stored stopped its actor.
 - [`unstamped_value_is_misread`](bug-unstamped-value-is-misread.md) A value without a stamp can still be misread.
+- [`unstored_table_stops_a_deploy`](bug-unstored-table-stops-a-deploy.md) A table that is not stored stopped a deploy.
 - [`untold_death_repeats`](bug-untold-death-repeats.md) A handler kills again when no node learns of its last death.
 - [`upgrade_parks_sound_mail`](bug-upgrade-parks-sound-mail.md) An upgrade from version 3 could have sound mail parked.
 - [`urgent_job_makes_a_queue_overrun`](bug-urgent-job-makes-a-queue-overrun.md) One job at the front made a queue's turns overrun again.
 - [`vast_number_inside_a_text`](bug-vast-number-inside-a-text.md) A number inside a text ended every node, and a checksum was refused as one.
+- [`voters_copy_asks_for_no_room`](bug-voters-copy-asks-for-no-room.md) A voter whose copy did not fit never got the room of a disk that was set aside.
 - [`vouch_after_reboot_is_convicted`](bug-vouch-after-reboot-is-convicted.md) A node that returned convicted the disks that had been vouched for.
 - [`vouch_excuses_later_copies`](bug-vouch-excuses-later-copies.md) A vouch switched the stamps off for as long as the process ran.
 - [`vouch_on_a_running_node_disowns_its_syncs`](bug-vouch-on-a-running-node-disowns-its-syncs.md) After a needless vouch, a sound disk disowned its own syncs.
@@ -782,9 +847,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`waiting_repeat_outlives_its_id`](bug-waiting-repeat-outlives-its-id.md) A repeat that waited outlived its id.
 - [`watch_asks_only_its_stopped_seed`](bug-watch-asks-only-its-stopped-seed.md) A watch asked only its stopped seed.
 - [`watch_from_a_lost_position_still_skips`](bug-watch-from-a-lost-position-still-skips.md) A watch whose last turn had outlived the retention skipped turns after a recovery.
+- [`watch_keeps_an_old_pause_as_distance`](bug-watch-keeps-an-old-pause-as-distance.md) A watch kept an old pause as distance.
 - [`watch_loses_its_advice`](bug-watch-loses-its-advice.md) A watch at a wrong address gave no advice.
 - [`watch_skips_turns_after_a_recovery`](bug-watch-skips-turns-after-a-recovery.md) A watch skipped new turns after a forced recovery.
 - [`watch_skips_turns_behind_a_paused_node`](bug-watch-skips-turns-behind-a-paused-node.md) A watch without a position began late, and skipped turns.
+- [`watch_takes_a_count_that_is_too_high`](bug-watch-takes-a-count-that-is-too-high.md) A watch went on from a count of recoveries that its shard had not reached.
 - [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
 - [`wire_struct_hides_a_retype`](bug-wire-struct-hides-a-retype.md) A marshaler's second struct hides a retyped field.
