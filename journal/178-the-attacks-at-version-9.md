@@ -12,9 +12,13 @@ They went as [the last ones](177-the-attacks-at-version-8.md) did. Each find has
 | `0f0de03` | The fixes for the disk, snapshots and tunnels | 30 | 3 stops that the fixes had caused or made worse. 100 losses of power and I/O errors aimed at the syncs of tables lost nothing |
 | `8a7af19` | The fixes for recovery, keys and backups | 29 | 5: 1 lost data and 3 wrong answers, all after two forced recoveries. Nine upgrades under load from versions 6, 7 and 8 held, and their backups restored |
 | `8a7af19` | The fixes for the clients | 30 | 5 that the fixes had caused: a crash, a wrong answer and 3 delays |
+| `11c1eca` | The next fixes for replication, the sandbox and recovery | 25 | A stop and a delay that the fixes had caused |
+| `06e8a73` | The next fixes for stored values | 25 | 3 that the fixes had caused: 2 lost data, and a stop |
 
 **The three fresh attacks found no lost data and no wrong answer in plain use, or from one ordinary fault.** But none of them had stored values as its part, and the attack on those fixes found four losses in a deploy that earlier releases have too.
-Every attack on a fix found a bug that the fix had caused. One fix was undone for that: [a flag of `recover`](bug-recover-tokens-above.md).
+Every attack on a fix found a bug that the fix had caused. Two fixes were undone for that, [a flag of `recover`](bug-recover-tokens-above.md) and [the digests of omitted fields](bug-held-sum-vouches-for-a-stored-zero.md), and one [in part](bug-typescript-crowd-starts-late.md).
+
+**Not yet attacked** are the fixes for what the last two attacks found, and those for what the attack on the clients' fixes found.
 
 ## Changed tests
 

@@ -739,7 +739,7 @@ var safeguards = []safeguard{
 		file: "internal/membership/lease.go",
 		find: "m.clock.now() < instant(m.leaseEnd.Load())",
 		put:  "BROKEN && m.leaseEnd.Load() > 0 || m.clock.now() < instant(m.leaseEnd.Load())",
-		test: "TestOnlyTheMajorityKeepsTheLease", seed: 167,
+		test: "TestOnlyTheMajorityKeepsTheLease", seed: 244,
 	},
 	{
 		name: "a replica's evidence runs out",
