@@ -38,3 +38,7 @@ All twelve runs kept the promise of 15 s, and every history held.
 So we did not find the 9 to 28 s that a tester saw at `379c13b`, whose load was its own and whose machine was shared. Sharing matters. On cores that builds and tests used too, at a load average of 200 to 480,
 `349e2e3` took **22 s**, and **60 s** with the directory on the smaller side. In that last run the actors had not come to rest 30 s after the end, so its fees and journals could not be checked. Both fit [`overload_outlasts_heal`](bug-overload-outlasts-heal.md).
 There the pause and the storm kept their promises and histories, and missed targets for speed.
+
+## Version 9, and the whole
+
+At saturation on 12 cores `94ff072` took 66,700 events a second (59,400-76,300) against 69,200 (65,800-84,900) at `379c13b`, in four runs each. The medians are 4% apart, and every pair was slower, by 2 to 10%.
