@@ -29,7 +29,7 @@ export class SpareAsks {
 
   async #inTurn<T>(ask: () => Promise<T>, deadline: number, signal: AbortSignal): Promise<T> {
     if (this.#underWay < maxUnderWay) this.#underWay++;
-    else await new Promise<void>((start) => this.#waiting.add(start));
+    else await this.#waitForSlot(signal);
     let holdsSlot = true;
     const leave = () => {
       if (holdsSlot) this.#passOn();
@@ -44,6 +44,14 @@ export class SpareAsks {
       clearTimeout(timer);
       leave();
     }
+  }
+
+  /** Rejects at the signal, and then holds no slot. */
+  #waitForSlot(signal: AbortSignal): Promise<void> {
+    return new Promise((start, reject) => {
+      this.#waiting.add(start);
+      signal.addEventListener("abort", () => this.#waiting.delete(start) && reject(signal.reason));
+    });
   }
 
   #passOn(): void {
