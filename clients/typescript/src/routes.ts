@@ -13,6 +13,7 @@ const tableLifeMs = 5000;
 const tableUses = 32;
 const firstProbeGapMs = 500;
 const longestProbeGapMs = 30_000;
+const urgentProbeGapMs = 2000; // the longest while no node is up, since calls then wait for a probe
 const maxProbes = 8; // at once: behind a load balancer, every one may hang
 
 /** What is bound for one host, by whichever node. Kept apart, a dead host holds up only its own actors. */
@@ -42,7 +43,7 @@ export class Routes {
   /** By URL, the seeds first. */
   #nodes: Map<string, Node>;
   /** The nodes that get no calls until they pass a probe. */
-  readonly #down = new WeakMap<Node, { nextProbe: number; gapMs: number }>();
+  readonly #down = new WeakMap<Node, { lastProbe: number; nextProbe: number; gapMs: number }>();
   #probes = 0;
   #shards = [{ start: 0, host: new Host() }]; // at first, one stands for all
   #named = new Map<string, Host>();
@@ -106,7 +107,7 @@ export class Routes {
   /** Keeps calls from a node, so that a paused one costs each of them one time-out at most. */
   lost(node: Node, firstProbeMs = firstProbeGapMs): void {
     if (this.#down.has(node)) return;
-    this.#down.set(node, { nextProbe: performance.now() + firstProbeMs, gapMs: firstProbeGapMs });
+    this.#down.set(node, { lastProbe: Infinity, nextProbe: performance.now() + firstProbeMs, gapMs: firstProbeGapMs });
   }
 
   /** Yields the nodes to use, the best first, and at least one. */
@@ -116,15 +117,18 @@ export class Routes {
     const up = [...this.#nodes.values()].filter((node) => !this.#down.has(node));
     yield* up;
     if (up.length > 0 && this.#cluster) return;
-    for (const node of this.#nodes.values()) this.#usable(node); // for the probe: the seeds may be gone for good
+    // The seeds may be gone for good. The order is drawn, or nodes that hang could take every probe.
+    for (const node of fromAnywhere([...this.#nodes.values()])) this.#usable(node, urgentProbeGapMs);
     yield* fromAnywhere(this.#seeds); // only a call can find out now that one is back
   }
 
   /** Says whether a node is up, and has it probed if it is not. */
-  #usable(node: Node): boolean {
+  #usable(node: Node, longestGapMs = Infinity): boolean {
     const down = this.#down.get(node);
-    if (down && this.#cluster && this.#probes < maxProbes && performance.now() >= down.nextProbe) {
-      down.nextProbe = performance.now() + down.gapMs * (1 + Math.random() / 2);
+    const due = down && performance.now() >= Math.min(down.nextProbe, down.lastProbe + longestGapMs);
+    if (due && this.#cluster && this.#probes < maxProbes) {
+      down.lastProbe = performance.now();
+      down.nextProbe = down.lastProbe + down.gapMs * (1 + Math.random() / 2);
       down.gapMs = Math.min(2 * down.gapMs, longestProbeGapMs);
       void this.#probe(node);
     }

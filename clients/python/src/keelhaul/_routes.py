@@ -7,6 +7,7 @@ There is no lock, since every call would take it, and threads that queue for a l
 crawl. The table and the list of nodes are replaced, never changed. A race costs a spare fetch or probe at most.
 """
 
+import math
 import random
 import threading
 import time
@@ -24,6 +25,7 @@ from ._window import Window
 # To a client that makes fewer calls, it would cost more than it saves.
 TABLE_LIFE, TABLE_USES = 5.0, 32
 FIRST_PROBE_GAP, LONGEST_PROBE_GAP = 0.5, 30.0  # seconds
+URGENT_PROBE_GAP = 2.0  # the longest while no node is up, since calls then wait for a probe
 MAX_PROBES = 8  # at once: behind a load balancer, every one may hang
 IDLE_CONNECTIONS = 512  # to share among the hosts, since a process may often open only 1,024 files
 
@@ -43,6 +45,7 @@ class _Down:
 
     next_probe: float = 0.0
     gap: float = FIRST_PROBE_GAP
+    last_probe: float = math.inf
 
 
 class Routes:
@@ -113,16 +116,19 @@ class Routes:
         up = [node for node in self._nodes.values() if node not in self._down]
         yield from up
         if not up or not self._cluster:  # then only a call can find out that a seed is back
-            for node in self._nodes.values():
-                self._usable(node)  # for the probe: the seeds may be gone for good
+            # The seeds may be gone for good. The order is drawn, or nodes that hang could take every probe.
+            nodes = list(self._nodes.values())
+            for node in random.sample(nodes, len(nodes)):
+                self._usable(node, URGENT_PROBE_GAP)
             yield from random.sample(list(self._seeds.values()), len(self._seeds))
 
-    def _usable(self, node: Node) -> bool:
+    def _usable(self, node: Node, longest_gap: float = math.inf) -> bool:
         """Say whether a node is up, and have it probed if it is not."""
         down = self._down.get(node)
-        if down and self._cluster and time.monotonic() >= down.next_probe:
+        if down and self._cluster and time.monotonic() >= min(down.next_probe, down.last_probe + longest_gap):
             if self._probes.acquire(blocking=False):
-                down.next_probe = time.monotonic() + down.gap * random.uniform(1, 1.5)
+                down.last_probe = time.monotonic()
+                down.next_probe = down.last_probe + down.gap * random.uniform(1, 1.5)
                 down.gap = min(2 * down.gap, LONGEST_PROBE_GAP)
                 _in_background(lambda: self._probe(node))
         return down is None
