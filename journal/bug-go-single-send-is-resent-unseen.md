@@ -10,6 +10,6 @@
 
 **The fix.** Such a request has no `GetBody`, so it cannot be repeated. The command sends through this client. Python and Node repeat no `POST`, and the example's calls to a service keep no connection.
 
-**Test.** `TestBugGoSingleSendIsResentUnseen`. The tester's script holds.
+**Test.** `TestBugGoSingleSendIsResentUnseen`. The tester's script holds. For Python and TypeScript, "a send that is lost with a kept connection is not repeated unseen".
 
 **Cost.** A single send that meets a closed connection is in doubt, even if none of it was written.

@@ -10,6 +10,6 @@
 
 **The fix.** An answer's body gets its time-out from the corrected distance. And [one node's pause no longer counts](bug-python-keeps-to-a-slow-node.md) if another has answered meanwhile.
 
-**Test.** `test_a_stream_keeps_no_old_pause_as_distance`, for Python.
+**Tests.** "a stream keeps no old pause as distance", in both.
 
 **Cost.** None.

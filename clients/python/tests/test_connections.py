@@ -17,6 +17,7 @@ from keelhaul._exchange import Node, Request
 from keelhaul._window import FIRST, Window
 
 ANSWER = b'{"position": 1, "state": {}, "token": 1, "duplicate": false, "reply": null}'
+FORBIDDEN = b'{"status": 403, "code": "forbidden", "detail": ""}'
 
 
 class ConnectionsTest(unittest.TestCase):
@@ -36,7 +37,10 @@ class ConnectionsTest(unittest.TestCase):
 
             do_POST = do_GET
 
-        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        return self.listen(Handler)
+
+    def listen(self, handler: type[BaseHTTPRequestHandler]) -> str:
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), handler)
         threading.Thread(target=self.server.serve_forever, args=(0.01,)).start()
         self.addCleanup(self.server.server_close)
         self.addCleanup(self.server.shutdown)
@@ -83,6 +87,26 @@ class ConnectionsTest(unittest.TestCase):
                 node._idle[0].sock.recv(1, socket.MSG_PEEK)  # until the news has come
             with self.assertRaises(keelhaul.Unavailable):
                 actor.send("m", timeout=0.2)
+
+    def test_a_send_that_is_lost_with_a_kept_connection_is_not_repeated_unseen(self) -> None:
+        ends = ["acknowledged", "lost", "refused"]  # the refusal says nothing of the attempt before it
+
+        class Handler(BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                if (end := ends.pop(0)) == "lost":
+                    self.close_connection = True
+                    return
+                status, body = (200, ANSWER) if end == "acknowledged" else (403, FORBIDDEN)
+                self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%b" % (status, len(body), body))
+
+        with keelhaul.Client(self.listen(Handler), attempt_timeout=30) as client:
+            actor = client.actor("t", "k")
+            actor.send("m")
+            self.assertRaises(keelhaul.Unknown, actor.send, "m")
+        self.assertEqual(ends, [])
 
     def test_a_crowd_of_watches_asks_few_nodes_each(self) -> None:
         watches, asked, answer = 30, Counter[Node](), threading.Event()

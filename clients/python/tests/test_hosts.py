@@ -199,6 +199,28 @@ class HostsTest(unittest.TestCase):
         until(lambda: actor.send("m") and actor.read() and stranger.probes >= 2)
         self.assertEqual((stranger.requests, stranger.reads), ([], 0))
 
+    def test_a_node_is_soon_found_again_while_none_is_up(self) -> None:
+        now, back = [0.0], 100.0
+
+        def fetch(node: Node, *_: object) -> mock.Mock:
+            if node.url.hostname == "seed" or now[0] < back:
+                raise ConnectionRefusedError
+            return mock.Mock(document={"id": "ours", "in_majority": True})
+
+        routes = Routes(["http://seed"], lambda url: Node(url, mock.Mock(), lambda: None), 1)
+        with (
+            mock.patch.object(Node, "fetch", fetch),
+            mock.patch("keelhaul._routes.time", mock.Mock(monotonic=lambda: now[0])),
+            mock.patch("keelhaul._routes.random.uniform", lambda least, _: least),
+            mock.patch("keelhaul._routes._in_background", lambda task: task()),
+        ):
+            routes._adopt("ours", {"n0": "http://other"}, [(0, "n0")])
+            host = routes.host(0)
+            while (node := routes.choose(host, set())) is not host.node:
+                routes.lost(node)
+                now[0] += 1
+        self.assertLessEqual(now[0], back + 3)
+
     def test_a_table_cannot_lead_away_from_https(self) -> None:
         routes = Routes(["https://seed"], lambda url: Node(url, mock.Mock(), lambda: "secret"), 1)
         routes._adopt("ours", {"n0": "http://plain"}, [(0, "n0")])

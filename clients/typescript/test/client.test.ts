@@ -6,6 +6,9 @@ import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { test, type TestContext } from "node:test";
 import { Blocked, Client, type Fetch, Problem, Refused, Unavailable, Unknown } from "keelhaul";
+import { Distance } from "../dist/distance.js";
+import { Node } from "../dist/exchange.js";
+import { Identity } from "../dist/identity.js";
 
 type Step = (response: ServerResponse) => void;
 
@@ -594,4 +597,71 @@ test("a spare question that has waited in a crowd has a second turn", async (t) 
   const client = new Client({ urls: ["http://a", "http://b"], fetch });
   const keys = [...Array.from({ length: 300 }, (_, i) => `k${i}`), "last"];
   await Promise.all(keys.map((key) => assert.rejects(client.actor("t", key).watch().next(), { code: "expired" })));
+});
+
+test("a watch whose spare question waits its turn ends at its signal", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const fetch: Fetch = (_, { signal }) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+  const client = new Client({ urls: ["http://a", "http://b"], fetch });
+  for (let i = 0; i < 300; i++) void client.actor("t", `k${i}`).watch().next();
+  const controller = new AbortController();
+  let end: unknown;
+  void client.actor("t", "last").watch({ signal: controller.signal }).next().catch((reason) => (end = reason));
+  await settle();
+  controller.abort("enough");
+  await settle();
+  assert.equal(end, "enough");
+});
+
+test("a stream keeps no old pause as distance", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  let silent = false;
+  const fetch: Fetch = async (_, { signal }) => {
+    signal.addEventListener("abort", () => (silent = true));
+    return new Response(new ReadableStream());
+  };
+  t.mock.method(performance, "now", () => 0);
+  const distance = Object.assign(new Distance(), { ms: 5000 });
+  const node = new Node("http://node", () => undefined, fetch, new Identity(["http://node"]), distance);
+  const { body } = await node.open({ path: "/" }, { ms: 2000 });
+  void body[Symbol.asyncIterator]().next();
+  await settle();
+  t.mock.timers.tick(2000);
+  assert.ok(silent);
+});
+
+test("a node is soon found again while none is up", async (t) => {
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  t.mock.method(Math, "random", () => 0);
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const backMs = 100_000;
+  const fetch: Fetch = async (url) => {
+    if (url.startsWith("http://seed/") ? now > 0 : now < backMs) throw new Error("refused");
+    if (url.endsWith("/routes")) return Response.json({ urls: { n: "http://other" }, shards: [{ start: 0, host: "n" }] });
+    return Response.json({ id: "ours", in_majority: true, position: 1, state: {} });
+  };
+  const actor = new Client({ urls: ["http://seed"], fetch, timeoutMs: 2 * backMs }).actor("t", "k");
+  for (let i = 0; i < 40; i++, await settle()) await actor.read(); // so that it has the routes
+  let ended = false;
+  now = 1;
+  for (void actor.read().finally(() => (ended = true)); !ended; await settle()) {
+    now += 100;
+    t.mock.timers.tick(100);
+  }
+  assert.ok(now <= backMs + 4000, `it was found after ${now - backMs} ms`);
+});
+
+test("a send that is lost with a kept connection is not repeated unseen", async (t) => {
+  const sockets = new Set<unknown>();
+  const kept: Step = (response) => (sockets.has(response.socket) ? lose : keep)(response);
+  const keep: Step = (response) => (sockets.add(response.socket), script.push(kept), ok(response));
+  const lose: Step = (response) => (script.push(problem(403, "forbidden")), response.destroy());
+  const script = [kept];
+  const { actor } = await serve(t, script);
+  // The refusal says nothing of the attempt before it.
+  await assert.rejects(async () => {
+    for (;;) await actor.send("m", {});
+  }, Unknown);
+  assert.equal(script.length, 0);
 });
