@@ -97,6 +97,7 @@ type column struct {
 	name    string
 	sum     uint64
 	ignored bool
+	tagged  bool // it is ignored because its [part] is
 	// A pointer to a struct or an array adds to the sum by itself. pointers is what those in the
 	// column have added, and pointees what they would if each of its structs and arrays were behind one.
 	pointers, pointees uint64
@@ -463,7 +464,7 @@ func isTime(v reflect.Value) bool {
 func (d *digester) field(p part, c *column, place uint64, depth int) {
 	switch c.unexported = p.unexported; {
 	case p.ignored:
-		c.ignored = true
+		c.ignored, c.tagged = true, true
 	case d.target == nil || d.target.id != c.id:
 		bare := d.bare
 		d.walk(p.value, c, place, depth)
@@ -567,9 +568,11 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 	var (
 		index     int       // of the state's own field that is being checked
 		chain     []*column // from that to the field of the latest entry, or as far as there are any
+		path      []uint32  // the keys of the latest entry, and of those that it lies in
 		lacksZero bool      // a struct lacks a field that was zero
 		rewritten bool      // the state is known to be written as it was stored
 	)
+	all := sync.OnceValue(func() *hiddenField { return readTwice(v.Type(), form).fields })
 	for ; len(digests) > 0; digests = digests[digestEntry:] {
 		depth, key, want := int(digests[0]), binary.BigEndian.Uint32(digests[1:]), binary.BigEndian.Uint32(digests[5:])
 		var c *column
@@ -588,6 +591,12 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		if !in.program && !rewritten && (c == nil || c.digest() != want) && slices.ContainsFunc(chain, func(c *column) bool { return c.shared }) {
 			// The writer had a value of its own there. What is shared here cannot be compared with that, and may only stand in for it.
 			if rewritten = writesAgain(state.(Binary), form, false); !rewritten {
+				return errNoPlace(v.Type())
+			}
+		}
+		// The tag "-" excuses a field's value. Its writer had no such tag, and so did not list what lies within: these entries do that.
+		if path = append(path[:min(depth, len(path))], key); c == nil && len(chain) > 0 && chain[len(chain)-1].tagged && key < textKey && all().lacksAt(path) {
+			if lacksZero = lacksZero || want == 0; want != 0 && !writesAgain(state.(Binary), form, true) {
 				return errNoPlace(v.Type())
 			}
 		}

@@ -156,6 +156,14 @@ func (f *hiddenField) lacks(list []byte, named *storedField) (value, zero bool) 
 	return value, zero
 }
 
+// lacksAt reports whether some keys lead to a struct that has no field for the next.
+func (f *hiddenField) lacksAt(path []uint32) bool {
+	if len(path) == 0 || f.dropped || f.within == nil {
+		return false
+	}
+	return f.within[path[0]] == nil || f.within[path[0]].lacksAt(path[1:])
+}
+
 // writesAgain reports whether a state is written as a form, or with more at the end. One that ranges over a map has its bytes in any order.
 // A gob may gain fields anywhere, but those that it had gain no values unless they may grow.
 func writesAgain(state Binary, form []byte, mayGrow bool) bool {
