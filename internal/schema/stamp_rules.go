@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
@@ -21,6 +22,7 @@ import (
 //	4. a zero that differs from an absent value,    would omit it                      waits
 //	5. an omitted zero,                             would write something else there   waits
 //	6. text, bytes or raw JSON,                     takes it for another of the three  fails
+//	7. any number of elements, or any keys,         would write others                 waits
 //
 // To wait is to return an [*UnknownField], since the writer may be a later release. A field that is [Dropped], on
 // either side, breaks no rule. What the JSON shows by itself, such as an unknown member with a value, is left to [fitting].
@@ -58,7 +60,7 @@ func (r *rules) value(dec *jsontext.Decoder, writer, reader *shape, name string)
 	w, own := writer.pointee(), reader.pointee()
 	next := dec.PeekKind()
 	if w.kind == kindRaw && next != '"' { // nothing is known of what it holds
-		w = unknownShape
+		w = withinRaw
 	}
 	switch {
 	case own.kind == kindDropped || reader == unknownShape:
@@ -75,13 +77,35 @@ func (r *rules) value(dec *jsontext.Decoder, writer, reader *shape, name string)
 	case next == '{' && own.bare().kind == kindStruct:
 		return r.object(dec, w, own)
 	case (next == '{' || next == '[') && own.bare().elem != nil:
-		return eachIn(dec, func(key string) error {
+		count := 0
+		err := eachIn(dec, func(key string) error {
+			count++
 			inWriter, _ := w.step(key)
 			inReader, _ := own.step(key)
 			return r.value(dec, inWriter, inReader, name)
 		})
+		if own.fixes(w) && count < own.detail-1 { // rule 7
+			r.wait(name, "would fill up the stored list %.64q with zeros")
+		}
+		return err
 	}
 	return dec.SkipValue()
+}
+
+// withinRaw is the shape of the lists and objects of raw JSON.
+var withinRaw = func() *shape {
+	s := &shape{code: true}
+	s.elem = s
+	return s
+}()
+
+// fixes reports whether a shape is an array's or a struct's, where its writer could have any number of elements, or any keys.
+func (s *shape) fixes(writer *shape) bool {
+	return writer.isFree() && !s.own && (s.isArray() || s.kind == kindStruct)
+}
+
+func (s *shape) isFree() bool {
+	return s == withinRaw || !s.own && (s.kind == kindAny || s.kind == kindMap || s.kind == kindList && !s.isArray())
 }
 
 // eachIn visits the members of the object that is next, or the elements of the array, which have no names.
@@ -129,11 +153,14 @@ func changesQuotes(w, own *slot, member string) bool {
 
 // object reads one into a struct.
 func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
-	var seen members
+	var seen, filled members
+	fixed := writer.isFree()
 	err := eachIn(dec, func(name string) error {
 		inWriter, w := writer.step(name)
 		inReader, own := reader.step(name)
-		seen.add(w)
+		if seen.add(w); fixed {
+			filled.add(own)
+		}
 		if w == nil && own != nil && writer.hiddenLike(own) != nil {
 			w = writer.hiddenLike(own)
 			inWriter = w.shape
@@ -141,7 +168,10 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 		switch null := dec.PeekKind() == 'n'; {
 		case own == nil && null && !reader.code && !w.isPlainNil(): // rule 2; see also [witness.nullMayCount]
 			r.wait(name, "has no field for the stored %.64q")
-		case w == nil || own == nil || own.kind == kindDropped:
+		case own == nil || own.kind == kindDropped:
+		case own.omits && (fixed || !null && own.fixes(inWriter.pointee())): // rule 7
+			return r.explicit(dec, inWriter, own, name)
+		case w == nil:
 		case null && (w.kind == kindPointer || w.kind == kindAny): // rule 3
 			if own.omits && !own.nullable() && !own.own { // or else the JSON shows it
 				r.wait(name, readsNilAsZero)
@@ -149,15 +179,27 @@ func (r *rules) object(dec *jsontext.Decoder, writer, reader *shape) error {
 		case changesQuotes(w, own, name): // rule 6
 			return fmt.Errorf("%v would misread the stored %.64q, as if its tag had gained or lost the option \"string\"", r.root, name)
 		case own.omits && (w.tellsAbsentFromZero(own) || losesPointer(w.shape, own.shape)): // rule 4
-			value, err := dec.ReadValue()
-			if err == nil && own.wouldOmit(value) {
-				r.wait(name, omitsExplicitZero)
-			}
-			return cmp.Or(err, r.value(decoderOf(value), inWriter, inReader, name))
+			return r.explicit(dec, inWriter, own, name)
 		}
 		return r.value(dec, inWriter, inReader, name)
 	})
+	// Methods may write other members than the fields say, unless each that was read has one.
+	fixed = fixed && (!reader.own || len(filled.fields) > 0 && !filled.strange)
+	for _, f := range reader.bare().fields {
+		if fixed && !f.omitsZero() && !f.hidden && f.kind != kindDropped && !slices.Contains(filled.fields, f) { // rule 7
+			r.wait(f.name, writesValueForNone)
+		}
+	}
 	return cmp.Or(err, r.fields(writer.bareBeside(reader), reader.bareBeside(writer), &seen))
+}
+
+// explicit reads a member that the reader must not leave out.
+func (r *rules) explicit(dec *jsontext.Decoder, writer *shape, own *slot, name string) error {
+	value, err := dec.ReadValue()
+	if err == nil && own.wouldOmit(value) {
+		r.wait(name, omitsExplicitZero)
+	}
+	return cmp.Or(err, r.value(decoderOf(value), writer, own.shape, name))
 }
 
 const (
@@ -195,7 +237,7 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 			}
 		case w.kind == kindText && !w.own && own.renamesZero(`""`): // rule 5
 			r.wait(w.name, writesValueForNone)
-		case w.kind != own.kind && !own.omits && !own.hidden && !own.writesZeroLike(w.shape): // rule 5
+		case (w.kind != own.kind || own.fixes(w.shape)) && !own.omitsZero() && !own.hidden && !own.writesZeroLike(w.shape): // rule 5
 			r.wait(w.name, writesValueForNone)
 		}
 	}
@@ -259,6 +301,11 @@ func losesPointer(writer, reader *shape) bool {
 		own := reader.counterpart(w.name)
 		return own != nil && (w.mayBeOptional(own) || w.kind == kindStruct && slices.Contains(reader.fields, own) && losesPointer(w.shape, own.shape))
 	})
+}
+
+// omitsZero is [slot.omits] for a reader's field, and knows that omitempty leaves out no array.
+func (f *slot) omitsZero() bool {
+	return f.omits && (!f.isArray() || f.embedded || slices.Contains(strings.Split(f.tag.Get("json"), ",")[1:], "omitzero"))
 }
 
 // wouldOmit asks encoding/json.

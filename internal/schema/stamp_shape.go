@@ -288,8 +288,10 @@ func (s *shape) contains(is func(*shape) bool, seen map[*shape]bool) bool {
 
 // nullable reports whether it has a nil, which it writes as null.
 func (s *shape) nullable() bool {
-	return s.tellsNilFromZero() || !s.own && (s.kind == kindList || s.kind == kindMap || s.kind == kindBytes)
+	return s.tellsNilFromZero() || !s.own && (s.kind == kindList && !s.isArray() || s.kind == kindMap || s.kind == kindBytes)
 }
+
+func (s *shape) isArray() bool { return s.kind == kindList && s.detail > 0 }
 
 // tellsNilFromZero reports whether its nil means something else than any value that it can hold.
 func (s *shape) tellsNilFromZero() bool {
