@@ -82,7 +82,9 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		if request.Reread {
 			d.surveyor.doubtDamage()
 		}
-		err = d.describeHoldings(ctx, &a, &request)
+		if err = d.checkSoleCoordinator(from, &request); err == nil {
+			err = d.describeHoldings(ctx, &a, &request)
+		}
 	default:
 		if g := d.governor.Load(); g != nil && d.members.InMajority() {
 			err = g.serve(ctx, from, &request)

@@ -103,6 +103,8 @@ type Directory struct {
 	adopting    chan struct{}
 	reservation reservation
 
+	confirming atomic.Int32 // how many plans this node is carrying out; see [Directory.checkSoleCoordinator]
+
 	rumour   rumour
 	absences absences
 	surveyor surveyor

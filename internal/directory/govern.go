@@ -447,6 +447,10 @@ func (g *governor) admit(t *placement.Table, m placement.Member, former ident.No
 	if err != nil || rows.Empty() {
 		return rows, err
 	}
+	// The newcomer has checked this too, but the version may have risen since.
+	if seen, alive := view.Member(m.ID); alive && seen.Version < t.ClusterVersion {
+		return conflictIf(placement.Rows{}, t.CheckVersion(seen.Version))
+	}
 	if old := t.Named(m.Name); old != nil {
 		if old.ID != former { // the newcomer may have died while its request waited, and this be its successor
 			return placement.Rows{}, api.Errorf(api.CodeOverloaded, "another disk has just been admitted as %s", m.Name)

@@ -31,6 +31,10 @@ func (d *Directory) Recover(ctx context.Context, request api.Recover) (api.Recov
 }
 
 func (d *Directory) recover(ctx context.Context, request api.Recover, why string) (api.Recovery, error) {
+	if request.Confirm != "" {
+		d.confirming.Add(1)
+		defer d.confirming.Add(-1)
+	}
 	// A confirmation goes by the reading that its plan had. Another might outlast every call.
 	found, err := d.survey(ctx, request.Confirm == "")
 	if err != nil {
@@ -56,6 +60,10 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 		return api.Recovery{}, err
 	}
 	plan := describeSalvage(next, salvage, found.unread)
+	if t.Restoring && len(plan.Shards) > 0 { // a restore that still runs would go on from where it was, and not load the lost rows again
+		return api.Recovery{}, api.Errorf(api.CodeConflict, "the nodes that are left have not seen the restore finish, and so have nothing that its backup lacks; "+
+			"bring the others back, or restore again into empty data folders")
+	}
 	switch {
 	case request.Confirm == "":
 		return plan, nil
@@ -202,6 +210,16 @@ func (d *Directory) mayCoordinateUnseated(t *placement.Table, living []membershi
 	return nil
 }
 
+// checkSoleCoordinator refuses another node's survey while this one carries out a plan. Two at once would each restart the
+// directory on itself, with tables that look alike. Each says that it has begun before it surveys the other, and goes on
+// saying so until it has its new table. So one of the two is refused, or sees that table, which its plan does not fit.
+func (d *Directory) checkSoleCoordinator(from ident.Node, survey *pb.Request) error {
+	if from == d.Self.ID || survey.OnlyRunning || d.confirming.Load() == 0 {
+		return nil
+	}
+	return api.Errorf(api.CodeUnavailable, "a recovery is being confirmed there too, and nothing was done here; ask one node alone for a new plan")
+}
+
 // describeHoldings answers a survey.
 func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, request *pb.Request) error {
 	if !d.Disk.Trusted() {
@@ -333,6 +351,10 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []str
 	}
 	if len(salvage.Rescues) > 0 {
 		plan.Confirm = fmt.Sprintf("%08x", uint32(digest.Sum64()))
+	}
+	// The commands of earlier releases leave out these two warnings, but every one shows the code.
+	if len(plan.Unread) > 0 || slices.ContainsFunc(plan.Shards, func(s api.ShardRecovery) bool { return len(s.CutShort) > 0 }) {
+		plan.Confirm += "_damaged_disk_may_have_more"
 	}
 	return plan
 }
