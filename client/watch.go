@@ -77,7 +77,7 @@ func watchPath(of ident.Actor) string { return api.ActorPath(of) + "/watch" }
 type place struct {
 	next       uint64 // if zero, the watch only asks where "now" is, and stops
 	token      string // of the turn before next, if that is known
-	recoveries uint32 // as of which next is meant, which counts if there is no token
+	recoveries uint32 // as of which next is meant, which counts if there is no token, or its turn has expired
 }
 
 // watch is one call of [Client.Watch], over all its connections.
@@ -123,8 +123,8 @@ func (w *watch) follow(ctx context.Context, n *node, _ bool) (retryAfter time.Du
 	}
 
 	w.token = cmp.Or(w.token, resp.Header.Get(api.HeaderLastToken))
-	if count, err := strconv.ParseUint(resp.Header.Get(api.HeaderRecoveries), 10, 32); err == nil && w.next == 0 {
-		w.recoveries = uint32(count)
+	if count, err := strconv.ParseUint(resp.Header.Get(api.HeaderRecoveries), 10, 32); err == nil {
+		w.recoveries = uint32(count) // the node has found that the position holds as of this
 	}
 	err = w.events(watchedReader{resp.Body, watchdog, patience}, watchdog)
 	if _, told := err.(*api.Error); err != nil && !told {

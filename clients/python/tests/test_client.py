@@ -239,6 +239,17 @@ class ClientTest(unittest.TestCase):
         next(actor.watch(7))  # which need not mean that read
         self.assertEqual(said, [("0", None), ("0", "5"), ("2", None), ("0", None)])
 
+    def test_a_watch_takes_its_count_of_recoveries_from_each_stream(self) -> None:
+        said = list[str]()
+
+        def stream(h: BaseHTTPRequestHandler) -> None:
+            said.append(h.headers["Keelhaul-Recoveries"])
+            count = "Keelhaul-Recoveries: 2\r\n" if len(said) == 1 else ""  # an earlier release gives none
+            h.wfile.write(f"HTTP/1.0 200 OK\r\n{count}\r\n{event(len(said))}".encode())
+
+        list(islice(self.serve(stream, stream, stream).watch(1), 3))
+        self.assertEqual(said, ["0", "2", "2"])
+
     def test_retry_after_is_spread_up_to_twice_as_long(self) -> None:
         actor = self.serve(*[problem(429, "overloaded", "3")] * 30, OK)
         with mock.patch("time.sleep") as sleep:

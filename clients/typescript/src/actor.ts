@@ -141,6 +141,7 @@ export class Actor<T extends ActorType = ActorType> {
       request.headers = { [recoveriesHeader]: String(recoveries), ...(token && { [lastTokenHeader]: token }) };
       const stream: Stream = await this.nodes.stream(request, from, this.#limit(options));
       token ??= stream.lastToken;
+      recoveries = stream.recoveries || recoveries; // the node has found that the position holds as of this
       for await (const { event, data = "" } of stream) {
         if (event === "turn") {
           const turn = parse(data) as Turn;

@@ -206,6 +206,18 @@ test("a watch says as of which recovery its position is", async (t) => {
   assert.deepEqual(said, [["0", undefined], ["0", "5"], ["2", undefined], ["0", undefined]]);
 });
 
+test("a watch takes its count of recoveries from each stream", async (t) => {
+  const said: unknown[] = [];
+  const stream = (response: ServerResponse) => {
+    said.push(response.req.headers["keelhaul-recoveries"]);
+    const count = said.length === 1 ? { "Keelhaul-Recoveries": "2" } : {}; // an earlier release gives none
+    response.writeHead(200, count).end(event(said.length));
+  };
+  const { actor } = await serve(t, [stream, stream, stream]);
+  for await (const { position } of actor.watch({ from: 1 })) if (position === 3) break;
+  assert.deepEqual(said, ["0", "2", "2"]);
+});
+
 /** A client whose requests stay under way until the test answers them. */
 function held() {
   const open: ((response: Response) => void)[] = [];

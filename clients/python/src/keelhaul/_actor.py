@@ -142,6 +142,7 @@ class Actor:
                 request.headers[LAST_TOKEN] = token.encode()
             stream = local.nodes.stream(request, start, self._deadline(timeout))
             token = token or stream.last_token
+            recoveries = stream.recoveries or recoveries  # the node has found that the position holds as of this
             with closing(stream):
                 for event in stream:
                     if event.get("event") == "turn":
