@@ -6,13 +6,16 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/keelhaul/keelhaul/internal/journal"
 )
 
 const inCI = 300
 
 var (
-	count = flag.Uint64("pairs", inCI, "how many pairs of releases to play")
-	first = flag.Uint64("first", 0, "the seed of the first")
+	count   = flag.Uint64("pairs", inCI, "how many pairs of releases to play")
+	first   = flag.Uint64("first", 0, "the seed of the first")
+	version = flag.Uint("version", journal.Version, "the cluster's version, which decides what stamps are stored")
 )
 
 // perProgram bounds the compiler's memory.

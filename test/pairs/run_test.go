@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/keelhaul/keelhaul/internal/journal"
 	"github.com/keelhaul/keelhaul/test/pairs/play"
 )
 
@@ -48,7 +49,9 @@ func run(t *testing.T, pairs []Pair) []play.Report {
 	object := compile("main", main)
 	output("go", "tool", "link", "-s", "-w", "-importcfg", imports, "-o", program, object)
 
-	reports, lines := make([]play.Report, len(pairs)), json.NewDecoder(bytes.NewReader(output(program)))
+	played := output(program, fmt.Sprint("-stamp=", *version >= journal.ShapesVersion),
+		fmt.Sprint("-full=", *version >= journal.FullStampsVersion), fmt.Sprint("-digests=", *version >= journal.DigestStampsVersion))
+	reports, lines := make([]play.Report, len(pairs)), json.NewDecoder(bytes.NewReader(played))
 	for i := range reports {
 		check(lines.Decode(&reports[i]))
 	}

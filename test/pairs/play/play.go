@@ -5,6 +5,7 @@ package play
 import (
 	"encoding"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -40,8 +41,15 @@ type Report struct {
 // valuesEach is how many values each release of a pair writes.
 const valuesEach = 10
 
+// These are the same fields of each turn's input.
+var stamp, fullStamps, digestStamps bool
+
 // Main plays pairs, and prints a line of JSON for each.
 func Main(pairs ...func() Pair) {
+	flag.BoolVar(&stamp, "stamp", true, "as from cluster version 7")
+	flag.BoolVar(&fullStamps, "full", true, "as from cluster version 8")
+	flag.BoolVar(&digestStamps, "digests", true, "as from cluster version 9")
+	flag.Parse()
 	for _, pair := range pairs {
 		if err := json.NewEncoder(os.Stdout).Encode(pair().play()); err != nil {
 			panic(err)
