@@ -20,7 +20,9 @@ These are medians of three alternating runs.
 
 **Reviewed,** by reading and [with generated states](bug-namesake-tries-regress.md#a-second-attack). The stored number is one more try beside the others, so it cannot excuse a field that was refused before. It refuses only if the form changes with the field, and its search is bounded. Nothing was found.
 
-**What is left.** An enum of texts, or of larger numbers, or one that is no field by itself but lies in an array or behind a pointer. So too if the reader's release lacks the writer's number, and the neighbours of its own. `TestBugBinaryEnumPassesForDerived` is expected to fail.
+**Third fix.** An integer in an array or behind a pointer is changed to its neighbours too. `TestNoEnumInAnArrayOrBehindAPointerPassesForDerived` fails without that. It costs what the first fix does.
+
+**What is left.** An enum of texts, or of larger numbers, or a sparse one in an array or behind a pointer. So too if the reader's release lacks the writer's number, and the neighbours of its own. `TestBugBinaryEnumPassesForDerived` is expected to fail.
 It touches only the value that is written as unknown ones are. Whoever changes the form has every other stored value refused, which shows the mistake.
 The writer cannot help by a test of its own: it has "card", and every change that it can think of is written alike.
 
@@ -34,7 +36,8 @@ The writer cannot help by a test of its own: it has "card", and every change tha
 
 **Why nothing else is enough.** Let one release have card and cash, and the next have wire and cash. Compare a type that always writes 0, and sets the text from the clock: "card" on one day, "wire" on the next.
 Their writers store the same, whatever they are made to add, and their readers answer alike for every text but "cash" and every form but 1. The reader must refuse the first and accept the second.
-So it must guess a text, or change the form.
+So it must guess a text, or change the form. The same holds for numbers: put two that are far apart, and far from the third, for "card" and "wire".
+Nor would it help to store which build wrote the state. Each deploy is another build, and the type with the clock must survive one.
 
 **Rejected,** without being built. Storing the text itself, for the reader to try. That would see two texts change places, but not the case above, and would put a field of an encrypted form on the disk in the clear.
 

@@ -19,10 +19,34 @@ To refuse every new field with a value would stop a default at the end of a form
 **Cost.** Only a state of another layout pays: one more walk, and two writes of a form for each new field with a value. If its leading bytes are stored, add one for each other field.
 A field with a default in the middle of a form now needs a `Migrate` if the two forms are told apart by their length alone. So may one in a struct within the state, if little but a version comes before it.
 
-**What is left.** The rule needs to see both things, and the second digests of cluster version 8. It misses a form with a checksum or a cipher, where every field changes the same bytes, and one whose earlier part has changed in the same release, or is a gob, whose bytes differ between processes.
-To refuse those would stop a checksummed form that gains a default at its end, and any form with a new version. It also misses a new struct that is written with another length than it was read with, and a field that takes the byte of a lost pointer: a form of the same size looks like one whose spare bit has become a field. It passes over a struct that also lacks a field with a value, as after a rename.
-A field that is removed from the middle shifts the others too, and their digests can miss that: a `net.IP` of one byte has no text, and so the digest of none.
-In all, about one generated pair in a thousand still loses a value, where one in 250 did.
-`TestBugInsertedFieldBeforeAChecksum`, `TestBugInsertedFieldBesideAnotherChange` and `TestBugShiftedFieldsKeepTheirDigests` are expected to fail.
+## The second fix
+
+About one generated pair in a thousand still lost a value. Of the 26 that we had, 25 still showed it, and they had these causes:
+
+| The rule missed the field, since | Now |
+| --- | --- |
+| an earlier struct had grown or shrunk, or was a gob, so the leading bytes were not stored | It steps over such a nested form in both, each by its own length (`binary_nested.go`). Not if that has a new version. |
+| it was a struct, written with another length than it was read with, or a list of several | It begins at that length or count. |
+| it took the byte of a lost pointer, so the form had not grown, as if a version had become a field | That is excused only if the reader's layout, without its new fields, is the writer's. |
+| it was a `net.IP` of one byte, which has no text, and so had the digest of none | A reader gives a value that cannot be written a digest of its own. |
+| a few handwritten bytes before a gob had changed, and the whole passed for the same gob | They must be as many. |
+
+A checksum at the end no longer hides the order of two fields: the one whose bytes begin to change later is the later. No format has changed, so all this holds for states that were saved at version 8.
+
+**Tests.** `TestBugInsertedFieldBesideAnotherChange`, `TestBugShiftedFieldsKeepTheirDigests`, `TestBugInsertedFieldBeforeAChecksum` and `TestGainedFieldIsPlacedAfterAChangedForm` fail without it.
+`TestGainedDefaultIsNotRefusedByChance`, `TestGainedFieldMayFollowANestedVersion` and `TestEncryptedStateMayGainACacheAndWidenANumber` have what must still be read. [The totals](pairs-of-releases.md) are with the generator.
+
+**Cost.** A state of another layout writes each changed nested form once more. Not measured. A release now needs a `Migrate` if it makes a field of a stored version or spare bit and also changes another field,
+or if it changes any field while an unexported one holds a library's value that has no text.
+
+## What is left
+
+- **A cipher.** Take a stored form with an empty note. One reader has a fee before the note, and reads the note's length as 1. Another has a fee at the end, whose default is 1.
+  They have the same fields and read the same values. All that they write is noise of the same length, and they reject any other bytes. The second must be served, so the first is. `TestBugInsertedFieldWithinACipher` is expected to fail.
+- **Unexported fields that are changed two at a time, in another package.** A release removes one text and renames the next. An old host finds the stored value under its first name, and the second empty.
+  The stamp, the reader's fields and all that it reads and writes are those of a rename with a field added at the end, which must be served. So too a field that replaces another and writes its bytes: that is a new type for the same value.
+  `TestBugChangedFieldsPassForARename` is expected to fail.
+- **A checksum or a length at the start of the form** differs from the stored one, as a new version does. The reader is not told which it is.
+- **A state that was last saved before version 8** does not say which fields its writer had.
 
 **The way out.** Add fields at the end, or have `UnmarshalBinary` refuse a form that is too short.

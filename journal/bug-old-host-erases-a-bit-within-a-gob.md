@@ -11,3 +11,5 @@
 **Test.** `TestBugOldHostErasesABitWithinAGob`.
 
 **Cost.** A release that removes a cache now waits if it also writes another value in the gob, such as a new version or a clock in seconds. Nothing stored tells that from a value that held the removed field. It must keep the cache as `actor.Dropped`.
+
+**What is left.** A part that differs at each write, or whose order alone changes: see [the fix that followed](bug-old-host-erases-an-encrypted-field.md).

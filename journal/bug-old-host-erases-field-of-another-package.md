@@ -18,4 +18,4 @@ The generator of pairs then showed that a handwritten form could pass for a gob,
 
 **Cost.** A state that may have such fields (a `big.Int` and an interface count, a `time.Time` does not) is decoded twice more at each save, and at each read if it has any. Each field takes 9 bytes. See [the measurement](bug-changed-form-of-another-package-is-misread.md) with the next fix.
 
-**What is left.** An encrypted form is judged by its length, so padding may hide a field. A state that was last saved below cluster version 8 has no list, and a build of version 7 reads none: upgrade Keelhaul first, and the program afterwards.
+**What is left.** In an encrypted form, [padding may hide some fields](bug-old-host-erases-an-encrypted-field.md#what-is-left). A state that was last saved below cluster version 8 has no list, and a build of version 7 reads none: upgrade Keelhaul first, and the program afterwards.

@@ -131,7 +131,7 @@ func checkFields(state Binary, in sight, form, digests, occupied []byte) error {
 	t := reflect.TypeOf(state).Elem()
 	if err := checkOccupied(t, in, occupied); err != nil {
 		// It may lack unexported fields that the form does not hold, such as a shared table.
-		if in.mayLack = true; checkOccupied(t, in, occupied) != nil || !plainlyWritesAgain(state, form) {
+		if in.mayLack = true; checkOccupied(t, in, occupied) != nil || !plainlyWritesAgain(state, form, false) {
 			return err
 		}
 	}

@@ -112,8 +112,8 @@ type column struct {
 	holdsNil   bool // one of its elements is a nil pointer
 	nullable   bool
 
-	integer bool
-	// If it is an integer, these are where it was found, and what it was there. They are kept only if [digester.numbers] is set.
+	integer bool // see [isInteger]
+	// If it is a plain one, these are where it was found, and what it was there. They are kept only if [digester.numbers] is set.
 	places  []uint64
 	numbers []int64
 
@@ -368,7 +368,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 	if d.sight.program && digestedByText(v.Type()) {
 		if hasVastText(v) {
 			c.ignored = true
-		} else if d.add(c.child(textKey, "text"), place, digestOfText(v)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
+		} else if d.add(c.child(textKey, "text"), place, digestOfText(v, d.sight)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
 			c.pointees += mix(place, notNil)
 		}
 		return
@@ -471,17 +471,13 @@ func (d *digester) field(p part, c *column, place uint64, depth int) {
 		c.nullable = nullable(p.value.Type())
 		c.hasNil = c.hasNil || p.value.Kind() == reflect.Pointer && p.value.IsNil()
 		c.dynamic = c.dynamic || takesInterface(p.value.Type()) && !vacant(p.value)
-		c.bare, c.integer = c.bare || d.bare > bare, p.value.CanInt() || p.value.CanUint()
-		if c.integer && d.numbers {
+		c.bare, c.integer = c.bare || d.bare > bare, isInteger(p.value.Type())
+		if d.numbers && (p.value.CanInt() || p.value.CanUint()) {
 			c.places, c.numbers = append(c.places, place), append(c.numbers, p.value.Convert(reflect.TypeFor[int64]()).Int())
 		}
 	case d.vacancy && takesInterface(p.value.Type()) && vacant(p.value):
 		d.vacant++
-	case !d.shared && d.step != 0 && p.value.CanInt():
-		p.value.SetInt(p.value.Int() + d.step)
-		d.disturbed++
-	case !d.shared && d.step != 0 && p.value.CanUint():
-		p.value.SetUint(p.value.Uint() + uint64(d.step))
+	case !d.shared && d.step != 0 && addStep(p.value, d.step):
 		d.disturbed++
 	case !d.shared && disturb(p.value, maxDisturbDepth):
 		d.disturbed++
@@ -666,7 +662,7 @@ func storesFieldsWithin(entries []byte) bool {
 // isSameGob reports whether a state is written with as many bytes of values as a gob has. A nil takes none.
 func isSameGob(state any, form []byte) bool {
 	again, err := marshalBinary(state)
-	return err == nil && gobValueBytes(form) > 0 && gobValueBytes(again) == gobValueBytes(form)
+	return err == nil && gobValueBytes(form) > 0 && gobValueBytes(again) == gobValueBytes(form) && len(gobHeader(again)) == len(gobHeader(form))
 }
 
 func errNoPlace(t reflect.Type) error {
@@ -746,6 +742,40 @@ func census(data []byte) (counts [256]int) {
 		counts[b]++
 	}
 	return counts
+}
+
+// isInteger reports whether a type is one, or a pointer to one, or an array of either.
+func isInteger(t reflect.Type) bool {
+	for t.Kind() == reflect.Array {
+		t = t.Elem()
+	}
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	return reflect.Int <= t.Kind() && t.Kind() <= reflect.Uintptr
+}
+
+// addStep adds to what [isInteger], and reports whether it could. It changes nothing that the value points to.
+func addStep(v reflect.Value, step int64) (added bool) {
+	switch {
+	case v.CanInt():
+		v.SetInt(v.Int() + step)
+	case v.CanUint():
+		v.SetUint(v.Uint() + uint64(step))
+	case !isInteger(v.Type()) || v.Kind() == reflect.Pointer && v.IsNil():
+		return false
+	case v.Kind() == reflect.Pointer:
+		inner := reflect.New(v.Type().Elem())
+		inner.Elem().Set(v.Elem())
+		v.Set(inner)
+		return addStep(inner.Elem(), step)
+	default:
+		for i := range v.Len() {
+			added = addStep(v.Index(i), step) || added
+		}
+		return added
+	}
+	return true
 }
 
 const maxDisturbDepth = 8

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
@@ -18,16 +19,23 @@ import (
 //   - The stored form has the bytes that now lead up to it. It has not if a name, a tag or a new version is among them.
 //   - It is written before a stored field, or its struct lacks one.
 //
+// If the form has not grown, the field has bytes that were there already, wherever it lies. If the release has only added fields,
+// those were no field's, but a version, say. Otherwise another may have given them up, as by losing its pointer, and it is refused too.
+//
 // Where a field is written shows in the bytes that change with it. UnmarshalBinary is never given anything but the stored form.
 
-// checkGained takes a reading that is the caller's own, and the fields of its writer.
-func checkGained(state reflect.Value, in sight, form []byte, root *storedField) error {
-	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{}, judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}}
-	w.sameSize = func() bool {
+// checkGained takes a reading that is the caller's own, and the layout and the fields of its writer.
+func checkGained(state reflect.Value, in sight, form, layout []byte, root *storedField) error {
+	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{},
+		judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}, unlisted: map[typeField]bool{}, reshaped: reshapedForms{}}
+	w.sameSize = sync.OnceValue(func() bool {
 		again, err := marshalBinary(state.Addr().Interface())
 		return err == nil && len(again) == len(form) || isSameGob(state.Addr().Interface(), form)
-	}
+	})
 	w.walk(state, root, nil, func() {}, 0)
+	if len(w.inOldRoom) > 0 && !bytes.Equal(layoutWithout(state.Type(), w.unlisted), layout) {
+		w.doubted = append(w.doubted, w.inOldRoom...)
+	}
 	for _, f := range w.doubted {
 		if !w.undigested[f] {
 			return &UnknownField{Name: f.gained, In: state.Type(), because: fmt.Sprintf(
@@ -44,8 +52,12 @@ type gainWalk struct {
 	open       map[reflect.Type]*storedField // as in [digester]
 	judged     map[gainBeside]bool           // a form has its fields in one order, so one element of a list stands for the rest
 	doubted    []gainBeside
+	inOldRoom  []gainBeside        // doubted unless the release has only added fields
 	undigested map[gainBeside]bool // the fields that may not be new at all
-	// sameSize reports whether the state takes no more bytes than it did. A gained field then only holds what was there already, such as a version.
+	unlisted   map[typeField]bool  // the gained fields, with a value or not
+	changes    int                 // counts the fields that it has found gained or lacking
+	reshaped   reshapedForms
+	// sameSize reports whether the state takes no more bytes than it did. A gained field then only holds what was there already.
 	sameSize func() bool
 }
 
@@ -90,7 +102,7 @@ func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store
 	}
 	if write := writerOf(v); write != nil {
 		in, store = &ownForm{write: write, whole: in == nil}, func() {}
-		defer w.judge(in)
+		defer w.leave(in, w.changes)
 	}
 	switch kind {
 	case reflect.Pointer, reflect.Interface:
@@ -118,21 +130,36 @@ func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store
 			stored = outer
 		}
 		w.open[v.Type()] = stored
-		w.walkFields(partsOf(v, w.in), stored, in, store, depth)
+		w.walkFields(v, stored, in, store, depth)
 		w.open[v.Type()] = outer
 	}
 }
 
-func (w *gainWalk) walkFields(parts []part, stored *storedField, in *ownForm, store func(), depth int) {
+// leave takes a form that has been walked, and the count of changes before that.
+func (w *gainWalk) leave(form *ownForm, changes int) {
+	w.judge(form)
+	if !form.whole && w.changes > changes {
+		w.reshaped.add(form.written())
+	}
+}
+
+func (w *gainWalk) walkFields(v reflect.Value, stored *storedField, in *ownForm, store func(), depth int) {
+	parts := partsOf(v, w.in)
 	keys := keysOf(parts)
 	lacks, renamed := len(stored.within) == 0, false // if it was no struct, it lacks what it was
 	for key, f := range stored.within {
 		if f.digested && !slices.Contains(keys, key) {
 			lacks, renamed = true, renamed || f.filled
+			w.changes++
 		}
 	}
 	for i, p := range parts {
-		switch f := stored.within[keys[i]]; {
+		f := stored.within[keys[i]]
+		if f == nil && !p.ignored && stored.digested {
+			w.unlisted[typeField{v.Type(), p.name}] = true
+			w.changes++
+		}
+		switch {
 		case p.ignored || !stored.digested:
 		case f != nil:
 			if f.digested && !slices.ContainsFunc(in.stored, func(other formField) bool { return other.of == f }) {
@@ -163,21 +190,26 @@ func (w *gainWalk) hasValue(p part, in *storedField) bool {
 func (w *gainWalk) judge(form *ownForm) {
 	for _, gained := range form.gained {
 		others := slices.DeleteFunc(slices.Clone(form.stored), func(f formField) bool { return !w.firstTime(gained, f.of) })
-		lacks := gained.lacks && w.firstTime(gained, nil)
-		if len(others) == 0 && !lacks {
+		if first := w.firstTime(gained, nil); !first && len(others) == 0 {
 			continue
 		}
-		written := form.with(gained, func(reflect.Value) {})
-		start, end := form.place(gained, written)
-		if start < 0 || !w.hasBytesUpTo(written[:start], form.whole) {
+		written := form.written()
+		at := form.place(gained, written)
+		if at.start < 0 || !w.hasBytesUpTo(written[:at.start], form.whole) {
 			continue
 		}
 		follows := func(f formField) bool {
-			start, _ := changedBytes(written, form.with(f, func(v reflect.Value) { disturb(v, maxDisturbDepth) }))
-			return start >= end
+			other := changedBytes(written, form.with(f, func(v reflect.Value) { disturb(v, maxDisturbDepth) }))
+			// If the form ends with a checksum, both changes reach to its end. A cipher changes all of it, and leaves no stored bytes to find.
+			return other.start >= at.end || other.start >= at.firstGap && other.end >= at.end && w.hasBytesUpTo(written[:other.start], form.whole)
 		}
-		if lacks || slices.ContainsFunc(others, follows) && !w.sameSize() {
-			w.doubted = append(w.doubted, gainBeside{gained: gained.name, in: gained.of})
+		switch field := (gainBeside{gained: gained.name, in: gained.of}); {
+		case !gained.lacks && w.sameSize():
+			if w.reshaped.liesIn(w.form, written[:at.end], form.whole) { // not so if a cipher or a clock has passed for the field
+				w.inOldRoom = append(w.inOldRoom, field)
+			}
+		case gained.lacks || slices.ContainsFunc(others, follows):
+			w.doubted = append(w.doubted, field)
 		}
 	}
 }
@@ -191,26 +223,42 @@ func (w *gainWalk) firstTime(gained formField, stored *storedField) bool {
 
 // hasBytesUpTo reports whether the stored form has those that lead up to a field, and more.
 func (w *gainWalk) hasBytesUpTo(before []byte, whole bool) bool {
-	if len(w.form) == 0 {
-		return false
-	} else if whole {
-		return bytes.HasPrefix(w.form[:len(w.form)-1], before)
-	}
-	return bytes.Contains(w.form[:len(w.form)-1], before)
+	return len(w.form) > 0 && w.reshaped.liesIn(w.form[:len(w.form)-1], before, whole)
 }
 
-// place returns some bytes of a field with a value, none of which is its name or tag, or -1 and -1. A change of size may take those away,
-// or alter a length that comes before them. So it counts only if it turns a flag or a count from 1 to 0, which leaves no room for a tag.
-func (o *ownForm) place(f formField, written []byte) (start, end int) {
+// place returns some bytes of a field with a value, none of which is its name or tag, or [nowhere]. A change of size may take those away,
+// or alter a length that comes before them. So it counts only if it turns a flag or a count to 0, which leaves no room for a tag.
+// A field with a form of its own begins at the length of that, since it need not be written as long as it was read.
+func (o *ownForm) place(f formField, written []byte) span {
+	var own []byte
+	if write := writerOf(f.value); write != nil {
+		own = (&ownForm{write: write}).written()
+	}
 	changed := o.with(f, reflect.Value.SetZero)
-	start, end = changedBytes(written, changed)
-	if start < 0 || len(changed) == len(written) || start < len(changed) && len(changed) < len(written) && written[start] == 1 && changed[start] == 0 && nullable(f.value.Type()) {
-		return start, end
+	at := changedBytes(written, changed)
+	if sized := sizedFormAt(written, own, at.start); sized != nowhere {
+		return sized
+	} else if at == nowhere || len(changed) == len(written) || at.start < len(changed) && len(changed) < len(written) && changed[at.start] == 0 && isCountOf(f.value, written[at.start]) {
+		return at
 	}
 	if changed = o.with(f, func(v reflect.Value) { alterSlightly(v, maxDisturbDepth) }); len(changed) != len(written) {
-		return -1, -1
+		return nowhere
 	}
 	return changedBytes(written, changed)
+}
+
+// isCountOf reports whether a byte may say that a value is there, or how many elements it has.
+func isCountOf(v reflect.Value, b byte) bool {
+	return b == 1 && nullable(v.Type()) || (v.Kind() == reflect.Slice || v.Kind() == reflect.Map) && int(b) == v.Len()
+}
+
+// written returns the form, or nil if it cannot be written.
+func (o *ownForm) written() []byte {
+	defer func() { _ = recover() }() // a marshaler need not expect the value
+	if form, err := o.write(); err == nil {
+		return bytes.Clone(form)
+	}
+	return nil
 }
 
 // with returns the form while a field is changed, or nil if it cannot be written so.
@@ -218,31 +266,37 @@ func (o *ownForm) with(f formField, change func(reflect.Value)) []byte {
 	was := reflect.New(f.value.Type()).Elem()
 	was.Set(f.value)
 	defer func() {
-		_ = recover() // a marshaler need not expect the value
+		_ = recover() // not every value can be changed
 		f.value.Set(was)
 		f.store()
 	}()
 	change(f.value)
 	f.store()
-	if form, err := o.write(); err == nil {
-		return bytes.Clone(form)
-	}
-	return nil
+	return o.written()
 }
 
-// changedBytes returns the span of a form that differs in another. It is -1 to -1 if either is nil, or if they have the same bytes in any order.
-func changedBytes(form, other []byte) (start, end int) {
+// span is a part of a form. Its first run of changed bytes ends at firstGap.
+type span struct{ start, firstGap, end int }
+
+var nowhere = span{-1, -1, -1}
+
+// changedBytes returns the span of a form that differs in another. It is [nowhere] if either is nil, or if they have the same bytes in any order.
+func changedBytes(form, other []byte) span {
 	if form == nil || other == nil || census(form) == census(other) {
-		return -1, -1
+		return nowhere
 	}
+	start, end := 0, len(form)
 	for start < min(len(form), len(other)) && form[start] == other[start] {
 		start++
 	}
-	end = len(form)
 	for last := len(other); end > start && last > start && form[end-1] == other[last-1]; last-- {
 		end--
 	}
-	return start, end
+	gap := start
+	for gap < end && (len(form) != len(other) || form[gap] != other[gap]) {
+		gap++
+	}
+	return span{start, gap, end}
 }
 
 // alterSlightly changes a low bit of the first part of a value that has one, and reports whether it could. It changes nothing that the value points to.

@@ -24,6 +24,22 @@ func cutGob(form []byte) (stream []byte, size int) {
 	return nil, 0
 }
 
+// gobHeader returns what a form has before its gob, but for the length of that, which differs between processes.
+func gobHeader(form []byte) []byte {
+	stream, _ := cutGob(form)
+	header := form[:len(form)-len(stream)]
+	if sized := sizedFormAt(form, stream, len(header)); stream != nil && sized != nowhere {
+		return form[:sized.start]
+	}
+	return header
+}
+
+// changesHeader reports whether two gobs come after other bytes, such as flags. Four or more may be a checksum of the gob, or a time.
+func changesHeader(form, stored []byte) bool {
+	is, was := gobHeader(form), gobHeader(stored)
+	return len(is) != len(was) || len(was) < 4 && !bytes.Equal(is, was)
+}
+
 // valuesOfGob reads a stream of messages. Each has its length, and then a type's number, which is negative for a description.
 func valuesOfGob(stream []byte) (size int) {
 	for first := true; len(stream) > 0; first = false {

@@ -59,7 +59,7 @@ func (f *gobField) keeps(stored, second *gobField, mayGrow bool) bool {
 func gobKeeps(form, second, stored []byte, mayGrow bool) (keeps, areGobs bool) {
 	var is, again, was gobField
 	areGobs = is.addGob(form, 0, 0) && again.addGob(second, 0, 0) && was.addGob(stored, 0, 0)
-	return areGobs && is.keeps(&was, &again, mayGrow), areGobs
+	return areGobs && !(mayGrow && changesHeader(form, stored)) && is.keeps(&was, &again, mayGrow), areGobs
 }
 
 // addGob counts a form, and reports whether it is a gob.

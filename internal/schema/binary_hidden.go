@@ -83,8 +83,9 @@ func checkHidden(state Binary, form, first []byte, st stamp) error {
 		return nil
 	}
 	second := st.program[len(st.program)%digestEntry:] // after the layout
-	lacksValue, lacksZero := readTwice(t, form).fields.lacks(list, storedFields(second, first, st.occupied, list))
-	if lacksValue && !writesAgain(state, form, true) || lacksZero && mayDropZero(state, form) {
+	lacks := readTwice(t, form).fields.lacks(list, storedFields(second, first, st.occupied, list))
+	if lacks&programsValue != 0 && !plainlyWritesAgain(state, form, true) ||
+		lacks&anyValue != 0 && !writesAgain(state, form, true) || lacks&storedZero != 0 && mayDropZero(state, form) {
 		return errNoPlace(t)
 	}
 	return nil
@@ -121,11 +122,20 @@ func endOfField(list []byte) int {
 	return end
 }
 
+// lack has a bit for each kind of listed field that a reader lacks.
+type lack uint8
+
+const (
+	storedZero lack = 1 << iota
+	anyValue
+	// programsValue is that of a field with one of the second digests. In an encrypted form it is no cache, or it would be tagged "-".
+	programsValue
+)
+
 // lacks takes the entries for what lies within f, and all that their writer has named there.
-// It reports whether f lacks a field that had a value, and one that was zero.
-func (f *hiddenField) lacks(list []byte, named *storedField) (value, zero bool) {
+func (f *hiddenField) lacks(list []byte, named *storedField) (found lack) {
 	if f.dropped || f.within == nil || named == nil { // there is no struct here to compare with
-		return false, false
+		return 0
 	}
 	type entry struct {
 		key, digest uint32
@@ -147,13 +157,18 @@ func (f *hiddenField) lacks(list []byte, named *storedField) (value, zero bool) 
 				delete(unlisted, key)
 			}
 		}
-		lacksValue, lacksZero := e.digest != 0, e.digest == 0
-		if own != nil {
-			lacksValue, lacksZero = own.lacks(e.within, named.within[e.key])
+		switch was := named.within[e.key]; {
+		case own != nil:
+			found |= own.lacks(e.within, was)
+		case e.digest == 0:
+			found |= storedZero
+		case was != nil && was.filled:
+			found |= programsValue
+		default:
+			found |= anyValue
 		}
-		value, zero = value || lacksValue, zero || lacksZero
 	}
-	return value, zero
+	return found
 }
 
 // lacksAt reports whether some keys lead to a struct that has no field for the next.

@@ -103,11 +103,11 @@ func checkOccupied(t reflect.Type, in sight, list []byte) error {
 }
 
 // plainlyWritesAgain is [writesAgain] that takes nothing on its size, as a cipher's padding may hide a value.
-func plainlyWritesAgain(state Binary, form []byte) bool {
+func plainlyWritesAgain(state Binary, form []byte, mayGrow bool) bool {
 	again, err := marshalBinary(state)
 	if err != nil || bytes.HasPrefix(again, form) {
 		return err == nil
-	} else if keeps, areGobs := gobKeeps(again, again, form, false); areGobs {
+	} else if keeps, areGobs := gobKeeps(again, again, form, mayGrow); areGobs {
 		return keeps
 	}
 	return census(again) == census(form)

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"encoding/binary"
 	"math/big"
@@ -41,11 +42,12 @@ func checkProgramDigests(state Binary, form, first []byte, st stamp) error {
 	}
 	r := readTwice(t, form)
 	in, stored := programSight(t, r.shared), storedFields(part[len(own):], first, st.occupied, st.hidden)
+	in.unwritable = true
 	in.formerKeys = stored.formerKeys(r.state, in)
 	if err := checkDigests(state, in, form, part[len(own):]); err != nil {
 		return err
 	}
-	return checkGained(r.state, in, form, stored)
+	return checkGained(r.state, in, form, part[:len(own)], stored)
 }
 
 // renamedPart returns the index of a state's only new field, if it also lacks just one, and otherwise -1. That is taken
@@ -77,23 +79,35 @@ func programSight(state reflect.Type, shared sharing) sight {
 	return sight{pkg: state.PkgPath(), program: true, shared: shared, keys: &sight{}}
 }
 
-var layouts sync.Map // of uint32, by reflect.Type
+var layouts sync.Map // of []byte, by reflect.Type
 
 // layoutOf sums up the names, kinds and order of a state's fields, at any depth.
 func layoutOf(state reflect.Type) []byte {
-	sum, known := layouts.Load(state)
+	layout, known := layouts.Load(state)
 	if !known {
-		w := layoutWalk{in: programSight(state, nil), seen: map[reflect.Type]uint64{}}
-		w.walk(state)
-		sum, _ = layouts.LoadOrStore(state, uint32(w.sum))
+		layout, _ = layouts.LoadOrStore(state, layoutWithout(state, nil))
 	}
-	return binary.BigEndian.AppendUint32(nil, sum.(uint32))
+	return bytes.Clone(layout.([]byte))
+}
+
+// typeField is a struct's field, by the name of its [part].
+type typeField struct {
+	of   reflect.Type
+	name string
+}
+
+// layoutWithout returns the layout that a state had before it gained some fields, if nothing else has changed.
+func layoutWithout(state reflect.Type, gained map[typeField]bool) []byte {
+	w := layoutWalk{in: programSight(state, nil), seen: map[reflect.Type]uint64{}, without: gained}
+	w.walk(state)
+	return binary.BigEndian.AppendUint32(nil, uint32(w.sum))
 }
 
 type layoutWalk struct {
-	sum  uint64
-	in   sight
-	seen map[reflect.Type]uint64 // the sum as it was then, which stands for the type from there on
+	sum     uint64
+	in      sight
+	seen    map[reflect.Type]uint64 // the sum as it was then, which stands for the type from there on
+	without map[typeField]bool
 }
 
 func (w *layoutWalk) walk(t reflect.Type) {
@@ -115,7 +129,8 @@ func (w *layoutWalk) walk(t reflect.Type) {
 		w.walk(t.Elem())
 	case reflect.Struct:
 		for f := range t.Fields() {
-			if w.in.sees(f) && f.Tag.Get("json") != "-" {
+			name, _, _ := strings.Cut(f.Tag.Get("json"), ",")
+			if w.in.sees(f) && f.Tag.Get("json") != "-" && !w.without[typeField{t, cmp.Or(name, f.Name)}] {
 				w.sum = mix(w.sum, digestOfBytes([]byte(f.Name)))
 				w.walk(f.Type)
 			}
@@ -175,14 +190,18 @@ func hasVastText(v reflect.Value) bool {
 }
 
 // digestOfText is that of an addressable value of such a type. It is 0 for one that is written as the zero value is.
-func digestOfText(v reflect.Value) uint64 {
-	of := func(pointer reflect.Value) uint64 {
-		defer func() { _ = recover() }()                                      // not every type can write its zero value
-		text, _ := pointer.Interface().(encoding.TextMarshaler).MarshalText() // nor need one that is not shown be fit to
-		return digestOfBytes(text)
+// Stray bytes are often read as a value that cannot be written, such as a net.IP of one byte. A reader must not take that for a zero.
+func digestOfText(v reflect.Value, in sight) uint64 {
+	of := func(pointer reflect.Value) (digest uint64, written bool) {
+		defer func() { _ = recover() }()                                        // not every type can write its zero value
+		text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText() // nor need one that is not shown be fit to
+		return digestOfBytes(text), err == nil
 	}
-	if digest := of(v.Addr()); digest != of(reflect.New(v.Type())) {
+	digest, written := of(v.Addr())
+	if zero, zeroWritten := of(reflect.New(v.Type())); digest != zero {
 		return digest
+	} else if in.unwritable && !written && zeroWritten {
+		return 1
 	}
 	return 0
 }

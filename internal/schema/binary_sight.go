@@ -21,6 +21,7 @@ type sight struct {
 
 	formerKeys  map[uint64]uint32 // see [storedField.formerKeys]
 	nilElements bool              // its digests are to say where there is one: see [heldNil]
+	unwritable  bool              // its digests are to tell a value that has no text from a zero: see [digestOfText]
 	mayLack     bool              // [checkOccupied] is to excuse the unexported fields that it lacks
 }
 

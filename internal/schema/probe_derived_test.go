@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -134,6 +135,26 @@ func readSwapped[T comparable](t *testing.T, one, other T) error {
 func TestNoEnumInABinaryFormPassesForDerived(t *testing.T) {
 	wantError(t, "upwards", readSwapped(t, 1, 2), `"Means"`)
 	wantError(t, "downwards", readSwapped[uint8](t, 1, 0), `"Means"`)
+}
+
+// optionalPayment writes a nil as it does an unknown means.
+type optionalPayment struct{ Means *int }
+
+func (p *optionalPayment) form() []byte {
+	form, _ := (&payment[int]{*cmp.Or(p.Means, new(int))}).MarshalBinary()
+	return form
+}
+
+func (p *optionalPayment) read(form []byte) { p.Means = new(meansOfPayment[form[0]].(int)) }
+
+func TestNoEnumInAnArrayOrBehindAPointerPassesForDerived(t *testing.T) {
+	wantError(t, "in an array", readSwapped(t, [2]int{1, 1}, [2]int{2, 2}), `"Means"`)
+
+	meansOfPayment = []any{1, 2}
+	data, err := EncodeState(&handwritten[optionalPayment]{optionalPayment{new(1)}})
+	wantError(t, "saving", err, "")
+	meansOfPayment = []any{2, 1}
+	wantError(t, "behind a pointer", DecodeState(data, new(handwritten[optionalPayment])), `Means"`)
 }
 
 // payments is a list of those.

@@ -91,3 +91,29 @@ func NewQuote(cents int64, table map[int]int) Quote { return Quote{cents, table}
 func (q Quote) Equal(other Quote) bool       { return q.cents == other.cents }
 func (q Quote) GobEncode() ([]byte, error)   { return Net{q.cents}.GobEncode() }
 func (q *Quote) GobDecode(form []byte) error { q.cents = read(form).Cents; return nil }
+
+// Plain is an amount in one byte. In a later release it is Flagged, and has a flag in a spare bit of that.
+type (
+	Plain   struct{ cents byte }
+	Flagged struct {
+		cents byte
+		paid  bool
+	}
+)
+
+func NewPaid(cents byte) Flagged { return Flagged{cents, true} }
+
+func (p Plain) MarshalBinary() ([]byte, error)     { return []byte{p.cents}, nil }
+func (p *Plain) UnmarshalBinary(form []byte) error { p.cents = form[0] &^ 128; return nil }
+
+func (f Flagged) MarshalBinary() ([]byte, error) {
+	if f.paid {
+		return []byte{f.cents | 128}, nil
+	}
+	return []byte{f.cents}, nil
+}
+
+func (f *Flagged) UnmarshalBinary(form []byte) error {
+	*f = Flagged{form[0] &^ 128, form[0] >= 128}
+	return nil
+}
