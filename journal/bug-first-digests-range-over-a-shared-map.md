@@ -6,10 +6,10 @@
 
 **The cause.** The digests, the list of occupied fields, the search for raw JSON and the comparison all entered the state's own unexported fields. They learnt that a map was shared only while they ranged over it.
 
-**The fix.** Two copies of the state are first walked side by side (`binary_shared.go`). A map that both have, or that only one has, is no part of the form, and none of those enters it.
+**The fix.** Two copies of the state are first walked side by side (`shared.go`). A map that both have, or that only one has, is no part of the form, and none of those enters it.
 
 **Test.** `TestBugFirstDigestsRangeOverASharedMap`.
 
 **Cost.** A state with an unexported map, or with an interface, is decoded once more at each load. For a map of 1,000 numbers a load took 2.15 ms (2.07 to 2.19) against 2.15 (1.86 to 2.30), in three alternate runs on a busy machine. No format has changed, but an empty shared map no longer has a digest.
 
-**What is left.** [A type with JSON methods](bug-json-state-ranges-over-a-shared-map.md) may still have such a map entered.
+[A type with JSON methods](bug-json-state-ranges-over-a-shared-map.md) had the same fault.

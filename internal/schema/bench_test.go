@@ -56,9 +56,9 @@ func benchmarkTurn[T any](b *testing.B, name string, state T) {
 		{"by type", Decode, Encode},
 		{
 			"everything",
-			func(data []byte, into any) error { return everything.decode(data, into, stored) },
+			func(data []byte, into any) error { _, err := everything.decode(data, into, stored); return err },
 			func(state any) ([]byte, error) {
-				data, _, err := everything.encode(reflect.ValueOf(state).Elem())
+				data, _, _, err := everything.encode(reflect.ValueOf(state).Elem())
 				return data, err
 			},
 		},

@@ -151,8 +151,8 @@ func decodeForm(data []byte, b Binary) error {
 	if again, err := marshalBinary(b); err != nil || !json.Valid(again) {
 		return errors.New("it was stored as JSON, and the type now has a binary form")
 	}
-	f := fitting{from: stored}
-	if err := f.rewrite(data, nil, coding{reflect.TypeOf(b).Elem(), unmarshalBinary, marshalBinary}); err != nil || f.unknown.count == 0 {
+	f, v := fitting{from: stored}, reflect.ValueOf(b).Elem()
+	if err := f.rewrite(data, nil, coding{v.Type(), unmarshalBinary, marshalBinary, sharedIn(v, data)}); err != nil || f.unknown.count == 0 {
 		return err
 	}
 	return f.unknown.first

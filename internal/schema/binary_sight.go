@@ -16,7 +16,7 @@ type sight struct {
 	all     bool            // it sees those of every package
 	program bool            // it sees those of the program's packages, for the digests of binary_program.go
 	stored  map[uint32]bool // it also sees those whose names have these checksums
-	shared  sharing         // it sees nothing of what these lead to: see binary_shared.go
+	shared  sharing         // it sees nothing of what these lead to: see shared.go
 	keys    *sight          // within the keys of maps, if that differs
 
 	formerKeys  map[uint64]uint32 // see [storedField.formerKeys]

@@ -30,6 +30,7 @@ const (
 type digitBudget struct {
 	body    []byte
 	message any // a pointer to what the handler is to get, or nil once that has been charged
+	shared  sharing
 	spent   float64
 }
 
@@ -65,7 +66,7 @@ func (b *digitBudget) meter(c coding, data []byte) coding {
 
 // charge takes a pointer to what was read from some bytes. Those pay for as many digits as they could spell out.
 func (b *digitBudget) charge(value any, given exponents, size int) {
-	c := digitCount{exponents: given, seen: visits{}, budget: limits.Output}
+	c := digitCount{exponents: given, shared: b.shared, seen: visits{}, budget: limits.Output}
 	c.add(reflect.ValueOf(value).Elem(), false, maxSteps)
 	b.spent += max(c.digits-2*float64(size), 0)
 }
@@ -128,6 +129,7 @@ func powerAt(text []byte) (power float64) {
 type digitCount struct {
 	exponents exponents
 	digits    float64
+	shared    sharing
 	seen      visits
 	budget    int
 }
@@ -139,7 +141,7 @@ var (
 
 // add takes an addressable value, and whether it lies in a type with a marshaler.
 func (c *digitCount) add(v reflect.Value, marshals bool, steps int) {
-	if c.budget--; c.budget < 0 || steps == 0 {
+	if c.budget--; c.budget < 0 || steps == 0 || c.shared.has(v) {
 		return
 	}
 	switch kind, t := v.Kind(), v.Type(); {

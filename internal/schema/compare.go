@@ -21,6 +21,8 @@ type comparison struct {
 	binary bool
 	// exact says that the originals have been restored, so what [isAltered] must be just as it was.
 	exact bool
+	// shared has the tables that it must not enter. Each equals only itself.
+	shared sharing
 	// seen ends cycles, which are sound inside a type that encodes itself.
 	seen  map[visit]bool
 	depth int
@@ -98,6 +100,8 @@ func (c *comparison) compare(was, is reflect.Value) *difference {
 			return &difference{what: "a pointer would be saved just as nil is: drop the pointer, or leave it nil"}
 		} else if was.Pointer() == is.Pointer() || c.revisits(was, is, 0) {
 			return nil
+		} else if c.shared.has(was) || c.shared.has(is) {
+			return c.differs(true)
 		}
 		return c.compare(was.Elem(), is.Elem())
 	case reflect.Slice, reflect.Array, reflect.Map:
@@ -152,6 +156,8 @@ func (c *comparison) compareElements(was, is reflect.Value) *difference {
 		return c.differs(!bytes.Equal(was.Bytes(), is.Bytes()))
 	case kind != reflect.Array && (was.UnsafePointer() == is.UnsafePointer() || c.revisits(was, is, was.Len())): // other goroutines may use the very same one
 		return nil
+	case c.shared.has(was) || c.shared.has(is):
+		return c.differs(true)
 	case kind == reflect.Map:
 		for key, value := range was.Seq2() {
 			other := is.MapIndex(key)

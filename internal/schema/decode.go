@@ -38,12 +38,16 @@ func DecodeResponse(data []byte, into any) error {
 	if s.lossy != nil { // a binary state may be. What its type cannot read would pass for an added field, and be zero.
 		return fmt.Errorf("readers get JSON, from which the type cannot be filled; read the JSON itself, or mend this: %w", s.lossy)
 	}
-	return s.decode(data, into, response)
+	_, err := s.decode(data, into, response)
+	return err
 }
 
 // DecodeRequest reads a client's body. It fails unless all of it has a place: for a field that
 // the type lacks, with an [*UnknownField]. A field that is left out is zero.
-func DecodeRequest(data []byte, into any) error { return targetOf(into).decode(data, into, request) }
+func DecodeRequest(data []byte, into any) error {
+	_, err := targetOf(into).decode(data, into, request)
+	return err
+}
 
 // UnknownField is a stored field that its type lacks, where the type lacks nothing else.
 // Either this release has removed it, or a later one has added it. In a client's body it
@@ -66,15 +70,16 @@ func (u *UnknownField) Error() string {
 
 func targetOf(pointer any) *schema { return schemaOf(reflect.TypeOf(pointer).Elem()) }
 
-func (s *schema) decode(data []byte, into any, from source) error {
+// decode also returns what any other reading would share with this one.
+func (s *schema) decode(data []byte, into any, from source) (sharing, error) {
 	if s.plain() && s.decodePlain(data, into, from) {
-		return nil
+		return nil, nil
 	}
 	return s.decodeFully(data, into, from, nil, nil)
 }
 
 // decodeFully takes the shape of the writer, if that is known.
-func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writer *shape) error {
+func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writer *shape) (sharing, error) {
 	lent := data
 	if s.custom || s.dynamic {
 		// If an unmarshaler kept the host's bytes, the handler would change the state that its turn began from.
@@ -85,20 +90,21 @@ func (s *schema) decodeFully(data []byte, into any, from source, gaps Gaps, writ
 	}
 	refused := s.unmarshal(lent, into, from)
 	if refused != nil && (from != request || gaps == nil || refused == errSlowNumbers) {
-		return refused
+		return nil, refused
 	}
 	(&clipping{input: lent}).within(s.root, reflect.ValueOf(into).Elem())
-	unknown, err := s.fit(data, into, from, gaps, writer, refused == nil && from != request && s.root.lends && rewrites(into, data))
+	shared := s.sharedWith(reflect.ValueOf(into).Elem(), data, from)
+	unknown, err := s.fit(data, into, shared, from, gaps, writer, refused == nil && from != request && s.root.lends && rewrites(into, data))
 	if err = cmp.Or(refused, err); err == nil && s.custom && len(lent) < len(data) {
-		err = checkMarks(data, reflect.ValueOf(into).Elem())
+		err = checkMarks(data, reflect.ValueOf(into).Elem(), shared)
 	}
 	if err == nil && from == stored && unknown.count > 0 {
-		return unknown.first
+		return shared, unknown.first
 	} else if from == request && unknown.count > 0 {
 		unknown.first.Others = unknown.count - 1
-		return unknown.first
+		return shared, unknown.first
 	}
-	return err
+	return shared, err
 }
 
 // rewrites reports whether a value is written just as it was read. No unmarshaler in it
@@ -114,6 +120,7 @@ func rewrites(value any, data []byte) bool {
 type fitting struct {
 	from    source
 	data    []byte
+	shared  sharing // by the readings of that
 	input   bytes.Buffer
 	dec     jsontext.Decoder
 	unknown unknownFields
@@ -148,19 +155,19 @@ var (
 )
 
 // fit takes some JSON, and a pointer to what has been read from it.
-func (s *schema) fit(data []byte, read any, from source, gaps Gaps, writer *shape, rewritten bool) (unknownFields, error) {
+func (s *schema) fit(data []byte, read any, shared sharing, from source, gaps Gaps, writer *shape, rewritten bool) (unknownFields, error) {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
-	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, digitBudget{body: data, message: read}
-	f.reshaped = writer != nil && writer.typ == nil
+	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, digitBudget{body: data, message: read, shared: shared}
+	f.reshaped, f.shared = writer != nil && writer.typ == nil, shared
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {
 		f.dec.Reset(&f.input, syntaxOnly...)
 	}
 	err := f.value(s.root, s.root.typ.String())
-	f.digits = digitBudget{}
+	f.digits, f.shared = digitBudget{}, nil
 	return f.unknown, err
 }
 

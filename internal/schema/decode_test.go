@@ -193,7 +193,8 @@ func FuzzFastPath(f *testing.F) {
 		if !jsontext.Value(data).IsValid() { // nothing that we store has a name twice
 			return
 		}
-		gotErr, wantErr := fast.decode([]byte(data), &got, stored), slow.decode([]byte(data), &want, stored)
+		_, gotErr := fast.decode([]byte(data), &got, stored)
+		_, wantErr := slow.decode([]byte(data), &want, stored)
 		if (gotErr == nil) != (wantErr == nil) || gotErr == nil && !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v; want %+v, %v", got, gotErr, want, wantErr)
 		}

@@ -21,11 +21,11 @@ func Encode(value any) ([]byte, error) {
 		return nil, err
 	}
 	s := schemaOf(v.Type())
-	data, back, err := s.encode(v)
+	data, back, shared, err := s.encode(v)
 	if err != nil {
 		return nil, err
 	}
-	return s.mark(data, back), nil
+	return s.mark(data, back, shared), nil
 }
 
 // EncodeRequest is [Encode] for a client's body, which needs no marks.
@@ -34,7 +34,7 @@ func EncodeRequest(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, _, err := schemaOf(v.Type()).encode(v)
+	data, _, _, err := schemaOf(v.Type()).encode(v)
 	return data, err
 }
 
@@ -70,30 +70,30 @@ func withAddress(v reflect.Value) reflect.Value {
 	return copied
 }
 
-// encode also returns the value as it will be read back.
-func (s *schema) encode(v reflect.Value) ([]byte, reflect.Value, error) {
+// encode also returns the value as it will be read back, and what all such readings share.
+func (s *schema) encode(v reflect.Value) ([]byte, reflect.Value, sharing, error) {
 	if s.lossy != nil {
-		return nil, v, s.lossy
+		return nil, v, nil, s.lossy
 	}
 	data, err := s.show(v)
 	if err != nil || !s.needsRoundTrip() {
-		return data, v, err
+		return data, v, nil, err
 	}
 	back := reflect.New(v.Type())
-	err = s.decode(data, back.Interface(), stored)
+	shared, err := s.decode(data, back.Interface(), stored)
 	if _, lacks := err.(*UnknownField); lacks && (&comparison{}).check(v, back.Elem()) == nil {
 		// An empty slice has come back as nil, say, so that omitzero now leaves out the struct around it, which
 		// a reader would take for a lost member. What has come back is equal, and can be stored instead.
 		if data, err = s.show(back.Elem()); err == nil {
 			back = reflect.New(v.Type())
-			err = s.decode(data, back.Interface(), stored)
+			shared, err = s.decode(data, back.Interface(), stored)
 		}
 	}
 	if err != nil {
 		// Not wrapped, or it could pass for a sign of a later release.
-		return nil, v, fmt.Errorf("it cannot be read back from its own JSON: %v", err)
+		return nil, v, nil, fmt.Errorf("it cannot be read back from its own JSON: %v", err)
 	}
-	return data, back.Elem(), (&comparison{}).check(v, back.Elem())
+	return data, back.Elem(), shared, (&comparison{}).check(v, back.Elem())
 }
 
 // errTooDeep has the limit on clients' bodies. That leaves room for the levels that

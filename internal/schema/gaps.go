@@ -23,7 +23,8 @@ func (f *fitting) gap(below int, name string, how how) {
 func Weigh(data []byte, into any, fromClient bool) (Gaps, error) {
 	gaps := Gaps{}
 	if fromClient {
-		return gaps, targetOf(into).decodeFully(data, into, request, gaps, nil)
+		_, err := targetOf(into).decodeFully(data, into, request, gaps, nil)
+		return gaps, err
 	}
 	return gaps, targetOf(into).decodeStored(data, into, gaps)
 }

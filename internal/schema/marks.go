@@ -18,14 +18,14 @@ const (
 )
 
 // mark returns JSON, which must be compact, with marks. It is read as the given value.
-func (s *schema) mark(data []byte, value reflect.Value) []byte {
+func (s *schema) mark(data []byte, value reflect.Value, shared sharing) []byte {
 	var members map[int]string
 	if s.root.lends {
-		members = s.marksOfMembers(data)
+		members = s.marksOfMembers(data, shared)
 	}
-	marked := s.markWith(members, data, value)
+	marked := s.markWith(members, data, value, shared)
 	if len(members) > 0 && overLimit(data, marked) {
-		marked = s.markWith(nil, data, value)
+		marked = s.markWith(nil, data, value, shared)
 	}
 	if overLimit(data, marked) {
 		return data
@@ -39,7 +39,7 @@ func overLimit(data, marked []byte) bool {
 }
 
 // markWith marks the strings, and also puts in the marks of members, by their offsets.
-func (s *schema) markWith(members map[int]string, data []byte, value reflect.Value) []byte {
+func (s *schema) markWith(members map[int]string, data []byte, value reflect.Value, shared sharing) []byte {
 	var (
 		marked []byte
 		copied int
@@ -65,7 +65,7 @@ func (s *schema) markWith(members map[int]string, data []byte, value reflect.Val
 		}
 		if mark == 0 && s.custom { // a marshaler's
 			if held == nil {
-				held = holdingsOf(value)
+				held = holdingsOf(value, shared)
 			}
 			mark = held.markOf(data[start:end])
 		}

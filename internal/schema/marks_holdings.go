@@ -21,14 +21,15 @@ type holding struct {
 	mark byte
 }
 
-func holdingsOf(v reflect.Value) holdings {
-	c := counting{held: holdings{}, seen: visits{}, budget: limits.Output}
+func holdingsOf(v reflect.Value, shared sharing) holdings {
+	c := counting{held: holdings{}, shared: shared, seen: visits{}, budget: limits.Output}
 	c.add(v, maxSteps)
 	return c.held
 }
 
 type counting struct {
 	held   holdings
+	shared sharing
 	seen   visits
 	budget int
 }
@@ -36,7 +37,7 @@ type counting struct {
 // add takes an addressable value. It follows no unexported pointer, which may lead to what other goroutines use.
 func (c *counting) add(v reflect.Value, steps int) {
 	kind := v.Kind()
-	if c.budget--; c.budget < 0 || steps == 0 {
+	if c.budget--; c.budget < 0 || steps == 0 || c.shared.has(v) {
 		return
 	}
 	switch {
@@ -96,8 +97,8 @@ func unquote(quoted []byte) (text string) {
 }
 
 // checkMarks reports a string that was stored in one way, and that a value holds in the other instead.
-func checkMarks(data []byte, v reflect.Value) error {
-	held := holdingsOf(v)
+func checkMarks(data []byte, v reflect.Value, shared sharing) error {
+	held := holdingsOf(v, shared)
 	all := maps.Clone(held)
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
 		if start == 0 || data[start-1] != textMark && data[start-1] != bytesMark {

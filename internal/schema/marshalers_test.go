@@ -286,8 +286,8 @@ func TestWhatALockGuardsIsNotWalked(t *testing.T) {
 	value := reflect.ValueOf(&of[*registry]{&registry{Names: map[string]string{"a": "HELD"}}}).Elem()
 	value.Interface().(of[*registry]).V.mu.Lock()
 	d := digester{}
-	if c := d.of(part{value: value}, 0); c.total() != 0 || !c.anyLoose() || len(holdingsOf(value)) > 0 {
-		t.Errorf("it has the digest %x and the holdings %v", c.total(), holdingsOf(value))
+	if c := d.of(part{value: value}, 0); c.total() != 0 || !c.anyLoose() || len(holdingsOf(value, nil)) > 0 {
+		t.Errorf("it has the digest %x and the holdings %v", c.total(), holdingsOf(value, nil))
 	}
 }
 

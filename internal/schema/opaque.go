@@ -22,7 +22,7 @@ func (f *fitting) opaque(n *node) error {
 		text, _ := tree(data).(string)
 		data = []byte(text)
 	}
-	c := coding{n.typ, json.Unmarshal, json.Marshal}
+	c := coding{n.typ, json.Unmarshal, json.Marshal, f.shared}
 	if kind := data.Kind(); f.from == request && (kind == '"' || kind == '0' && !mayBeRounded(data)) {
 		return nil // it has no members to pass over
 	} else if f.from == request {
@@ -36,6 +36,7 @@ type coding struct {
 	typ       reflect.Type
 	unmarshal func([]byte, any) error
 	marshal   func(any) ([]byte, error)
+	shared    sharing // by the readings of the JSON as it was given
 }
 
 // read gives the type a copy of the bytes, which it may keep or change.

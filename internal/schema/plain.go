@@ -29,7 +29,7 @@ func (s *schema) decodePlain(data []byte, into any, from source) bool {
 	err := json.Unmarshal(data, into, options)
 	// It reads null as a zero of any type. Every nil slice is one, so they get a second pass and not the long way.
 	if err == nil && bytes.Contains(data, []byte("null")) || err == nil && s.mayMisread(data) {
-		_, err = s.fit(data, into, stored, nil, nil, false)
+		_, err = s.fit(data, into, nil, stored, nil, nil, false)
 	}
 	if err != nil {
 		reflect.ValueOf(into).Elem().SetZero()

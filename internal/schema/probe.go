@@ -140,7 +140,7 @@ func (p *probe) notices(members []path) bool {
 	if p.baseline == nil {
 		first, _ := p.try()
 		second, _ := p.try()
-		p.baseline, p.blind = first, first == nil || second == nil || !identical(first, second)
+		p.baseline, p.blind = first, first == nil || second == nil || !p.identical(first, second)
 	}
 	objects, values := make([]map[string]any, len(members)), make([]any, len(members))
 	for i, m := range members {
@@ -158,7 +158,7 @@ func (p *probe) notices(members []path) bool {
 				delete(objects[i], m.name())
 			}
 		}
-		if value, ok := p.try(); !ok || !p.blind && !identical(p.baseline, value) {
+		if value, ok := p.try(); !ok || !p.blind && !p.identical(p.baseline, value) {
 			return true
 		}
 	}
@@ -173,6 +173,6 @@ func (p *probe) try() (value any, ok bool) {
 }
 
 // identical compares what two pointers point to, in the fields that are not saved too.
-func identical(a, b any) bool {
-	return (&comparison{binary: true}).compare(reflect.ValueOf(a).Elem(), reflect.ValueOf(b).Elem()) == nil
+func (c coding) identical(a, b any) bool {
+	return (&comparison{binary: true, shared: c.shared}).compare(reflect.ValueOf(a).Elem(), reflect.ValueOf(b).Elem()) == nil
 }

@@ -39,9 +39,9 @@ type judgement struct {
 	halving int
 }
 
-func (s *schema) marksOfMembers(data []byte) map[int]string {
+func (s *schema) marksOfMembers(data []byte, shared sharing) map[int]string {
 	j := &judgement{limit: min(256<<10+4*len(data), probeBytes)}
-	f := &fitting{from: stored, data: data, input: *bytes.NewBuffer(data), judgement: j, rewritten: true}
+	f := &fitting{from: stored, data: data, shared: shared, input: *bytes.NewBuffer(data), judgement: j, rewritten: true}
 	f.dec.Reset(&f.input, syntaxOnly...)
 	_ = f.value(s.root, "") // it was written from this type
 	return f.judgement.marks
@@ -50,7 +50,7 @@ func (s *schema) marksOfMembers(data []byte) map[int]string {
 func (f *fitting) judge(n *node) error {
 	data, err := f.dec.ReadValue()
 	if err == nil && n.typ != rawType && data.Kind() != '"' && len(data) <= maxJudged && bytes.IndexByte(data, '{') >= 0 {
-		f.judgement.add(coding{n.typ, json.Unmarshal, json.Marshal}, data, int(f.dec.InputOffset())-len(data))
+		f.judgement.add(coding{n.typ, json.Unmarshal, json.Marshal, f.shared}, data, int(f.dec.InputOffset())-len(data))
 	}
 	return err
 }
@@ -69,7 +69,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 	if value == nil {
 		return
 	}
-	all := list(data, reflect.ValueOf(value).Elem())
+	all := list(data, holder{v: reflect.ValueOf(value).Elem(), shared: c.shared})
 	var (
 		groups [][]member
 		index  = map[spot]int{}
@@ -87,7 +87,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 	// Texts go first, in case the tries run out, since most enums are written as those.
 	slices.SortStableFunc(groups, func(a, b []member) int { return cmp.Compare(data[a[0].named+1], data[b[0].named+1]) })
 
-	held := sync.OnceValue(func() holdings { return holdingsOf(reflect.ValueOf(value).Elem()) })
+	held := sync.OnceValue(func() holdings { return holdingsOf(reflect.ValueOf(value).Elem(), c.shared) })
 	var missed []member
 	// sift takes those of some members for missed that hold a part of the value, and returns the rest. With all of them changed, another value was read.
 	sift := func(group []member, other any, textFor func(member) []byte) []member {
@@ -119,7 +119,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		carry := len(group) > 1
 		altered := func(m member) []byte { return m.altered(data, carry) }
 		other := j.read(c, replaced(data, group, altered))
-		if carry && slices.ContainsFunc(group, func(m member) bool { return !bytes.Equal(m.altered(data, false), altered(m)) }) && (other == nil || alike(value, other)) {
+		if carry && slices.ContainsFunc(group, func(m member) bool { return !bytes.Equal(m.altered(data, false), altered(m)) }) && (other == nil || c.alike(value, other)) {
 			carry = false        // that may have taken one out of its range, or made each of a sorted list the next, and the last the default
 			j.bytes -= len(data) // it costs no other member its try
 			other = j.read(c, replaced(data, group, altered))
@@ -131,7 +131,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		case other == nil: // it wants some of them, and would object as a reader too, but may take the others for its default
 			missed = append(missed, namesakes{j, c, data, value, group, altered}.readAmong(slices.DeleteFunc(slices.Clone(group), func(m member) bool { return !m.isName(data) }))...)
 			continue
-		case !identical(value, other):
+		case !c.identical(value, other):
 			group = sift(group, other, altered)
 		default:
 			group = slices.DeleteFunc(group, func(m member) bool {
@@ -151,7 +151,7 @@ func (j *judgement) add(c coding, data []byte, offset int) {
 		group = slices.DeleteFunc(group, func(m member) bool { return zero == nil || bytes.Equal(zero, data[m.start:m.end]) })
 		if len(group) > 0 {
 			zeroed := func(member) []byte { return zero }
-			if other := j.read(c, replaced(data, group, zeroed)); other != nil && !identical(value, other) {
+			if other := j.read(c, replaced(data, group, zeroed)); other != nil && !c.identical(value, other) {
 				sift(group, other, zeroed)
 			}
 		}
@@ -183,7 +183,7 @@ func writtenBy(c coding, value any) (texts map[spot][]byte, elements int) {
 	if err != nil {
 		return nil, 0
 	}
-	all := list(data, reflect.Value{})
+	all := list(data, holder{})
 	texts = make(map[spot][]byte, len(all.members))
 	for _, m := range all.members {
 		texts[m.at] = data[m.start:m.end]
@@ -264,7 +264,7 @@ func evidenceIn(marked []byte) (e evidence) {
 	}
 	e = evidence{map[spot]bool{}, map[spot]bool{}}
 	lastKept := -1
-	for _, m := range list(marked, reflect.Value{}).members {
+	for _, m := range list(marked, holder{}).members {
 		mark, _, _ := strings.Cut(string(marked[m.named:min(m.end, m.named+len(derivedMark)+1)]), ":")
 		if mark == keptMark {
 			lastKept = max(lastKept, m.start)

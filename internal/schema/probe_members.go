@@ -35,14 +35,14 @@ type listing struct {
 	dec      *jsontext.Decoder
 }
 
-// list reads valid JSON beside the value that has written it, which may be the zero Value.
-func list(data []byte, v reflect.Value) *listing {
+// list reads valid JSON beside the value that has written it, which may be lacking.
+func list(data []byte, h holder) *listing {
 	f := fittings.Get().(*fitting)
 	defer fittings.Put(f)
 	f.input = *bytes.NewBuffer(data)
 	f.dec.Reset(&f.input, syntaxOnly...)
 	l := &listing{dec: &f.dec}
-	l.value(holder{v: v}, 0, 0)
+	l.value(h, 0, 0)
 	return l
 }
 
@@ -107,20 +107,21 @@ type holder struct {
 	v reflect.Value
 	// wrapped says that it lies in the only field of a struct, which the JSON does not name.
 	wrapped bool
+	shared  sharing
 }
 
 // layers yields the value without its pointers, and then whatever it only wraps.
 func (h holder) layers(yield func(holder) bool) {
 	for range maxDisturbDepth {
 		switch kind := h.v.Kind(); {
-		case kind == reflect.Invalid || guarded(h.v.Type()):
+		case kind == reflect.Invalid || guarded(h.v.Type()) || h.shared.has(h.v):
 			return
 		case kind == reflect.Pointer || kind == reflect.Interface:
 			h.v = h.v.Elem()
 		case !yield(h) || kind != reflect.Struct || h.v.NumField() != 1:
 			return
 		default:
-			h = holder{h.v.Field(0), true}
+			h = holder{h.v.Field(0), true, h.shared}
 		}
 	}
 }
@@ -128,7 +129,7 @@ func (h holder) layers(yield func(holder) bool) {
 func (h holder) element(i int) holder {
 	for h := range h.layers {
 		if kind := h.v.Kind(); (kind == reflect.Slice || kind == reflect.Array) && i < h.v.Len() {
-			return holder{h.v.Index(i), h.wrapped}
+			return holder{h.v.Index(i), h.wrapped, h.shared}
 		}
 	}
 	return holder{}
@@ -150,13 +151,13 @@ func (h holder) member(name string) (inner holder, key, unwrapped bool) {
 				return holder{}, false, false
 			}
 			element := h.v.MapIndex(k)
-			return holder{element, h.wrapped}, element.IsValid(), depth > 1
+			return holder{element, h.wrapped, h.shared}, element.IsValid(), depth > 1
 		case reflect.Struct:
 			for _, f := range placesOf(t) {
 				// Behind a wrapper a reader does not go by names, so there they must be what encoding/json would write.
 				if f.name == name && f.exported || !h.wrapped && strings.EqualFold(f.name, name) {
 					field, _ := h.v.FieldByIndexErr(f.index)
-					return holder{field, h.wrapped}, false, depth > 1
+					return holder{field, h.wrapped, h.shared}, false, depth > 1
 				}
 			}
 		}

@@ -32,13 +32,13 @@ func (n namesakes) try(members []member) (other any, same bool) {
 func (n namesakes) prove(members []member) (other any, same bool) {
 	defer func(bytes int) { n.judgement.bytes = bytes }(n.judgement.bytes)
 	other = n.judgement.read(n.coding, replaced(n.data, members, n.textFor))
-	return other, alike(n.value, other)
+	return other, n.alike(n.value, other)
 }
 
-// alike is [identical] for what tries have read, which may be nil.
-func alike(a, b any) bool {
+// alike is [coding.identical] for what tries have read, which may be nil.
+func (c coding) alike(a, b any) bool {
 	defer func() { _ = recover() }() // a method Equal has stumbled, so the value is another
-	return a != nil && b != nil && identical(a, b)
+	return a != nil && b != nil && c.identical(a, b)
 }
 
 // followers returns those of some members that hold nothing of the value, though they are written differently by
@@ -46,10 +46,10 @@ func alike(a, b any) bool {
 // without them a sound actor would stop, or a stored member pass for derived.
 func (n namesakes) followers(members []member, other any) []member {
 	owners := map[spot]reflect.Value{}
-	for _, m := range list(n.data, reflect.ValueOf(other).Elem()).members {
+	for _, m := range list(n.data, holder{v: reflect.ValueOf(other).Elem(), shared: n.shared}).members {
 		owners[m.at] = m.owner
 	}
-	guess := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !sameOwner(m.owner, owners[m.at]) })
+	guess := slices.DeleteFunc(slices.Clone(members), func(m member) bool { return !n.sameOwner(m.owner, owners[m.at]) })
 	if len(guess) > 0 {
 		if _, same := n.prove(guess); same {
 			return guess
@@ -57,7 +57,7 @@ func (n namesakes) followers(members []member, other any) []member {
 	}
 	// What they follow may be kept beside the list, so that its element is unchanged too. In a list that
 	// cannot be found, one number of the value has then changed, and no more.
-	changes := changesIn(reflect.ValueOf(n.value).Elem(), reflect.ValueOf(other).Elem(), maxDisturbDepth)
+	changes := n.changesIn(reflect.ValueOf(n.value).Elem(), reflect.ValueOf(other).Elem(), maxDisturbDepth)
 	if changes == 1 && len(members) > 1 && members[0].isNumber(n.data) {
 		guess = members
 	}
@@ -90,7 +90,7 @@ func (n namesakes) turningPoints(suspects []member, other any, few bool) (read [
 	}
 	var search func(from, to int, before, after any)
 	search = func(from, to int, before, after any) {
-		if alike(before, after) {
+		if n.alike(before, after) {
 			return
 		} else if to-from == 1 || spare <= 0 && n.judgement.singly > singlyBytes || len(without(order[from:to], suspects)) == to-from {
 			read = append(read, order[from:to]...)
@@ -159,24 +159,24 @@ func without(members, others []member) []member {
 }
 
 // sameOwner reports whether two parts of values are known to be equal.
-func sameOwner(a, b reflect.Value) bool {
-	return a.CanAddr() && b.CanAddr() && a.Type() == b.Type() && (&comparison{binary: true}).compare(exposed(a), exposed(b)) == nil
+func (c coding) sameOwner(a, b reflect.Value) bool {
+	return a.CanAddr() && b.CanAddr() && a.Type() == b.Type() && (&comparison{binary: true, shared: c.shared}).compare(exposed(a), exposed(b)) == nil
 }
 
 // changesIn counts the fields and elements in which two addressable values differ.
-func changesIn(a, b reflect.Value, depth int) (changes int) {
+func (c coding) changesIn(a, b reflect.Value, depth int) (changes int) {
 	switch kind := a.Kind(); {
 	case depth > 0 && kind == reflect.Struct && equalityOf(a.Type()) == nil:
 		for i := range a.NumField() {
-			changes += changesIn(exposed(a.Field(i)), exposed(b.Field(i)), depth-1)
+			changes += c.changesIn(exposed(a.Field(i)), exposed(b.Field(i)), depth-1)
 		}
 	case depth > 0 && (kind == reflect.Slice || kind == reflect.Array) && a.Len() == b.Len():
 		for i := range a.Len() {
-			changes += changesIn(a.Index(i), b.Index(i), depth-1)
+			changes += c.changesIn(a.Index(i), b.Index(i), depth-1)
 		}
 	case depth > 0 && kind == reflect.Pointer && !a.IsNil() && !b.IsNil() && a.Pointer() != b.Pointer():
-		return changesIn(a.Elem(), b.Elem(), depth-1)
-	case sameOwner(a, b):
+		return c.changesIn(a.Elem(), b.Elem(), depth-1)
+	case c.sameOwner(a, b):
 	case a.CanInt() || a.CanUint() || a.CanFloat():
 		return 1
 	default:

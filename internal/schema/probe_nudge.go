@@ -76,7 +76,7 @@ func (p *probe) heedsItsOwn(members []path, together bool) bool {
 			}
 		}
 		other, ok := p.try()
-		return ok && !identical(baseline, other)
+		return ok && !p.identical(baseline, other)
 	}
 	n := nudging{left: 2 * fewMembers, together: together, spare: probeBytes / 16 / size}
 	object, _ := p.given.(map[string]any)

@@ -23,6 +23,7 @@
 //	encode, decode   what the JSON shows by itself, for every value
 //	stamp_*          what the writer has recorded, and the rules. Only for stamped values.
 //	unstamped        the guess that takes their place for the others
+//	shared           the maps that other goroutines may write, which no walk may enter
 //	marks*           white space in the JSON that tells text from bytes
 //	probe_*          calls of a type's own methods on changed JSON, to tell a stored member from a derived one
 //	body_*           a client's body

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"reflect"
 
 	"github.com/keelhaul/keelhaul/internal/app"
@@ -54,17 +55,20 @@ func EncodeStamped(value any) ([]byte, error) {
 		return nil, err
 	}
 	s := schemaOf(v.Type())
-	data, back, err := s.encode(v)
+	data, back, shared, err := s.encode(v)
 	if err != nil {
 		return nil, err
 	}
 	own := shapeOf(v.Type())
-	data, st := s.mark(data, back), stamp{shape: own.stored, unset: own.unsetIn(back)}
+	data, st := s.mark(data, back, shared), stamp{shape: own.stored, unset: own.unsetIn(back, shared)}
 	if s.root.lends {
-		st.quotes = own.quotesIn(data, back)
+		st.quotes = own.quotesIn(data, back, shared)
+	}
+	if shared != nil {
+		maps.Copy(shared, sharedBy(v, back)) // the handler may have attached a table of its own
 	}
 	if s.custom {
-		st.originals, err = originalsOf(v, back, scope{})
+		st.originals, err = originalsOf(v, back, scope{shared: shared})
 	}
 	return st.on(data), err
 }
@@ -97,33 +101,36 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 	if _, waits := err.(*UnknownField); err != nil && !waits {
 		return err
 	}
+	var shared sharing
 	if gaps != nil || !s.plain() || !s.decodePlain(data, into, stored) {
-		err = cmp.Or(s.decodeFully(data, into, stored, gaps, writer), err)
+		var misfit error
+		shared, misfit = s.decodeFully(data, into, stored, gaps, writer)
+		err = cmp.Or(misfit, err)
 	}
 	if err != nil {
 		return err
 	}
 	read := reflect.ValueOf(into).Elem()
-	if err := reader.checkQuotes(st.quotes, data, read); err != nil {
+	if err := reader.checkQuotes(st.quotes, data, read, shared); err != nil {
 		return err
 	} else if !reshaped {
-		return restoreOriginals(st.originals, read, scope{})
+		return restoreOriginals(st.originals, read, scope{shared: shared})
 	}
-	return cmp.Or(reader.checkRetypedStrings(writer, data, read), reader.restoreOriginalsOf(writer, st.originals, read))
+	return cmp.Or(reader.checkRetypedStrings(writer, data, read, shared), reader.restoreOriginalsOf(writer, st.originals, read, shared))
 }
 
 // restoreOriginalsOf also holds rule 4 against what comes of that: a struct may be zero, and so be omitted, only once its raw JSON is nil again.
-func (d described) restoreOriginalsOf(writer *shape, originals []byte, v reflect.Value) error {
+func (d described) restoreOriginalsOf(writer *shape, originals []byte, v reflect.Value, shared sharing) error {
 	if len(originals) == 0 {
 		return nil
 	}
 	lostPointer := false
 	eachPair(writer, d.shape, func(p pair) { lostPointer = lostPointer || p.is != nil && p.was.mayBeOptional(p.is) })
 	if !lostPointer {
-		return restoreOriginals(originals, v, scope{})
+		return restoreOriginals(originals, v, scope{shared: shared})
 	}
 	before, _ := json.Marshal(v.Addr().Interface()) // if that fails, so does the next save
-	if err := restoreOriginals(originals, v, scope{}); err != nil {
+	if err := restoreOriginals(originals, v, scope{shared: shared}); err != nil {
 		return err
 	}
 	after, _ := json.Marshal(v.Addr().Interface())

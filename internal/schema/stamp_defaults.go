@@ -94,5 +94,5 @@ func (w *witness) heeds(member path, f *slot, value reflect.Value) (heeds bool) 
 	given, ok := small.try()
 	delete(object, at.name())
 	again, _ := small.try() // last, so that a tick of the clock shows here
-	return absent != nil && identical(absent, again) && (ok && !identical(absent, given) || !ok && !value.Elem().IsZero())
+	return absent != nil && small.identical(absent, again) && (ok && !small.identical(absent, given) || !ok && !value.Elem().IsZero())
 }

@@ -73,7 +73,8 @@ func (d described) placesUnset(data []byte) (map[string]*slot, error) {
 	if err := Decode(data, value.Interface()); err != nil {
 		return nil, err
 	}
-	w := newWalker(false)
+	data, _ = cutStamp(data)
+	w := newWalker(schemaOf(d.typ).sharedWith(value.Elem(), data, stored), false)
 	w.at = []string{}
 	w.visit = func(f *slot, _ *shape, v reflect.Value) bool {
 		unset := f.isUnsetUnseen(v)

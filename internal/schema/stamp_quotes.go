@@ -28,13 +28,13 @@ func quotedStrings(data []byte) (texts []string) {
 }
 
 // quotesIn returns that part of the stamp, for a value and its JSON.
-func (d described) quotesIn(data []byte, v reflect.Value) (counts []byte) {
+func (d described) quotesIn(data []byte, v reflect.Value, shared sharing) (counts []byte) {
 	texts := quotedStrings(data)
 	if len(texts) == 0 {
 		return nil
 	}
 	held := map[string]uint64{}
-	d.walk(v, true, func(f *slot, s *shape, v reflect.Value) bool {
+	d.walk(v, shared, true, func(f *slot, s *shape, v reflect.Value) bool {
 		if s.kind == kindText && v.IsValid() {
 			held[v.String()]++
 		}
@@ -47,11 +47,11 @@ func (d described) quotesIn(data []byte, v reflect.Value) (counts []byte) {
 }
 
 // checkQuotes reports a text that has gained or lost its quotes in being read. One that is only gone has been dropped.
-func (d described) checkQuotes(stored, data []byte, v reflect.Value) error {
+func (d described) checkQuotes(stored, data []byte, v reflect.Value, shared sharing) error {
 	if len(stored) == 0 {
 		return nil
 	}
-	was, is := bytes.NewBuffer(stored), bytes.NewBuffer(d.quotesIn(data, v))
+	was, is := bytes.NewBuffer(stored), bytes.NewBuffer(d.quotesIn(data, v, shared))
 	next := func(counts *bytes.Buffer) (with, without uint64) {
 		with, _ = binary.ReadUvarint(counts)
 		without, _ = binary.ReadUvarint(counts)

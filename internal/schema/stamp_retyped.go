@@ -10,7 +10,7 @@ import (
 
 // checkRetypedStrings reports a field that has taken a stored string for another kind of string than its writer's field was.
 // Methods may make up for a retype, so it counts only if the field holds just what encoding/json would make of the string.
-func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Value) (err error) {
+func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Value, shared sharing) (err error) {
 	retyped := map[*slot]bool{}
 	eachPair(writer, d.shape, func(p pair) {
 		if p.is != nil && !p.is.cache && mayConfuse(p.was.innermost(), p.is.innermost()) {
@@ -24,7 +24,7 @@ func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Val
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
 		stored[unquote(data[start:end])] = true
 	}
-	d.walk(v, true, func(f *slot, s *shape, v reflect.Value) bool {
+	d.walk(v, shared, true, func(f *slot, s *shape, v reflect.Value) bool {
 		var text string
 		switch {
 		case !retyped[f] || !v.IsValid():

@@ -33,12 +33,12 @@ func (f *slot) zeroIsUnset() bool {
 }
 
 // unsetIn returns that part of the stamp.
-func (d described) unsetIn(v reflect.Value) []byte {
+func (d described) unsetIn(v reflect.Value, shared sharing) []byte {
 	if !slices.ContainsFunc(d.allFields, (*slot).mayBeUnsetUnseen) {
 		return nil
 	}
 	unset := map[*slot]bool{}
-	d.walk(v, false, func(f *slot, _ *shape, v reflect.Value) bool {
+	d.walk(v, shared, false, func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.isUnsetUnseen(v) {
 			unset[f] = true
 			return false

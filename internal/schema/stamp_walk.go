@@ -13,22 +13,23 @@ import (
 type visitor func(*slot, *shape, reflect.Value) bool
 
 // walk visits the fields of a value at every depth. If elements is set, it also visits what pointers, lists and maps hold.
-func (d described) walk(v reflect.Value, elements bool, visit visitor) {
-	w := newWalker(elements)
+func (d described) walk(v reflect.Value, shared sharing, elements bool, visit visitor) {
+	w := newWalker(shared, elements)
 	w.visit = visit
 	w.within(&slot{}, d.shape, v, maxSteps)
 }
 
 type walker struct {
 	visit    visitor
+	shared   sharing
 	elements bool
 	open     map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
 	budget   int
 	at       []string // unless it is nil, the names, indexes and keys that lead to the part that it is in
 }
 
-func newWalker(elements bool) *walker {
-	return &walker{elements: elements, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
+func newWalker(shared sharing, elements bool) *walker {
+	return &walker{shared: shared, elements: elements, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
 }
 
 // enter and leave keep [walker.at].
@@ -51,7 +52,7 @@ func (w *walker) within(in *slot, s *shape, v reflect.Value, steps int) {
 		}
 	}
 	switch w.budget--; {
-	case w.budget < 0 || steps == 0 || !w.elements && s.elem != nil && s.elem.kind < kindPointer:
+	case w.budget < 0 || steps == 0 || w.shared.has(v) || !w.elements && s.elem != nil && s.elem.kind < kindPointer:
 	case s.kind == kindPointer && !v.IsNil() && !guarded(v.Type()) && !w.open[v.UnsafePointer()]:
 		w.open[v.UnsafePointer()] = true
 		defer delete(w.open, v.UnsafePointer())

@@ -117,8 +117,12 @@ func mayHoldLacking(data []byte, writer, reader *shape) (may bool) {
 
 func (f *slot) takesForZero(data []byte, writer *slot) bool {
 	defer func() { _ = recover() }() // it may be another field's JSON
-	return f.kind != kindDropped && !losesPointer(writer.shape, f.shape) && (&slot{shape: f.shape, tag: omitZero}).wouldOmit(data) &&
-		checkRules(data, nil, writer.shape, shapeOf(f.typ).shape) == nil && schemaOf(f.typ).decodeFully(data, reflect.New(f.typ).Interface(), stored, nil, writer.shape) == nil
+	if f.kind == kindDropped || losesPointer(writer.shape, f.shape) || !(&slot{shape: f.shape, tag: omitZero}).wouldOmit(data) ||
+		checkRules(data, nil, writer.shape, shapeOf(f.typ).shape) != nil {
+		return false
+	}
+	_, err := schemaOf(f.typ).decodeFully(data, reflect.New(f.typ).Interface(), stored, nil, writer.shape)
+	return err == nil
 }
 
 // fillsIn is rules 3 and 5, for a member that was not stored, and that a type with methods writes.

@@ -105,14 +105,14 @@ func WithZeroNames(data []byte, value any) []byte {
 	if own.complete || len(ShapeIn(data)) == 0 || !slices.ContainsFunc(own.allFields, (*slot).omitsNamedZero) {
 		return data
 	}
+	data, st := cutStamp(data)
 	omitted := map[*slot]bool{}
-	own.walk(v, false, func(f *slot, _ *shape, v reflect.Value) bool {
+	own.walk(v, schemaOf(v.Type()).sharedWith(v, data, stored), false, func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.omitsNamedZero() && v.IsValid() && v.IsZero() {
 			maps.Copy(omitted, f.zerosWithin())
 		}
 		return !f.cache // which other goroutines may use
 	})
-	data, st := cutStamp(data)
 	for i, f := range own.allFields {
 		if omitted[f] {
 			st.zeroNames = append(append(binary.AppendUvarint(st.zeroNames, uint64(i)), byte(len(f.zeroName()))), f.zeroName()...)

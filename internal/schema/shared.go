@@ -6,12 +6,13 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
-// An unexported field of a binary state may lead to a table that is no part of its form, and that other goroutines write.
+// A type that writes itself, as JSON or in a binary form, may lead to a table that is no part of that form, and that other goroutines write.
 // To range over that would end the process. What the form holds is made anew at each reading. So a map is
-// left alone if two copies of the state have the very same one, or if only one of them has it.
+// left alone if two copies of the value have the very same one, or if only one of them has it.
 
 // sharing has the maps that must not be entered, and the pointers and slices that lead to such.
 type sharing map[unsafe.Pointer]bool
@@ -27,8 +28,12 @@ func sharedBy(state, twin reflect.Value) sharing {
 	if !mayShareMaps(state.Type()) {
 		return nil
 	}
-	w := sharingWalk{found: sharing{}, seen: visits{}, budget: limits.Output}
-	w.walk(state, twin, 0)
+	w := walkBeside(state, twin)
+	for at := range w.lone {
+		if !w.paired[at] { // or else it is a cache that points at a stored part
+			w.found[at] = true
+		}
+	}
 	return w.found
 }
 
@@ -44,8 +49,38 @@ func sharedIn(state reflect.Value, form []byte) sharing {
 	return sharedBy(state, twin.Elem())
 }
 
+// sharedWith takes an addressable value and its JSON, without a stamp. It may read that again.
+func (s *schema) sharedWith(v reflect.Value, data []byte, from source) sharing {
+	if !mayAttachMaps(v.Type()) {
+		return nil
+	}
+	twin := reflect.New(v.Type())
+	if from == request {
+		// A vast number must not be read again. The twin may then be another value, or a part of one, so what it lacks says nothing.
+		if small := withSmallExponents(data, zeroDigits); small != nil {
+			data = small
+		}
+		_ = s.unmarshal(bytes.Clone(data), twin.Interface(), from)
+		return walkBeside(v, twin.Elem()).found
+	} else if from == stored {
+		data = app.Unmarked(data)
+	}
+	if s.unmarshal(bytes.Clone(data), twin.Interface(), from) != nil {
+		return nil
+	}
+	return sharedBy(v, twin.Elem())
+}
+
+func walkBeside(v, twin reflect.Value) *sharingWalk {
+	w := &sharingWalk{found: sharing{}, lone: sharing{}, paired: sharing{}, seen: visits{}, budget: limits.Output}
+	w.walk(v, twin, 0)
+	return w
+}
+
 type sharingWalk struct {
-	found  sharing
+	found  sharing // both have it
+	lone   sharing // only one of the two has it, at some place
+	paired sharing // each has its own, at some place
 	seen   visits
 	budget int
 }
@@ -71,13 +106,24 @@ func (w *sharingWalk) walk(v, twin reflect.Value, depth int) {
 	case kind != reflect.Array && (v.IsNil() || twin.IsNil()):
 		for _, only := range []reflect.Value{v, twin} {
 			if !vacant(only) {
-				w.found[only.UnsafePointer()] = true
+				w.lone[only.UnsafePointer()] = true
 			}
 		}
 	case kind != reflect.Array && v.UnsafePointer() == twin.UnsafePointer():
 		if kind != reflect.Slice || v.Len() > 0 { // all empty ones may have one address
 			w.found[v.UnsafePointer()] = true
 		}
+	default:
+		w.walkElements(v, twin, depth)
+	}
+}
+
+// walkElements takes two arrays, or two pointers, maps or slices that are neither nil nor the same.
+func (w *sharingWalk) walkElements(v, twin reflect.Value, depth int) {
+	if v.Kind() != reflect.Array {
+		w.paired[v.UnsafePointer()], w.paired[twin.UnsafePointer()] = true, true
+	}
+	switch kind := v.Kind(); {
 	case kind == reflect.Pointer:
 		if !guarded(v.Type()) && w.seen.first(v.UnsafePointer(), v.Type()) {
 			w.walk(v.Elem(), twin.Elem(), depth+1)
@@ -108,14 +154,14 @@ func (w *sharingWalk) walkEither(v, twin reflect.Value, depth int) {
 	w.walk(withAddress(v), withAddress(twin), depth+1)
 }
 
-var mapHolders, mapSharers sync.Map // of bool, by reflect.Type
+var mapHolders, mapSharers, mapAttachers sync.Map // of bool, by reflect.Type
 
 // leadsToMap reports whether a type has one within it, or an interface, which might hold one.
 func leadsToMap(t reflect.Type) bool {
 	return hasTypeIn(&mapHolders, t, func(t reflect.Type) bool { return t.Kind() == reflect.Map || t.Kind() == reflect.Interface })
 }
 
-// mayShareMaps reports whether a type may have one in a field that readers are not shown. Any other is ranged over for its JSON.
+// mayShareMaps reports whether a type may have one that readers are not shown, or only by a marshaler. Any other is ranged over for its JSON.
 func mayShareMaps(t reflect.Type) bool {
 	return hasTypeIn(&mapSharers, t, func(t reflect.Type) bool {
 		if t.Kind() == reflect.Struct {
@@ -125,7 +171,14 @@ func mayShareMaps(t reflect.Type) bool {
 				}
 			}
 		}
-		return t.Kind() == reflect.Interface
+		return t.Kind() == reflect.Interface || (has(t, jsonMarshaler) || has(t, textMarshaler)) && leadsToMap(t)
+	})
+}
+
+// mayAttachMaps reports whether a type may have one that does not come from its JSON.
+func mayAttachMaps(t reflect.Type) bool {
+	return mayShareMaps(t) && hasTypeIn(&mapAttachers, t, func(t reflect.Type) bool {
+		return (has(t, jsonUnmarshaler) || has(t, textUnmarshaler)) && leadsToMap(t)
 	})
 }
 
