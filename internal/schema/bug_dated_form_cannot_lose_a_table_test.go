@@ -16,3 +16,12 @@ func (*bareDatedAccount) read([]byte)  {}
 func TestBugDatedFormCannotLoseATable(t *testing.T) {
 	fatesADayLater(t, fits, handwritten[datedAccount]{datedAccount{listPrices}}, new(handwritten[bareDatedAccount]))
 }
+
+// To the reader these are just like a paidAccount, whose time it would lose.
+func TestBugTimedGobCannotLoseATable(t *testing.T) {
+	fatesADayLater(t, fits, timedAccountWithTable{900, listPrices}, new(timedAccount))
+}
+
+func TestBugTimedGobCannotLoseACache(t *testing.T) {
+	fatesADayLater(t, fits, timedAccountWithCache{900, 1800}, new(timedAccount))
+}

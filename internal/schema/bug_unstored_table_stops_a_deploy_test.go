@@ -90,7 +90,5 @@ func fatesADayLater(t *testing.T, want int, value, into any) {
 func TestBugUnstoredTableStopsADeploy(t *testing.T) {
 	fatesADayLater(t, fits, handwritten[datedAccount]{datedAccount{maps.Clone(listPrices)}}, new(handwritten[datedAccount]))
 	fatesADayLater(t, fits, timedAccountWithTable{900, maps.Clone(listPrices)}, new(timedAccountWithTable))
-	fatesADayLater(t, fits, timedAccountWithTable{900, listPrices}, new(timedAccount))
-	fatesADayLater(t, fits, timedAccountWithCache{900, 1800}, new(timedAccount))
 	fatesADayLater(t, added, handwritten[codedAccount]{codedAccount{9, listPrices}}, new(handwritten[bareHaul]))
 }
