@@ -2,9 +2,7 @@ package schema
 
 import (
 	"maps"
-	"slices"
 	"strconv"
-	"time"
 )
 
 // A gob grows by each array or struct that a release adds, though it is zero. So its size does not show that a reader has kept all of it.
@@ -14,7 +12,6 @@ import (
 // been made by ranging over a map, so their order is not noted. So may some bytes, and each of those counts as a value.
 type gobField struct {
 	size   int
-	clock  int // how much of that size tells the present time
 	values map[gobValue]int
 	within map[string]*gobField
 }
@@ -36,9 +33,8 @@ func (f *gobField) child(name string) *gobField {
 
 // keeps reports whether each field of a stored gob has all of its values here, and no others unless it may grow.
 // It takes a second writing of the same state too. A field that differs there, such as a nonce, has only its size to go by.
-// So has one that tells the present time, which may not tick between the two.
 func (f *gobField) keeps(stored, second *gobField, mayGrow bool) bool {
-	varies := !maps.Equal(f.values, second.values) || f.clock > 0 && f.clock == f.size
+	varies := !maps.Equal(f.values, second.values)
 	if !mayGrow && !varies && f.size != stored.size {
 		return false
 	}
@@ -76,9 +72,8 @@ func (f *gobField) addGob(form []byte, keys uint64, depth int) (ok bool) {
 	return !r.failed
 }
 
-// The numbers of some predefined types. The others are written as one number, as an integer is.
+// The numbers of the predefined types that are not written as one number.
 const (
-	gobInt       = 2
 	gobBytes     = 5
 	gobString    = 6
 	gobComplex   = 7
@@ -230,28 +225,16 @@ func (r *gobReader) value(number int, f *gobField, depth int) {
 		f.add(r.bytes(), r.keys)
 	case number == gobBytes || t.kind > gobMap:
 		if data := r.bytes(); !f.addGob(data, r.keys, depth+1) {
-			if t := new(time.Time); t.UnmarshalBinary(data) == nil && isNow(*t) {
-				f.clock += len(data)
-			}
 			for i := range data {
 				f.add(data[i:i+1], r.keys)
 			}
 		}
 	default:
-		if n := r.number(); number == gobComplex {
+		if r.number(); number == gobComplex {
 			r.number()
-		} else if number == gobInt && n%2 == 0 && isUnixNow(int64(n/2)) { // the lowest bit is the sign
-			f.clock += len(before) - len(r.rest)
 		}
 		f.add(before[:len(before)-len(r.rest)], r.keys)
 	}
-}
-
-// isNow reports whether a marshaler may just have taken a time from the clock, and cut it to whole seconds.
-func isNow(t time.Time) bool { return time.Since(t).Abs() < 2*time.Second }
-
-func isUnixNow(n int64) bool {
-	return slices.ContainsFunc([]time.Time{time.Unix(n, 0), time.UnixMilli(n), time.UnixMicro(n), time.Unix(0, n)}, isNow)
 }
 
 func (f *gobField) add(data []byte, keys uint64) {
