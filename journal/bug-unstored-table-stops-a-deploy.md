@@ -12,21 +12,21 @@ A gob with the time of its saving, in seconds, could not lose a cache. If the ha
 - A gob's field counted as varying only if two writings in a row differed, and seconds seldom do.
 
 **The fix.** The writer also leaves out what two readings share. A reader may lack an unexported field if it writes the form again, with nothing but the clock taken on its size.
-A gob's field varies if the reader writes the present time there, as a `time.Time` or a Unix time.
+A gob's field was also taken to vary if the reader wrote the present time there. That [lost a stored time](bug-stored-time-passes-for-the-clock.md), and is undone.
 
 **Test.** `TestBugUnstoredTableStopsADeploy`.
 
 **Cost.** A state with an unexported map, or with an interface, is decoded once more at each save. Not measured. No format has changed.
-A stored time is not compared if the reader puts one within 2 s of the present in its place.
 
 ## What is left
 
-`sound_changes_are_newly_refused`. **Open.** Some forms are not written again as they were: those with a cipher, a checksum of a gob, a new version byte, a new member of JSON, or a clock that is a text or is not in a gob.
+`sound_changes_are_newly_refused`. **Open.** Some forms are not written again as they were: those with a clock, a cipher, a checksum of a gob, a new version byte or a new member of JSON.
 Their bytes do not show that what differs is not the table, so the actor waits, and loses nothing, if:
 
 - a release removes the field for a table or for a cycle, or swaps each state's copy for the table itself. Keep the field as it is.
-- a release removes a cache from a gob with such a checksum or text. Keep it as `actor.Dropped`.
-- an earlier release of Keelhaul saved the state while its handler held a copy of the table, though the program is unchanged. Have the handler attach the table itself, and save each actor before you upgrade.
+- a release removes a cache from a gob with such a checksum, or with a clock in seconds. Keep it as `actor.Dropped`.
+- the table has changed since the release of version 8 [saved a copy of it](bug-copied-table-stops-an-upgrade.md#what-is-left).
 
-The writer could try its form without the table, and say in the stamp that it is the same. That has not been built.
-`TestBugDatedFormCannotLoseATable` is expected to fail.
+The writer could try its form without the table, and say in the stamp that it is the same. That was not built, since it is no proof: a marshaler
+that writes "standard" for a nil table writes the same for the standard one, and a reader that lacks the field would drop that name.
+`TestBugDatedFormCannotLoseATable`, `TestBugTimedGobCannotLoseATable` and `TestBugTimedGobCannotLoseACache` are expected to fail.

@@ -109,6 +109,7 @@ func DecodeState(data []byte, state any) error {
 		return err
 	}
 	own := sightOf(v.Type())
+	own.second = st.program
 	if len(form) < len(data) {
 		own.shared = sharedIn(v, form)
 	}

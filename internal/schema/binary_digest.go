@@ -374,7 +374,9 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		return
 	}
 	kind, before, shared, lax := v.Kind(), d.nonzero, d.shared, d.lax
-	if d.sight.shared.has(v) {
+	if d.sight.shared.has(v) && d.sight.entersShared {
+		c.shared = true
+	} else if d.sight.shared.has(v) {
 		c.ignored, c.loose, c.shared, d.metShared = true, true, true, true
 		return
 	}
@@ -562,6 +564,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		renamed = renamedPart(parts, in, digests)
 	}
 	var (
+		all       = digests
 		index     int       // of the state's own field that is being checked
 		chain     []*column // from that to the field of the latest entry, or as far as there are any
 		path      []uint32  // the keys of the latest entry, and of those that it lies in
@@ -584,10 +587,11 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		if c != nil {
 			chain = append(chain, c)
 		}
-		if !in.program && !rewritten && (c == nil || c.digest() != want) && slices.ContainsFunc(chain, func(c *column) bool { return c.shared }) {
+		inShared := slices.ContainsFunc(chain, func(c *column) bool { return c.shared })
+		if inShared && !in.program && !in.entersShared && !rewritten && (c == nil || c.digest() != want) {
 			// The writer had a value of its own there. What is shared here cannot be compared with that, and may only stand in for it.
 			if rewritten = writesAgain(state.(Binary), form, false); !rewritten {
-				return errNoPlace(v.Type())
+				return checkCopiedTables(state.(Binary), in, form, all)
 			}
 		}
 		// The tag "-" excuses a field's value. Its writer had no such tag, and so did not list what lies within: these entries do that.
@@ -605,6 +609,9 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 			continue
 		} else if c != nil && (c.hasLostPointers(want) && isSameGob(state, form) || c.hasGainedPointers(want) && (storesFieldsWithin(digests) || isSameGob(state, form))) {
 			continue
+		}
+		if inShared && in.entersShared && len(in.second) > 0 {
+			return errNoPlace(v.Type()) // see binary_copies.go
 		}
 		vacancy := c != nil && (want == 0 || bytes.HasPrefix(digests[digestEntry:], vacancyEntry(depth)))
 		var toStored int64

@@ -23,6 +23,10 @@ type sight struct {
 	nilElements bool              // its digests are to say where there is one: see [heldNil]
 	unwritable  bool              // its digests are to tell a value that has no text from a zero: see [digestOfText]
 	mayLack     bool              // [checkOccupied] is to excuse the unexported fields that it lacks
+
+	// These are for binary_copies.go.
+	second       []byte // the digests of binary_program.go, if the stamp has those
+	entersShared bool   // it sees what is shared after all
 }
 
 func sightOf(state reflect.Type) sight { return sight{pkg: state.PkgPath()} }
@@ -55,7 +59,7 @@ func formerSights(own sight, lists ...[]byte) (sights []sight) {
 		}
 	}
 	for _, keys := range []sight{own, {all: true}, {}} {
-		sights = append(sights, sight{pkg: own.pkg, stored: stored, shared: own.shared, keys: &keys})
+		sights = append(sights, sight{pkg: own.pkg, stored: stored, shared: own.shared, second: own.second, keys: &keys})
 	}
 	return sights
 }
