@@ -10,6 +10,7 @@
 
 **Test.** `TestBugStoredTimePassesForTheClock`.
 
-**Cost.** A gob with a clock in seconds or milliseconds [cannot lose the field for a table or a cache](bug-unstored-table-stops-a-deploy.md#what-is-left), nor be read by the release from before it gained one. No format has changed.
+**Cost.** A gob with a clock in seconds or milliseconds [cannot lose the field for a table or a cache](bug-unstored-table-stops-a-deploy.md#what-is-left), nor be read by the release from before it gained one. Of 54 sound changes to such a state on real nodes, 23 more now wait. No format has changed.
 
 **What is left.** A field that differs between two writings in a row still goes by its size, as a nonce must. A clock in nanoseconds is one, so that is a case of [`marshaler_changes_a_meaning_unseen`](bug-marshaler-changes-a-meaning-unseen.md).
+To compare it too would refuse every encrypted gob that loses a cache, or whose library does. `TestBugStoredTimePassesForANonce` is expected to fail.
