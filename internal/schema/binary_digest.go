@@ -564,7 +564,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		renamed = renamedPart(parts, in, digests)
 	}
 	var (
-		all       = digests
+		stored    = digests
 		index     int       // of the state's own field that is being checked
 		chain     []*column // from that to the field of the latest entry, or as far as there are any
 		path      []uint32  // the keys of the latest entry, and of those that it lies in
@@ -591,7 +591,7 @@ func checkDigests(state any, in sight, form, digests []byte) error {
 		if inShared && !in.program && !in.entersShared && !rewritten && (c == nil || c.digest() != want) {
 			// The writer had a value of its own there. What is shared here cannot be compared with that, and may only stand in for it.
 			if rewritten = writesAgain(state.(Binary), form, false); !rewritten {
-				return checkCopiedTables(state.(Binary), in, form, all)
+				return checkCopiedTables(state.(Binary), in, form, stored)
 			}
 		}
 		// The tag "-" excuses a field's value. Its writer had no such tag, and so did not list what lies within: these entries do that.
