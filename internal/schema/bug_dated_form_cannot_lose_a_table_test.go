@@ -22,6 +22,22 @@ func TestBugTimedGobCannotLoseATable(t *testing.T) {
 	fatesADayLater(t, fits, timedAccountWithTable{900, listPrices}, new(timedAccount))
 }
 
+type timedAccountWithCache struct {
+	Cents int
+	Gross int `json:"-"`
+}
+
+func (a *timedAccountWithCache) MarshalBinary() ([]byte, error) {
+	return (&timedAccount{a.Cents}).MarshalBinary()
+}
+
+func (a *timedAccountWithCache) UnmarshalBinary(form []byte) error {
+	var read timedAccount
+	err := read.UnmarshalBinary(form)
+	*a = timedAccountWithCache{read.Cents, 2 * read.Cents}
+	return err
+}
+
 func TestBugTimedGobCannotLoseACache(t *testing.T) {
 	fatesADayLater(t, fits, timedAccountWithCache{900, 1800}, new(timedAccount))
 }

@@ -7,16 +7,12 @@ import (
 	"time"
 )
 
-// The forms of these accounts say when they were saved, and hold neither the table nor the cache.
+// The forms of these accounts say when they were saved, and do not hold the table.
 type (
 	timedAccount          struct{ Cents int }
 	timedAccountWithTable struct {
 		Cents int
 		rates map[string]int
-	}
-	timedAccountWithCache struct {
-		Cents int
-		Gross int `json:"-"`
 	}
 	timedAccountForm struct {
 		Cents   int
@@ -44,17 +40,6 @@ func (a *timedAccountWithTable) UnmarshalBinary(form []byte) error {
 	var read timedAccount
 	err := read.UnmarshalBinary(form)
 	*a = timedAccountWithTable{read.Cents, listPrices}
-	return err
-}
-
-func (a *timedAccountWithCache) MarshalBinary() ([]byte, error) {
-	return (&timedAccount{a.Cents}).MarshalBinary()
-}
-
-func (a *timedAccountWithCache) UnmarshalBinary(form []byte) error {
-	var read timedAccount
-	err := read.UnmarshalBinary(form)
-	*a = timedAccountWithCache{read.Cents, 2 * read.Cents}
 	return err
 }
 
