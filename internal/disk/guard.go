@@ -38,6 +38,8 @@ type guard struct {
 	reads    readWatch
 
 	tableSyncs tableSyncs
+	// flushLogged is cleared as each flush begins. Pebble runs one at a time, and creates its tables in turn.
+	flushLogged atomic.Bool
 
 	paceFlush func(*admission.Queue) func() // see [checkpointer.pace]
 
@@ -127,9 +129,10 @@ func (g *guard) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
 	if c == "pebble-wal" {
 		return discardedFile{vfs.NewMemFile(nil)}, nil
 	}
-	// A flush creates its tables once its write buffers are closed, and every batch in those was
-	// logged first. So after this fsync it holds nothing that a crash could take from the log.
-	if log := g.log.Load(); log != nil && c == "pebble-memtable-flush" {
+	// A flush begins once its write buffers are closed, and every batch in those was logged first. So after
+	// this fsync it holds nothing that a crash could take from the log. Its further tables need none: on
+	// a busy log each would wait for later writes, which are in none of them.
+	if log := g.log.Load(); log != nil && c == "pebble-memtable-flush" && !g.flushLogged.Swap(true) {
 		g.fail(log.SyncAll())
 	}
 	file, err := g.open("create", path, func() (vfs.File, error) { return g.FS.Create(path, c) })

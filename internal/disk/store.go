@@ -194,6 +194,7 @@ func (d *Disk) storeOptions(memory int64) *pebble.Options {
 		CompactionConcurrencyRange: func() (lower, upper int) { return 1, compactions },
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.failStore,
+			FlushBegin:      func(pebble.FlushInfo) { d.guard.flushLogged.Store(false) },
 			FlushEnd: func(info pebble.FlushInfo) {
 				d.flushes.noteFlush(info.Output)
 				wake.Up(d.reshaped)

@@ -1969,6 +1969,13 @@ var safeguards = []safeguard{
 		unseen: "another sync nearly always comes before the flush ends",
 	},
 	{
+		name: "checkpoint: each flush syncs the log anew",
+		file: "internal/disk/store.go",
+		find: "flushLogged.Store(false)", put: "flushLogged.Store(BROKEN)",
+		test:   "TestFlushHoldsOnlyWhatTheLogHasSynced",
+		unseen: "another sync nearly always comes before the flush ends",
+	},
+	{
 		name: "tables: the manifest waits for their syncs",
 		file: "internal/disk/tablesyncs.go",
 		find: "f.guard.tableSyncs.await()", put: "if !BROKEN { f.guard.tableSyncs.await() }",
