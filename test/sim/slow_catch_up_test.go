@@ -8,10 +8,10 @@ import (
 	"github.com/keelhaul/keelhaul/test/checker"
 )
 
-// This seed is often late, by the open bug slow_catch_up_outlasts_a_failover. That excuses no lost turn and no wrong answer.
+// This seed is late, by the open bug slow_catch_up_outlasts_a_failover. That excuses no lost turn and no wrong answer.
 func TestSlowCatchUpLosesNothing(t *testing.T) {
 	untimed := []checker.Name{checker.ExactlyOnce, checker.Committed, checker.Linearizable, checker.OneHistory, checker.Order}
-	Run(t, Draw(9000004), io.Discard, func(t *testing.T, o Outcome) {
+	Run(t, Draw(9000089), io.Discard, func(t *testing.T, o Outcome) {
 		for _, v := range o.Verdicts {
 			if slices.Contains(untimed, v.Name) {
 				t.Log(v)
