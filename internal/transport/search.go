@@ -108,9 +108,13 @@ func (t *Transport) searchFor(p *peer) {
 				return
 			}
 		}
-		// While a tunnel lasts the nearer paths are tried all the time, so they need not be tried first now.
 		if p.directs.Load() != directs || lost == nil && t.survey(p) {
 			return
+		}
+		// While a tunnel lasts the nearer paths are tried all the time, so they need not be tried first now.
+		// But one may have been mended since, and then ends the search.
+		if lost != nil {
+			t.spawn(func() { t.survey(p) })
 		}
 		if via := t.findGoBetween(p, nil); via != 0 {
 			t.take(p, &path{via: via})
