@@ -14,7 +14,7 @@ import (
 //
 // An entry may be larger than a pool, and then has it to itself. So the bound is that memory and
 // two of the largest entries, with the copies that are made in passing, the rows that one entry changes, and three
-// of the largest from each [peerPool].
+// of the largest from each [peerPool], and the spare of the [fetchPool].
 type memory struct {
 	forWindows int // appends that leaders send unasked
 	forTails   int // the logs' last entries
@@ -23,8 +23,8 @@ type memory struct {
 	// A holder of in may wait for read, here or on another node, and one of out for another
 	// node's in. A holder of answers may wait for read and for the network, and is waited for by another node's in.
 	// A holder of read may wait for overdraft, whose holder waits only for the disk. So there is no cycle.
-	in   *peerPool // fetched entries, and snapshots being received
-	read pool      // entries read from the disk, to be applied or sent, and the rows that entries are changing
+	in   *fetchPool // fetched entries, and snapshots being received
+	read pool       // entries read from the disk, to be applied or sent, and the rows that entries are changing
 
 	// These two share a fifth.
 	out     *peerPool // snapshots being sent
@@ -36,7 +36,7 @@ type memory struct {
 func newMemory(bytes int) *memory {
 	part := bytes / 5
 	return &memory{
-		forWindows: part, forTails: part, in: &peerPool{all: newPool(part), twoThirds: true}, out: newPeerPool(part / 2), read: newPool(part),
+		forWindows: part, forTails: part, in: newFetchPool(part), out: newPeerPool(part / 2), read: newPool(part),
 		answers: newPeerPool(part / 2), overdraft: make(chan struct{}, 1),
 	}
 }
@@ -45,33 +45,69 @@ func newMemory(bytes int) *memory {
 // however much it asks for. So two that are slow or have stopped hold up nobody else.
 type peerPool struct {
 	all    pool
-	byPeer sync.Map // of pool, by ident.Node
-	// twoThirds lets a peer have that much, since one leader may be all that a node catches up from. Only one may then be slow.
-	twoThirds bool
+	byPeer poolsByPeer
 }
 
-func newPeerPool(size int) *peerPool { return &peerPool{all: newPool(size)} }
+func newPeerPool(size int) *peerPool {
+	return &peerPool{all: newPool(size), byPeer: poolsByPeer{size: size / 3}}
+}
 
 func (p *peerPool) reserve(ctx context.Context, to ident.Node, amount int) (release func(), err error) {
-	third := p.all.size / 3
-	own, known := p.byPeer.Load(to)
-	if !known {
-		share := third
-		if p.twoThirds {
-			share *= 2
-		}
-		own, _ = p.byPeer.LoadOrStore(to, newPool(share))
-	}
-	releaseOwn, err := own.(pool).reserve(ctx, min(amount, third))
+	amount = min(amount, p.byPeer.size)
+	releaseOwn, err := p.byPeer.of(to).reserve(ctx, amount)
 	if err != nil {
 		return nil, err
 	}
-	releaseAll, err := p.all.reserve(ctx, min(amount, third))
+	releaseAll, err := p.all.reserve(ctx, amount)
 	if err != nil {
 		releaseOwn()
 		return nil, err
 	}
 	return func() { releaseAll(); releaseOwn() }, nil
+}
+
+// fetchPool is a [peerPool] with a spare third, since one leader may be all that a node catches up from.
+// Nobody waits for the spare, so a slow peer that has it still holds up nobody else.
+type fetchPool struct {
+	thirds *peerPool
+	spare  pool
+	// byPeer is where a peer's fetches queue, so that the next finds its third or the spare, whichever has come free.
+	byPeer poolsByPeer
+}
+
+func newFetchPool(size int) *fetchPool {
+	return &fetchPool{thirds: newPeerPool(size), spare: newPool(size / 3), byPeer: poolsByPeer{size: size / 3 * 2}}
+}
+
+func (p *fetchPool) reserve(ctx context.Context, from ident.Node, amount int) (release func(), err error) {
+	amount = min(amount, p.spare.size)
+	releaseOwn, err := p.byPeer.of(from).reserve(ctx, amount)
+	if err != nil {
+		return nil, err
+	}
+	if p.spare.free.TryAcquire(int64(amount)) {
+		return func() { p.spare.free.Release(int64(amount)); releaseOwn() }, nil
+	}
+	releaseThird, err := p.thirds.reserve(ctx, from, amount)
+	if err != nil {
+		releaseOwn()
+		return nil, err
+	}
+	return func() { releaseThird(); releaseOwn() }, nil
+}
+
+// poolsByPeer has a pool of one size for each peer.
+type poolsByPeer struct {
+	size  int
+	pools sync.Map // by ident.Node
+}
+
+func (p *poolsByPeer) of(peer ident.Node) pool {
+	own, known := p.pools.Load(peer)
+	if !known {
+		own, _ = p.pools.LoadOrStore(peer, newPool(p.size))
+	}
+	return own.(pool)
 }
 
 // smallApply is what a replica may use to apply an entry without asking. Most need no more.
