@@ -1,11 +1,14 @@
 package disk
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
 // flushSizes knows how large a row each flush in level 0 may hold, which Pebble does not say. A compaction
@@ -42,6 +45,28 @@ func (s *flushSizes) noteFlush(output []pebble.TableInfo) {
 	lately := int64(s.largest.Swap(0))
 	f.largest, s.carried = max(lately, s.carried), lately
 	s.flushes = append(s.flushes, f)
+}
+
+// inherit makes up the flushes that a start finds in level 0. The sequence numbers of two flushes never
+// overlap. Nobody knows any more how large their rows are, so each counts as holding one of the largest.
+func (s *flushSizes) inherit(db *pebble.DB) error {
+	levels, err := db.SSTables()
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(levels[0], func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.SmallestSeqNum, b.SmallestSeqNum) })
+	var found []flushed
+	for _, t := range levels[0] {
+		if n := len(found); n > 0 && t.SmallestSeqNum <= found[n-1].last {
+			found[n-1].last = max(found[n-1].last, t.LargestSeqNum)
+		} else {
+			found = append(found, flushed{first: t.SmallestSeqNum, last: t.LargestSeqNum, largest: limits.Output})
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.flushes = found
+	return nil
 }
 
 // weigh adds up the largest writes of the flushes in each pile that is deeper than tolerated, and keeps the

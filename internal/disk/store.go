@@ -112,7 +112,7 @@ func (d *Disk) startStore(options *pebble.Options, segmentBytes int64) error {
 	}
 	d.compactions = compactions
 	compactions.start()
-	return nil
+	return d.flushes.inherit(db)
 }
 
 // awaitShallow waits for compactions while level 0 is deep. Each start adds to that, and a node that
