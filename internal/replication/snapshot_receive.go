@@ -11,6 +11,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 var errNeedless = errors.New("the replica has all that the snapshot holds")
@@ -20,6 +21,9 @@ var errCramped = errors.New("the disk is nearly full")
 // No replica is worth a node. Its copy stops before the disk is full, and is not begun again for
 // crampedFor after that, or the disk would be filled and emptied without a pause.
 const crampedFor = 30 * time.Second
+
+// roomEvery is less than compactions need to write an eighth of the reserve.
+const roomEvery = 50 * time.Millisecond
 
 // roomForCopy says why a snapshot cannot go on, of which so many bytes have come.
 func (s *Store) roomForCopy(d Descriptor, bytes int) error {
@@ -137,17 +141,8 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 
 	stage := &staging{disk: s.Disk, fs: s.Env.FS, spans: s.machine(rows.desc.Shard).Spans(rows.desc)}
 	defer stage.discard()
-	for last := false; !last; {
-		var chunk pb.Chunk
-		s.Queue.Yield()
-		if err := st.read(&chunk, func() error { return stage.add(&chunk) }); err != nil {
-			return err
-		}
-		s.metrics.snapshotBytes.Add(float64(chunk.SizeVT()))
-		if err := s.roomForCopy(rows.desc, stage.heldBytes); err != nil {
-			return err
-		}
-		last = chunk.Last
+	if err := s.takeChunks(st, rows.desc, stage); err != nil {
+		return err
 	}
 	if err := s.rebuild(func() error { return s.install(rows, stage) }); err != nil {
 		return err
@@ -155,6 +150,42 @@ func (s *Store) takeSnapshot(st *stream, from ident.Node) error {
 	s.metrics.snapshots.Inc()
 	s.Env.Log.Debug("snapshot installed", "shard", rows.desc.Shard, "from", from, "index", rows.applied.Index)
 	return nil
+}
+
+// takeChunks stages a snapshot's rows while there is room for them. It also looks at that between chunks: the
+// next may take seconds to come, and meanwhile a compaction could need what the copy has taken.
+func (s *Store) takeChunks(st *stream, d Descriptor, stage *staging) error {
+	for last := false; !last; {
+		var chunk pb.Chunk
+		s.Queue.Yield()
+		stop := s.watchRoom(st, d, stage.heldBytes)
+		err := st.read(&chunk, func() error { return stage.add(&chunk) })
+		if stop(); err != nil {
+			return err
+		}
+		s.metrics.snapshotBytes.Add(float64(chunk.SizeVT()))
+		if err := s.roomForCopy(d, stage.heldBytes); err != nil {
+			return err
+		}
+		last = chunk.Last
+	}
+	return nil
+}
+
+// watchRoom breaks a stream off if there is no more room for its copy, of which so many bytes have come.
+func (s *Store) watchRoom(st *stream, d Descriptor, bytes int) (stop func()) {
+	ctx, stop := context.WithCancel(st.ctx)
+	if bytes > smallSnapshot { // or else they take none
+		go func() {
+			for wake.After(ctx, roomEvery) {
+				if s.roomForCopy(d, bytes) != nil {
+					st.breakOff()
+					return
+				}
+			}
+		}()
+	}
+	return stop
 }
 
 // wants says why a snapshot must not replace g, which may be nil.

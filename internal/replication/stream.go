@@ -27,10 +27,11 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // stream carries the messages of one snapshot or replay, each framed by length and CRC.
 type stream struct {
-	ctx    context.Context
-	conn   net.Conn
-	peer   ident.Node // whose share of the memory its rows take; replays have one between them
-	memory *memory
+	ctx      context.Context
+	breakOff context.CancelFunc // ends ctx, and so any read or write
+	conn     net.Conn
+	peer     ident.Node // whose share of the memory its rows take; replays have one between them
+	memory   *memory
 
 	writing  chan struct{} // held for the whole of a frame
 	awaiting atomic.Bool   // a read waits for the other end
@@ -38,9 +39,11 @@ type stream struct {
 }
 
 func (s *Store) newStream(ctx context.Context, peer ident.Node, conn net.Conn) (st *stream, closeStream func()) {
+	ctx, breakOff := context.WithCancel(ctx)
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	return &stream{ctx: ctx, conn: conn, peer: peer, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
+	return &stream{ctx: ctx, breakOff: breakOff, conn: conn, peer: peer, memory: s.memory, writing: make(chan struct{}, 1)}, func() {
 		stop()
+		breakOff()
 		conn.Close()
 	}
 }
