@@ -12,4 +12,4 @@
 
 **Test.** `TestBugNarrowFetchStopsOtherShards`.
 
-**Cost.** Three entries that are larger than a third of it may be in memory at once, where one was. A node that catches up from one leader has two thirds of the memory for it.
+**Cost.** Three entries that are larger than a third of it may be in memory at once, where one was. A node that catches up from one leader has two thirds of the memory for it. That let [two slow leaders take all](bug-two-slow-leaders-take-all-fetches.md).

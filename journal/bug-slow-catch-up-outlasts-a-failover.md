@@ -8,11 +8,15 @@
 The status counted the shards as under-replicated throughout, so it would have warned an operator off stopping that node.
 
 **What is fixed.** Most of that time went into [syncing twenty small tables in turn](bug-small-tables-are-synced-in-turn.md). In that seed actors now wait for 8 s.
+And a flush [synced the log for each of its tables](bug-flush-syncs-the-log-for-each-table.md). Without that, seed 9,000,004 passes in 16 courses of 16, and seeds 1, 11, 17, 79 and 187 of that series in three of three.
 
-**What is left.** A shard that has lost one replica commits nothing until the slow one has caught up. In seed 9,000,004 that one has just started, and needs six snapshots. Each takes two syncs, one install at a time.
-One that came from the lost leader is followed by another, since the next leader has not kept the log. And the simulator's write-ahead log, of 384 KiB, fills up meanwhile and waits for one or two flushes of five syncs or more.
-In 11 runs of that scenario, with other random choices, actors waited for 10 to 20 s, and in six for over 15. With syncs of 1.2 s and so small a log the disk is slower than the load, and seeds 9,000,089, 176 and 187 have waits of 16 to 42 s, or run out of memory.
-In some courses of seed 9,000,011 an operator's order gets 503 from the slow node for 16 s. It took effect at once, but that node answers only when it has saved the new table, behind the same flushes.
+**What is left.** A shard that has lost one replica commits nothing until the slow one has caught up. Each snapshot takes two syncs, one install at a time.
+One that came from the lost leader is followed by another, since the next leader has not kept the log. And the simulator's write-ahead log, of 384 KiB, fills up meanwhile and waits for a flush of five syncs or more.
+With syncs of over 1.2 s and so small a log the disk is slower than the load. Seeds 9,000,089 and 176 have waits of 29 to 45 s, or run out of memory.
+In some courses of seed 9,000,011 an operator's order got 503 from the slow node for 16 s, since that node answers only when it has saved the new table. We have not seen that since the flushes are quicker.
+
+**A seed does repeat.** Seed 9,000,004 was said to fail about half of the time. That was over its *courses*: runs of its scenario in which we gave the scheduler other random numbers, as any change to the code does.
+One build gives one trace, byte for byte, in four runs of four.
 
 **Tried, and not kept.**
 
@@ -22,4 +26,4 @@ In some courses of seed 9,000,011 an operator's order gets 503 from the slow nod
 
 No fix can be complete: the shard needs a second disk that has its rows, and nothing bounds how long a disk takes over a copy.
 
-**Test.** `test/bugs/real/slow_catch_up_outlasts_a_failover.sh` plays two of the seeds, and is expected to fail.
+**Test.** `test/bugs/real/slow_catch_up_outlasts_a_failover.sh` plays seed 9,000,089, and is expected to fail.

@@ -19,7 +19,7 @@ both [nearly full](bug-rebuild-waits-at-a-full-disk.md) and behind for `--repair
 a disk it would have served only reads and turns that delete. Where no other node is as safe a place, the shard is a replica short until somebody makes room, and each try fills the disk to that eighth for a moment.
 
 **What is left.** A compaction that runs at that moment may need more than the eighth, and the node then exits as before.
-That is what P36 says of a full disk, and loses nothing. But a cut has then cost more than time, which P8 forbids. We have not seen it since the fix, and have no test. The README tells of it as suspected.
+That is what P36 says of a full disk, and loses nothing. But a cut has then cost more than time, which P8 forbids. It has since been [shown and fixed](bug-compaction-beside-a-stalled-copy-fills-a-disk.md) for a copy that is under way.
 
 **Attacked by someone else.** No data was lost, and no real node exited. A voter's refusal could go unseen, and a shard that waited for a full disk held up other repairs:
 see [the planner's file](bug-rebuild-waits-at-a-full-disk.md). By reading, a full voter is not replaced while the cluster is below version 4, or while the directory's leader is of a build without this fix.

@@ -17,4 +17,8 @@ Work that is begun again and again still fails a run. Actors get none of it, and
 With that, 24 of the 25 seeds pass. The other shows [a bug that is open](bug-slow-catch-up-outlasts-a-failover.md).
 
 **The first verdict was wrong.** Traced at last, the failures with small segments had [one cause in the store](bug-small-tables-are-synced-in-turn.md), which is fixed. A node that lags has small segments again.
-Seed 9,000,004 still fails in about half of its courses. It is now an expected failure of the open bug, and CI plays that bug's first seed, 9,000,079, in its place.
+Seed 9,000,004 then still failed in about half of its courses, and left CI for a while. That had [a second cause in the store](bug-flush-syncs-the-log-for-each-table.md), which is fixed too, and the seed is back.
+
+**The slack stays.** We tried without it, with both fixes, on two courses each of seeds 9,000,001, 04 and 79. All six failed: after an empty disk the cluster took 32 to 43 s to be whole, of 15.
+Most of that is the start, whose 37 syncs follow each other, and over half of them are Pebble's as it makes a new store. So we also made a start cost nothing at all, which no fix could beat. Two of the six still failed, with 15.1 and 16.9 s.
+The promise of 15 s is for actors, and they get no slack.
