@@ -20,16 +20,22 @@ func TestBugLargeWriteOnNarrowLinksStopsItsShard(t *testing.T) {
 		}
 		value := make([]byte, 3<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
-		for range 10 {
-			_, l := w.Leader(rig.Shard)
-			began := time.Now()
-			_, err := l.Commit(t.Context(), append(cellKey(0), value...))
-			if took := time.Since(began); took > 15*time.Second {
-				t.Fatalf("the shard has committed nothing for %v", took)
-			} else if err == nil {
-				return
+		commit := func(command []byte) (took time.Duration) {
+			for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+				_, l := w.Leader(rig.Shard)
+				if _, err := l.Commit(t.Context(), command); err == nil || time.Since(began) > 2*time.Minute {
+					return time.Since(began)
+				}
 			}
-			time.Sleep(time.Second)
+		}
+		large, longest := make(chan time.Duration, 1), time.Duration(0)
+		go func() { large <- commit(append(cellKey(0), value...)) }()
+		for len(large) == 0 {
+			time.Sleep(200 * time.Millisecond)
+			longest = max(longest, commit(append(cellKey(1), 1)))
+		}
+		if longest > 15*time.Second {
+			t.Errorf("the shard has committed nothing for %v", longest)
 		}
 	})
 }
