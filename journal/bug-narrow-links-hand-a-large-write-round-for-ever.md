@@ -14,4 +14,4 @@
 
 **Cost.** The shard first moves two or three times, and then waits for as long as the entry takes.
 
-**What is left.** That wait was 59 s in the script. It is open as `large_write_on_narrow_links_stops_its_shard`, and `TestBugLargeWriteOnNarrowLinksStopsItsShard` is expected to fail. A shard has one log, so only to refuse such a write would spare the rest.
+**What is left.** That wait was 59 s in the script. It is open as `large_write_on_narrow_links_stops_its_shard`, and `TestBugLargeWriteOnNarrowLinksStopsItsShard` is expected to fail. [Its own file](bug-large-write-on-narrow-links-stops-its-shard.md) tells what was tried.
