@@ -57,7 +57,7 @@ It now waits 250 ms after an answer that does not fit (`TestBugUnfitTableIsPulle
 
 ## Attacked
 
-By someone who did not write `askTheRemoved`. Only a forced recovery raises a lineage, and only a later lineage of the same cluster is heeded, so it gives no other way to stop a cluster.
+By someone who did not write what is now `watchUnseated`. Only a forced recovery raises a lineage, and only a later lineage of the same cluster is heeded, so it gives no other way to stop a cluster.
 In 12 stories on whole nodes, twice each, a removed node knew of its removal or did not, and then ran on, was vouched for, rebooted, came back on an old disk that was vouched for,
 or gave its address to a new cluster, which in two stories was itself recovered by force. Each time the cluster kept every cent, took a payment, came through a reboot and gave a newcomer its table.
 

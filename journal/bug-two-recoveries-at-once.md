@@ -1,16 +1,16 @@
 # Two recoveries at once restarted the directory on two nodes
 
-`two_recoveries_at_once`.
+`two_confirms_at_once_fork_the_directory`. It broke P9, P15 and P40.
 
-**Who found it.** One of our testers suspected that two recoveries with one roster would look alike, and a test showed it.
+**Who found it.** One of our testers, on real processes. Another had suspected that two recoveries with one roster would look alike.
 
 **How it showed.** Three nodes of five were lost, and `keelhaul recover` was confirmed on both survivors at the same moment, as a script that runs on every machine would.
-Both said that it was done. Each led a directory of its own, and had its own replica of each shard that restarted empty. A minute later no shard was whole.
+Both said that it was done. Each led a directory of its own, and had its own replica of each shard that restarted empty. Up to 803 turns that were acknowledged afterwards were lost, and some shards stayed down.
 
 **The cause.** A plan restarts the directory on the node that makes it. The two tables had the same version, and [rivals are known by their rosters](bug-recovered-on-both-sides.md), which were equal.
 
 **The fix.** A node that is carrying out a plan refuses the surveys of others. It begins to do so before its own survey, and ends once it has its new table.
-So one of two is refused, or sees the other's table, which its code does not fit. Both may be refused, and then nothing is done.
+So one of two is refused, or sees the other's table, which its code does not fit. The survey of the node with the lower identity waits, so that one goes ahead.
 
 **Test.** `TestBugTwoRecoveriesAtOnce`.
 

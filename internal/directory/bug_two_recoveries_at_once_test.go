@@ -29,10 +29,8 @@ func TestBugTwoRecoveriesAtOnce(t *testing.T) {
 			confirming.Go(func() { plans[i], _ = n.Recover(c.Context(), api.Recover{Confirm: plans[i].Confirm}) })
 		}
 		confirming.Wait()
-		if plans[0].Done && plans[1].Done {
-			c.Error("the directory has restarted on both nodes")
-		} else if !plans[0].Done && !plans[1].Done {
-			c.recoverOn(survivors[0])
+		if plans[0].Done == plans[1].Done {
+			c.Fatalf("both nodes say the same of their recoveries: done is %v", plans[0].Done)
 		}
 		for _, n := range lost {
 			n.wipe()

@@ -82,7 +82,7 @@ func (d *Directory) serve(ctx context.Context, from ident.Node, payload []byte) 
 		if request.Reread {
 			d.surveyor.doubtDamage()
 		}
-		if err = d.checkSoleCoordinator(from, &request); err == nil {
+		if err = d.checkSoleCoordinator(ctx, from, &request); err == nil {
 			err = d.describeHoldings(ctx, &a, &request)
 		}
 	default:

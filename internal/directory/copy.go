@@ -130,7 +130,6 @@ func (d *Directory) follow() {
 			peer = d.anyEnrolled()
 		}
 		if peer == 0 {
-			d.askTheRemoved()
 			continue
 		}
 		own := d.Table()
@@ -151,25 +150,37 @@ func (d *Directory) follow() {
 	}
 }
 
-// askTheRemoved has the directory's leader find out whether a removed node that still runs was recovered by force, and
-// gave this cluster up. Neither side then sends the other a beat, so both would serve for ever. It never blocks.
-func (d *Directory) askTheRemoved() {
-	if d.governor.Load() == nil {
-		return
-	}
-	t := d.Table()
-	for _, m := range d.members.View().Members() {
-		if t.Seated(m.ID) || t.Member(m.ID) == nil {
-			continue
-		}
-		versionOnly := codec.Encode(&pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
-		d.Transport.Go(m.ID, transport.KindDirectory, versionOnly, time.Now().Add(callTimeout), func(payload []byte, err error) {
-			// Within a lineage, a higher version there may be of another history.
-			if a := new(pb.Answer); err == nil && a.UnmarshalVT(payload) == nil && lineage(a.Version) > lineage(t.Version) {
-				d.Heard(m.ID, a.Version)
+// watchUnseated finds out whether a forced recovery lies between this node and a living one that has no seat in its table.
+// Neither sends the other a beat, so if each had a majority of its own roster, both would serve for ever.
+//
+// The directory's leader asks the nodes that were removed. Every node asks those that it has never heard of, as soon as
+// gossip shows them: it may have been given up, and be about to elect a leader with others that were.
+func (d *Directory) watchUnseated() {
+	for d.ctx.Err() == nil {
+		t, changed := d.Table(), d.members.Changed()
+		for _, m := range d.members.View().Members() {
+			if t != nil && m.Enrolled() && !t.Seated(m.ID) && (t.Member(m.ID) == nil || d.governor.Load() != nil) {
+				d.compareLineages(t, m.ID)
 			}
-		})
+		}
+		pause(d.ctx, askInterval/20, nil, nil) // gossip may change all the time
+		pause(d.ctx, d.Env.Pulse.Until(askInterval), changed, nil)
 	}
+}
+
+// compareLineages has the node with the earlier one take the other's table. It never blocks.
+func (d *Directory) compareLineages(t *placement.Table, peer ident.Node) {
+	versionOnly := codec.Encode(&pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
+	d.Transport.Go(peer, transport.KindDirectory, versionOnly, time.Now().Add(callTimeout), func(payload []byte, err error) {
+		// Within a lineage, a higher version there may be of another history.
+		switch a := new(pb.Answer); {
+		case err != nil || a.UnmarshalVT(payload) != nil:
+		case lineage(a.Version) > lineage(t.Version):
+			d.Heard(peer, a.Version)
+		case lineage(a.Version) < lineage(t.Version): // a node of an earlier release would not ask
+			d.nudge([]ident.Node{peer}, t.Version)
+		}
+	})
 }
 
 // anyEnrolled picks a living peer that belongs to a cluster, or zero.

@@ -151,6 +151,7 @@ func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.running.Go(d.follow)
 	d.running.Go(d.watchAbsences)
 	d.running.Go(d.watchRivals)
+	d.running.Go(d.watchUnseated)
 	d.running.Go(d.tidy)
 	d.running.Go(d.askForLeap)
 	d.running.Go(d.supersedeSetAside)

@@ -213,11 +213,15 @@ func (d *Directory) mayCoordinateUnseated(t *placement.Table, living []membershi
 // checkSoleCoordinator refuses another node's survey while this one carries out a plan. Two at once would each restart the
 // directory on itself, with tables that look alike. Each says that it has begun before it surveys the other, and goes on
 // saying so until it has its new table. So one of the two is refused, or sees that table, which its plan does not fit.
-func (d *Directory) checkSoleCoordinator(from ident.Node, survey *pb.Request) error {
-	if from == d.Self.ID || survey.OnlyRunning || d.confirming.Load() == 0 {
-		return nil
+//
+// The survey of the node with the lower identity waits instead, so that the two do not both give up.
+func (d *Directory) checkSoleCoordinator(ctx context.Context, from ident.Node, survey *pb.Request) error {
+	for from != d.Self.ID && !survey.OnlyRunning && d.confirming.Load() > 0 {
+		if from > d.Self.ID || !pause(ctx, settlePoll, nil, nil) {
+			return api.Errorf(api.CodeUnavailable, "a recovery is being confirmed there too, and nothing was done here; ask one node alone for a new plan")
+		}
 	}
-	return api.Errorf(api.CodeUnavailable, "a recovery is being confirmed there too, and nothing was done here; ask one node alone for a new plan")
+	return nil
 }
 
 // describeHoldings answers a survey.
