@@ -25,4 +25,4 @@ On real processes, a side of three and a side of one both refused within 2 s of 
 An old machine that was once recovered alone, and boots beside the cluster that was recovered in its place, now stops that cluster for as long as it runs, unless it has to wait for its witnesses. Before, it served its old history beside it.
 
 **Limits.** Both sides serve until gossip has joined them, and for up to a second more. A side that is cut off again, down or waiting for its witnesses looks like one that the operator has stopped, so the other serves.
-Nodes of earlier releases do not refuse. If one side was recovered more often than the other, its lineage is later, and the other stops as removed, as before.
+Nodes of earlier releases do not refuse. A side that was recovered more often than the other [is a rival too](bug-twice-recovered-node-takes-the-cluster-back.md).

@@ -39,8 +39,8 @@ type rumour struct {
 	version uint64
 	// unchecked has when a peer last said that its disk is not trusted yet, unless it has said otherwise since.
 	unchecked map[ident.Node]time.Time
-	// rivals has the lineage in which a peer was last found to have a rival's table. Its versions
-	// there are no news, and if they are higher they would drown those of this node's own side.
+	// rivals has this node's lineage when a peer was last found to have a rival's table. Its versions
+	// are then no news, and if they are higher they would drown those of this node's own side.
 	rivals map[ident.Node]uint64
 }
 
@@ -81,7 +81,7 @@ func (d *Directory) believes(peer ident.Node, version uint64) bool {
 
 // Heard notes that a peer has that version of the table. It never blocks.
 func (d *Directory) Heard(from ident.Node, version uint64) {
-	if version <= versionOf(d.Table()) || !d.believes(from, version) || d.rumour.isRival(from, version) {
+	if own := versionOf(d.Table()); version <= own || !d.believes(from, version) || d.rumour.isRival(from, own) {
 		return
 	}
 	r := &d.rumour

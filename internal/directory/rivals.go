@@ -15,19 +15,21 @@ import (
 )
 
 // Two forced recoveries that know nothing of each other, as on both sides of a cut, give their tables the same
-// lineage. The tables are rivals. Each has a quorum of its own, and nothing in them says which history is wanted.
+// lineage. The tables are rivals, and stay so however often either is recovered again. Each has a quorum of its own, and
+// nothing in them says which history is wanted.
 //
 // So neither wins. A node never takes a rival's table, and it gives up its lease for as long as it can reach a quorum
 // of a rival. The other side does the same. An operator chooses by stopping one side, and nothing is changed on any disk.
 
 var errRival = errors.New("it is of another forced recovery; stop that node if its side is to be given up")
 
-// areRivals reports whether two tables of one lineage began with different rosters. It is never true of one history.
+// areRivals reports whether two tables began the earlier of their lineages with different rosters.
+// It is never true of one history, since a recovery leaves the stamps of the rows that it does not change.
 func areRivals(a, b *placement.Table) bool {
-	if lineage(a.Version) != lineage(b.Version) || lineage(a.Version) == 0 {
+	recovery := min(lineage(a.Version), lineage(b.Version)) << lineageShift
+	if recovery == 0 {
 		return false
 	}
-	recovery := lineage(a.Version) << lineageShift
 	hadSeat := func(m *placement.Member) bool {
 		return m != nil && (m.State != placement.Retired || m.Stamp > recovery)
 	}
@@ -50,7 +52,7 @@ func mayHaveRivals(t *placement.Table) bool { return lineage(versionOf(t)) > 0 }
 
 // An outsider is a living node of this cluster that has no seat in this node's table, or may be on a rival's side although it has one.
 type outsider struct {
-	table *placement.Table // its own, if that was of this node's lineage
+	table *placement.Table // its own, if that has been recovered
 	// mayServe says that its disk is trusted. One that waits, as a node does that returns with the older table, harms nobody.
 	mayServe bool
 }
@@ -104,7 +106,7 @@ func (d *Directory) askOutsider(t *placement.Table, m membership.Member, known o
 	a, err := d.ask(d.ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
 	if err != nil {
 		return known
-	} else if lineage(a.Version) != lineage(t.Version) {
+	} else if lineage(a.Version) == 0 {
 		return outsider{}
 	}
 	if a.Version != versionOf(known.table) {

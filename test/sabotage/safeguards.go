@@ -1055,7 +1055,7 @@ var safeguards = []safeguard{
 	{
 		name: "recovery: a cluster that a removed node gave up finds that out",
 		file: "internal/directory/copy.go",
-		find: "if d.governor.Load() == nil {", put: "if BROKEN || d.governor.Load() == nil {",
+		find: "if t != nil && m.Enrolled() &&", put: "if !BROKEN && t != nil && m.Enrolled() &&",
 		pkg: "test/memcluster", test: "TestBugRemovedNodeRecoversASecondCluster",
 		unseen: "no simulated node is recovered after its removal",
 	},
