@@ -12,6 +12,7 @@ import (
 // been made by ranging over a map, so their order is not noted. So may some bytes, and each of those counts as a value.
 type gobField struct {
 	size   int
+	isMap  bool
 	values map[gobValue]int
 	within map[string]*gobField
 }
@@ -188,6 +189,8 @@ func (r *gobReader) topValue(number int, f *gobField, depth int) {
 
 func (r *gobReader) value(number int, f *gobField, depth int) {
 	t, before := r.types[number], r.rest
+	f.add(nil, r.keys) // to be there is a value too, or a pointer to a zero struct would pass for a nil
+	f.isMap = f.isMap || t.kind == gobMap
 	switch {
 	case depth > maxDigestDepth || number >= gobFirstOwn && t.kind == 0:
 		r.fail()

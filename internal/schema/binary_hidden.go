@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"math"
@@ -23,6 +24,7 @@ import (
 
 // hiddenField is one field, in all the elements of the lists and maps that it lies in.
 type hiddenField struct {
+	typ     reflect.Type
 	sum     uint64 // of its values, and of those within it
 	within  map[uint32]*hiddenField
 	hidden  bool
@@ -96,21 +98,33 @@ func declaresAll(t reflect.Type, list []byte) bool {
 	if len(list) == 0 {
 		return true
 	}
-	for seen := map[reflect.Type]bool{}; t.Kind() != reflect.Struct; t = t.Elem() {
-		if seen[t] || !slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}, t.Kind()) {
-			return false
-		}
-		seen[t] = true
-	}
-	parts := partsOf(reflect.New(t).Elem(), sight{all: true})
-	for keys := keysOf(parts); len(list) > 0; {
-		i, end := slices.Index(keys, binary.BigEndian.Uint32(list[1:])), endOfField(list)
-		if i < 0 || !declaresAll(parts[i].value.Type(), list[digestEntry:end]) {
+	for declared := fieldsIn(t, maxLayers); len(list) > 0; {
+		field, end := declared[binary.BigEndian.Uint32(list[1:])], endOfField(list)
+		if field == nil || !declaresAll(field, list[digestEntry:end]) {
 			return false
 		}
 		list = list[end:]
 	}
 	return true
+}
+
+// fieldsIn returns those of a struct, or of the structs that a type holds as its keys and elements.
+func fieldsIn(t reflect.Type, layers int) map[uint32]reflect.Type {
+	fields := map[uint32]reflect.Type{}
+	switch kind := t.Kind(); {
+	case layers == 0:
+	case kind == reflect.Map:
+		fields = fieldsIn(t.Key(), layers-1)
+		maps.Copy(fields, fieldsIn(t.Elem(), layers-1))
+	case kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Array:
+		return fieldsIn(t.Elem(), layers-1)
+	case kind == reflect.Struct && !t.ConvertibleTo(timeType) && t.PkgPath() != "sync":
+		parts := partsOf(reflect.New(t).Elem(), sight{all: true})
+		for i, key := range keysOf(parts) {
+			fields[key] = parts[i].value.Type()
+		}
+	}
+	return fields
 }
 
 // endOfField returns where the first of some entries ends, with those within it.
@@ -220,22 +234,46 @@ func readTwice(t reflect.Type, form []byte) reading {
 // fieldsOfTwins returns the fields of a state, and what it shares with its twin. If all is set, each counts as hidden.
 func fieldsOfTwins(state, twin reflect.Value, all bool) (*hiddenField, sharing) {
 	fields := new(hiddenField)
-	w := twinWalk{own: sightOf(state.Type()), budget: limits.Output, seen: visits{}, shared: sharing{}, open: map[reflect.Type]*hiddenField{}}
-	w.walk(state, twin, fields, all, 0)
+	w := twinWalk{own: sightOf(state.Type()), hidesKeys: mayHideKeys(state.Type()), budget: limits.Output, seen: visits{}, shared: sharing{}, open: map[reflect.Type]*hiddenField{}}
+	if w.walk(state, twin, fields, all, 0); w.cut {
+		fields.doubtZeros(map[reflect.Type]bool{})
+	}
 	return fields, w.shared
 }
 
+// doubtZeros is for a state that has not been seen whole, such as a long linked list. It gives a value to each field within f that seemed
+// to have none, and adds the fields of the structs that it has not met. One place is enough for each type.
+func (f *hiddenField) doubtZeros(added map[reflect.Type]bool) {
+	for _, key := range slices.Sorted(maps.Keys(f.within)) {
+		inner := f.within[key]
+		if inner.within == nil && !inner.dropped && !added[inner.typ] {
+			added[inner.typ] = true
+			for key, t := range fieldsIn(inner.typ, maxLayers) {
+				if inner.within == nil {
+					inner.within = map[uint32]*hiddenField{}
+				}
+				inner.within[key] = &hiddenField{typ: t, hidden: inner.hidden, dropped: t == droppedType}
+			}
+		}
+		inner.sum = cmp.Or(inner.sum, notNil)
+		inner.doubtZeros(added)
+	}
+}
+
 type twinWalk struct {
-	own    sight
-	budget int
-	seen   visits
-	shared sharing
-	open   map[reflect.Type]*hiddenField // as in [digester]
+	own       sight
+	hidesKeys bool // see binary_keys.go
+	budget    int
+	cut       bool // it has not seen all of the state
+	seen      visits
+	shared    sharing
+	open      map[reflect.Type]*hiddenField // as in [digester]
 }
 
 // walk takes two addressable values of one type. It notes the fields of the first within f, and returns the sum of its values.
 func (w *twinWalk) walk(v, twin reflect.Value, f *hiddenField, hidden bool, depth int) (sum uint64) {
 	if w.budget--; w.budget < 0 || depth > maxDigestDepth {
+		w.cut = true
 		return 0
 	}
 	kind := v.Kind()
@@ -260,7 +298,7 @@ func (w *twinWalk) walk(v, twin reflect.Value, f *hiddenField, hidden bool, dept
 	case kind == reflect.Map:
 		for key, value := range v.Seq2() {
 			key := withAddress(key)
-			sum += mix(w.walk(key, key, f, hidden, depth+1), 0)
+			sum += mix(w.walk(key, key, f, hidden || w.hidesKeys, depth+1), 0)
 			if other := twin.MapIndex(key); other.IsValid() {
 				sum += w.walk(withAddress(value), withAddress(other), f, hidden, depth+1)
 			}
@@ -288,7 +326,7 @@ func (w *twinWalk) walkStruct(v, twin reflect.Value, f *hiddenField, hidden bool
 	hidden = hidden || len(parts) != len(partsOf(v, w.own))
 	for i, key := range keysOf(parts) {
 		if f.within[key] == nil {
-			f.within[key] = &hiddenField{dropped: parts[i].value.Type() == droppedType}
+			f.within[key] = &hiddenField{typ: parts[i].value.Type(), dropped: parts[i].value.Type() == droppedType}
 		}
 		if inner := f.within[key]; !inner.dropped {
 			hidden := hidden || parts[i].ignored
@@ -308,7 +346,7 @@ func mayHideFields(state reflect.Type) bool {
 	if !known {
 		hides, _ = fieldHiders.LoadOrStore(state, hidesFields(state, sightOf(state), map[reflect.Type]bool{}))
 	}
-	return hides.(bool)
+	return hides.(bool) || mayHideKeys(state)
 }
 
 func hidesFields(t reflect.Type, own sight, seen map[reflect.Type]bool) bool {
