@@ -12,4 +12,4 @@
 
 **Cost.** Two small reads for each such field.
 
-**What is left.** A reader that neither writes nor reads the name still waits, and the error gives the name. The same stamp and the same reader come of an enum whose 0 was "booked", and which now has "reserved" at 1 in its place. So no reader can tell, and a value that had the name written out fails as well.
+**What is left.** A reader that neither writes nor reads the name still waits, and the error gives the name. The same stamp and the same reader come of an enum whose 0 was "booked", and which now has "reserved" at 1 in its place. So no reader can tell, and a value that had the name written out fails as well. That is a case of `sound_changes_are_newly_refused`, and `TestBugEnumCannotRetireItsZero` is expected to fail.
