@@ -100,7 +100,7 @@ const (
 	outlinesVersion = 9
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 9
+	Version = 10
 )
 
 // speaks reports whether the cluster has reached a version.
