@@ -27,7 +27,7 @@ func (d *depot) turn(do func(*actor.Turn[Vault]), holds ...actor.Part[Vault]) er
 	d.t.Helper()
 	onErrand = do
 	in := input("{}", app.State{})
-	in.Rows, in.Stamp, in.FullStamps, in.DigestStamps = &d.rows, d.stamp, d.stamp, d.stamp
+	in.Rows, in.Stamp, in.FullStamps, in.DigestStamps, in.DetailStamps = &d.rows, d.stamp, d.stamp, d.stamp, d.stamp
 	out, err := compile(d.t, actor.Define("gauge", append(holds, actor.On[errand]("errand"))...)).Handlers["errand"].Run(in)
 	for _, r := range out.Rows {
 		d.rows.Set(r)

@@ -117,6 +117,17 @@ func renewFor(state any, data []byte, in app.Input) {
 	}
 }
 
+// stampVersion is the cluster version whose full stamps a turn writes.
+func stampVersion(in app.Input) int {
+	switch {
+	case in.DetailStamps:
+		return 10
+	case in.DigestStamps:
+		return 9
+	}
+	return 8
+}
+
 func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 	encode := schema.EncodeState
 	if in.Stamp {
@@ -127,7 +138,7 @@ func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}
 	if in.FullStamps {
-		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, in.DigestStamps, func() { renewFor(state, data, in) })
+		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, stampVersion(in), func() { renewFor(state, data, in) })
 	}
 	if in.State.Version == c.version() {
 		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())

@@ -187,7 +187,7 @@ func (w *World) run(d delivery) (out app.Output, err error) {
 	a := w.actors[d.to]
 	in := app.Input{
 		Actor: d.to, Position: ident.Position(len(a.history) + 1), Now: w.now, Body: d.body, Stored: d.from != "" || d.timer != "", State: a.state,
-		Rows: &a.rows, Result: d.result, Rand: w.rand, Stamp: true, FullStamps: true, DigestStamps: true,
+		Rows: &a.rows, Result: d.result, Rand: w.rand, Stamp: true, FullStamps: true, DigestStamps: true, DetailStamps: true,
 	}
 	if out, err = typ.Handlers[d.message].Run(in); err == nil {
 		if err := tryWithNodeClock(typ.Handlers[d.message], in); err != nil {

@@ -79,6 +79,8 @@ type Input struct {
 	FullStamps bool
 	// DigestStamps says the same of cluster version 9.
 	DigestStamps bool
+	// DetailStamps says the same of cluster version 10.
+	DetailStamps bool
 	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
 	// If it says no, the output will be ignored, and so is not worth its memory.
 	MayEncode func() bool

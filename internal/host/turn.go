@@ -113,7 +113,7 @@ func (w *worker) runWithRoom(a *activation, j *job, forecast *forecast, swelling
 		Actor: a.actor, Position: a.journal.Position() + 1, Now: now, Body: j.body, Stored: j.id == "", State: a.journal.State(), Rows: a.journal,
 		Result: app.Result{Ending: app.Ending(j.result.GetEnding()), Data: j.result.GetData()}, Rand: sh.Env.Rand,
 		HoldMarks: sh.holdsMarks(), Stamp: sh.stampsValues(), FullStamps: sh.ClusterVersion() >= journal.FullStampsVersion,
-		DigestStamps: sh.ClusterVersion() >= journal.DigestStampsVersion,
+		DigestStamps: sh.ClusterVersion() >= journal.DigestStampsVersion, DetailStamps: sh.ClusterVersion() >= journal.DetailStampsVersion,
 	}
 	var last *encoder
 	if !j.run.placed {

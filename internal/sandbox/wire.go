@@ -39,6 +39,7 @@ type begin struct {
 	Stamp        bool
 	FullStamps   bool
 	DigestStamps bool
+	DetailStamps bool
 	State        app.State
 	Result       app.Result
 }

@@ -269,27 +269,28 @@ func takesInterface(t reflect.Type) bool {
 	}
 	takes, known := interfaceTakers.Load(t)
 	if !known {
-		takes, _ = interfaceTakers.LoadOrStore(t, hasInterface(t, map[reflect.Type]bool{}))
+		takes, _ = interfaceTakers.LoadOrStore(t, hasKind(t, reflect.Interface, map[reflect.Type]bool{}))
 	}
 	return takes.(bool)
 }
 
-func hasInterface(t reflect.Type, seen map[reflect.Type]bool) bool {
+// hasKind reports whether a type has one of some kind within it. That must be a kind which holds no other type.
+func hasKind(t reflect.Type, kind reflect.Kind, seen map[reflect.Type]bool) bool {
 	if seen[t] {
 		return false
 	}
 	seen[t] = true
 	switch t.Kind() {
 	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-		return hasInterface(t.Elem(), seen)
+		return hasKind(t.Elem(), kind, seen)
 	case reflect.Struct:
 		for f := range t.Fields() {
-			if mayHoldData(f) && hasInterface(f.Type, seen) {
+			if mayHoldData(f) && hasKind(f.Type, kind, seen) {
 				return true
 			}
 		}
 	}
-	return t.Kind() == reflect.Interface
+	return t.Kind() == kind
 }
 
 // keysOf names the columns of some parts. An embedded struct may have a field of the same name as another.
@@ -315,6 +316,7 @@ type digester struct {
 	second    bool
 	shared    bool // the walk is in something that the two share
 	metShared bool // it has been, or has passed over what its sight calls shared
+	metOffset bool // it has met a time that [hasOwnOffset]
 	// open has the structs that the walk is in. One within another of its type uses that one's columns, so a tree has few.
 	open    map[reflect.Type]*column
 	nonzero int  // counts what has been added to digests
@@ -342,6 +344,8 @@ func digestOfBytes(data []byte) uint64 {
 	return uint64(len(data))<<32 | uint64(checksum(data))
 }
 
+func digestOfInstant(t time.Time) uint64 { return mix(uint64(t.Unix()), uint64(t.Nanosecond())) }
+
 func (d *digester) add(c *column, place, digest uint64) {
 	if digest != 0 {
 		if d.sight.program && digest != notNil {
@@ -361,7 +365,8 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 	}
 	if isTime(v) {
 		if t := v.Convert(timeType).Interface().(time.Time); !t.IsZero() {
-			d.add(c, place, mix(uint64(t.Unix()), uint64(t.Nanosecond())))
+			d.add(c, place, digestOfInstant(t))
+			d.metOffset = d.metOffset || hasOwnOffset(t)
 		}
 		return
 	}

@@ -29,12 +29,14 @@ type hiddenField struct {
 	within  map[uint32]*hiddenField
 	hidden  bool
 	dropped bool
+	details details
 }
 
 // WithHiddenFields returns what [EncodeStateStamped] has made of a state, with that list, and with the digests of binary_program.go.
-// Either may take as long as the rest of a save, so it calls renew before each.
+// Each may take as long as the rest of a save, so it calls renew before each.
 // From cluster version 9 those digests also note nil elements, and the list has every field if they leave one out that is shared or has a cycle.
-func WithHiddenFields(data []byte, state any, version9 bool, renew func()) []byte {
+// From version 10 it adds the list of binary_details.go.
+func WithHiddenFields(data []byte, state any, version int, renew func()) []byte {
 	t := reflect.TypeOf(state).Elem()
 	if _, binary := state.(Binary); !binary {
 		return data
@@ -51,8 +53,12 @@ func WithHiddenFields(data []byte, state any, version9 bool, renew func()) []byt
 		r.shared = sharedBy(r.state, r.twin)
 	}
 	renew()
+	if version >= 10 {
+		st.details = detailsOf(form, r)
+		renew()
+	}
 	var leftOut bool
-	if st.program, leftOut = programDigests(form, r, version9); leftOut && version9 {
+	if st.program, leftOut = programDigests(form, r, version >= 9); leftOut && version >= 9 {
 		r.fields, _ = fieldsOfTwins(r.state, r.twin, true)
 	}
 	st.hidden = r.fields.entries(0)
@@ -287,6 +293,7 @@ func (w *twinWalk) walk(v, twin reflect.Value, f *hiddenField, hidden bool, dept
 		}
 		return mix(sum, notNil)
 	case kind != reflect.Pointer && kind != reflect.Map && (kind != reflect.Slice && kind != reflect.Array || v.Type().Elem().Kind() == reflect.Uint8):
+		f.details.note(v)
 		return (&digester{budget: 1}).whole(v, new(column), 0)
 	case kind != reflect.Array && (twin.IsNil() || v.UnsafePointer() == twin.UnsafePointer()):
 		w.shared[v.UnsafePointer()] = true

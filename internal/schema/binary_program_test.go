@@ -34,7 +34,7 @@ func TestChangedLayoutStopsNoSoundState(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	data = WithHiddenFields(data, state, true, func() {})
+	data = WithHiddenFields(data, state, 10, func() {})
 	money.Today, money.Rates[1] = money.Today+1, 2
 	if err := DecodeState(data, new(gobbed[money.Live[string]])); err != nil {
 		t.Errorf("fields from the clock and from a shared table stop a state: %v", err)
@@ -98,7 +98,7 @@ func TestLoadDecodesAnUnchangedStateOnce(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if before, after := readings(data), readings(WithHiddenFields(data, state, true, func() {})); after != before {
+	if before, after := readings(data), readings(WithHiddenFields(data, state, 10, func() {})); after != before {
 		t.Errorf("its hidden fields make a load decode a state %d times, and not %d", after, before)
 	}
 }

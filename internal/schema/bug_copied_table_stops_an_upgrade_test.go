@@ -51,7 +51,7 @@ func savedWithEveryDigest(state Binary) [][]byte {
 	back := reflect.New(v.Type())
 	_ = back.Interface().(Binary).UnmarshalBinary(form)
 	data := withDigests(form, v, back.Elem(), sightOf(v.Type()))
-	return [][]byte{data, WithHiddenFields(data, state, false, func() {})}
+	return [][]byte{data, WithHiddenFields(data, state, 8, func() {})}
 }
 
 func TestBugCopiedTableStopsAnUpgrade(t *testing.T) {

@@ -49,7 +49,7 @@ func leavesTableAlone[S any](t *testing.T, state *S, entries int) {
 	var data []byte
 	save := func() (err error) {
 		if data, err = EncodeStateStamped(state); err == nil {
-			data = WithHiddenFields(data, state, true, func() {})
+			data = WithHiddenFields(data, state, 10, func() {})
 		}
 		return err
 	}

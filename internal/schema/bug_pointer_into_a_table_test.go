@@ -42,13 +42,13 @@ func (h *haulOfPallets) read(form []byte) {
 
 func TestBugPointerIntoATablePassesForANewField(t *testing.T) {
 	state := &handwritten[haul]{haul{hauliers[1], 9}}
-	for _, version9 := range []bool{false, true} {
+	for _, version := range []int{8, 9} {
 		data, err := EncodeStateStamped(state)
 		if err == nil {
-			err = DecodeState(WithHiddenFields(data, state, version9, func() {}), new(handwritten[haulOfPallets]))
+			err = DecodeState(WithHiddenFields(data, state, version, func() {}), new(handwritten[haulOfPallets]))
 		}
 		if err != nil {
-			t.Errorf("with the stamp of version 9 %v: %v", version9, err)
+			t.Errorf("with the stamp of version %d: %v", version, err)
 		}
 	}
 }

@@ -16,7 +16,7 @@ func TestBugSecondDigestsRangeOverASharedMap(t *testing.T) {
 			t.Fatal(err)
 		}
 		state = &gobbed[of[money.Quote]]{of[money.Quote]{money.NewQuote(900, table)}}
-		_, st := cutStamp(WithHiddenFields(data, state, true, func() {}))
+		_, st := cutStamp(WithHiddenFields(data, state, 10, func() {}))
 		return st.program
 	}
 	if !bytes.Equal(digests(nil), digests(map[int]int{1: 1})) {

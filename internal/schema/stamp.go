@@ -24,17 +24,18 @@ type stamp struct {
 	hidden       []byte // from cluster version 8, only if the form is binary: see binary_hidden.go
 	zeroNames    []byte // from cluster version 8: see stamp_zeronames.go
 	program      []byte // from cluster version 8, only if the form is binary: see binary_program.go
+	details      []byte // from cluster version 10, only if the form is binary: see binary_details.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program, s.details)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [10][]byte
+	var all [11][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9], all[10]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.

@@ -50,7 +50,8 @@ func run(t *testing.T, pairs []Pair) []play.Report {
 	output("go", "tool", "link", "-s", "-w", "-importcfg", imports, "-o", program, object)
 
 	played := output(program, fmt.Sprint("-stamp=", *version >= journal.ShapesVersion),
-		fmt.Sprint("-full=", *version >= journal.FullStampsVersion), fmt.Sprint("-digests=", *version >= journal.DigestStampsVersion))
+		fmt.Sprint("-full=", *version >= journal.FullStampsVersion), fmt.Sprint("-digests=", *version >= journal.DigestStampsVersion),
+		fmt.Sprint("-details=", *version >= journal.DetailStampsVersion))
 	reports, lines := make([]play.Report, len(pairs)), json.NewDecoder(bytes.NewReader(played))
 	for i := range reports {
 		check(lines.Decode(&reports[i]))

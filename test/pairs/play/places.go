@@ -83,7 +83,7 @@ func (p program) turn(message string, s stored) (app.Output, error) {
 	in := app.Input{
 		Actor: ident.Actor{Type: "desk", Key: "a"}, Position: 1, Now: noon, Rand: rand.New(rand.NewPCG(0, 0)),
 		Body: s.body, Stored: s.body != nil, State: s.state, Result: s.result,
-		Stamp: stamp, FullStamps: fullStamps, DigestStamps: digestStamps,
+		Stamp: stamp, FullStamps: fullStamps, DigestStamps: digestStamps, DetailStamps: detailStamps,
 	}
 	if s.body == nil {
 		in.Body = []byte("{}")

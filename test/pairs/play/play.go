@@ -42,13 +42,14 @@ type Report struct {
 const valuesEach = 10
 
 // These are the same fields of each turn's input.
-var stamp, fullStamps, digestStamps bool
+var stamp, fullStamps, digestStamps, detailStamps bool
 
 // Main plays pairs, and prints a line of JSON for each.
 func Main(pairs ...func() Pair) {
 	flag.BoolVar(&stamp, "stamp", true, "as from cluster version 7")
 	flag.BoolVar(&fullStamps, "full", true, "as from cluster version 8")
 	flag.BoolVar(&digestStamps, "digests", true, "as from cluster version 9")
+	flag.BoolVar(&detailStamps, "details", true, "as from cluster version 10")
 	flag.Parse()
 	for _, pair := range pairs {
 		if err := json.NewEncoder(os.Stdout).Encode(pair().play()); err != nil {

@@ -4,6 +4,7 @@ package money
 import (
 	"encoding/json"
 	"fmt"
+	"time"
 )
 
 // Net is an amount.
@@ -116,4 +117,32 @@ func (f Flagged) MarshalBinary() ([]byte, error) {
 func (f *Flagged) UnmarshalBinary(form []byte) error {
 	*f = Flagged{form[0] &^ 128, form[0] >= 128}
 	return nil
+}
+
+// Due is a time that is stored in seconds. In a later release it is a LocalDue, whose form has gained the offset.
+type (
+	Due      struct{ at time.Time }
+	LocalDue Due
+)
+
+func NewLocalDue(at time.Time) LocalDue { return LocalDue{at} }
+
+func (d Due) GobEncode() ([]byte, error) { return json.Marshal([]int64{d.at.Unix()}) }
+
+func (d LocalDue) GobEncode() ([]byte, error) {
+	_, offset := d.at.Zone()
+	return json.Marshal([]int64{d.at.Unix(), int64(offset)})
+}
+
+func (d *Due) GobDecode(form []byte) error {
+	err := (*LocalDue)(d).GobDecode(form)
+	d.at = d.at.UTC()
+	return err
+}
+
+func (d *LocalDue) GobDecode(form []byte) error {
+	var read [2]int64
+	err := json.Unmarshal(form, &read)
+	d.at = time.Unix(read[0], 0).In(time.FixedZone("", int(read[1])))
+	return err
 }
