@@ -17,3 +17,6 @@ A count in the query now also holds when the request is resumed with `Last-Event
 and one of version 6 whenever it reconnects. Upgrade those first, or hold the cluster at version 7: below 8 a bare position is taken as before, since some nodes may give out no count.
 
 **Not taken.** To accept a position whose turn is older than the recovery. A restore can bring such a turn back, in place of one that the caller has seen.
+
+That is also why a browser's bare id gets 410 on a restored cluster, even if its turn is in the backup. The cluster has the same bytes, and gets the same request, if the browser saw another history's turn at that position.
+On real nodes a bare `1` was refused so, and the `1-64` that the restored cluster gave out was taken, as was `0`.

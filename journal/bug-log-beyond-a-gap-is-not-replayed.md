@@ -21,8 +21,23 @@ We ran that on the journal's machine (`TestCompareAndSetDoesNotShowAGap`). It ha
   To apply the turn then leaves the actor without a message that it had taken, and whose sender has deleted it.
 
 An earlier version of this page said that an aside never shows. Within one session it does. So a replay could save these actors where it can prove that the gap has no fence, or with a format in which activation numbers never repeat.
-Neither was built: a replica's log would have to go on across missing entries, in a recovery from a failing disk, and the actors with a turn in the gap would lose as much as now.
-To go back to one moment for all those slices, and say so, is true in every case.
+
+## What was tried
+
+We built the replay: a plan takes a donor whose log begins after the keeper's ends, and the keeper fills the gap with empty entries. The open test then passed, as did the other tests of replays, whose machine has no fences.
+The journal's machine, given the same logs with the gap and without, did this:
+
+| The gap has | The actor's true position | After the replay |
+| --- | --- | --- |
+| another actor's turn | 2 | 2 |
+| a fence, and the old host's turn follows | 1 | **2: a turn that was rejected is applied** |
+| a fence, and the new host's turn follows | 2 | 1, though the plan said that nothing is forgone |
+| another actor's aside that left its head unwritten | 2 | 1, likewise, for every actor until the next fence |
+
+A second build replayed only across a gap within one Raft term. That failed the open test, whose leader changes. Nor does a term rule a fence out, since a session can end within a lead.
+
+**Neither was kept.** The first makes up turns. A sound one would need the survey to carry each replica's token and count of such asides, in a new cluster version, and would help only if neither had changed in all the keeper's absence.
+The plan still could not say which actors were saved, so the same slices would have to be reconciled. To go back to one moment for all those slices, and say so, is true in every case.
 
 **Meanwhile.** Get another disk back, or reconcile the slices that the plan names. A log is kept for a replica that lags until it outgrows its share, so a gap takes a long absence or a second bad block.
 

@@ -18,4 +18,8 @@ So later leaps need only follow the clock.
 **Cost.** A field in the table, from cluster version 8.
 
 **What is left** is `second_vouch_is_convicted`, which stays **open**. A reboot after the first vouch puts that history's boots 256 s ahead of the clock, and a further vouch for one disk three days. A wrong clock does the like.
-A boot has 24 bits, so no finer clock fits. The vouched disk could save the time of its vouch, and leap again beyond any mark whose stamp is older. That was not built: it trusts a clock to acquit a disk, where today a wrong one only stops the cluster.
+A boot has 24 bits, so no finer clock fits.
+
+**What was tried.** A vouched node remembered the time of its vouch, and leapt again beyond any mark whose stamp was older. The open test then passed, 10 times of 10. It failed 10 times of 10 if the vouched nodes had restarted first,
+which would take a new row on the disk to mend. And with the vouch's time ahead of the stamps, as after a clock was put right, a disk that had truly gone back was acquitted too: `TestRevertedNodeIsToldBeforeItCountsAVote` failed.
+It was not kept. It trusts a clock to acquit a disk and so could lose turns, where today a wrong one only stops the cluster, with every disk kept.

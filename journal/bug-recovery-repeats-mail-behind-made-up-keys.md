@@ -35,9 +35,15 @@ The receiver sees nothing amiss in two cases, which are open as `recovery_repeat
 but only while the mail has the same types, names and order as before. A turn with over 4,096 messages and timers drops that and the second ids, and one with over 16,384 keeps only the first hop and the last.
 To know the lost turn whatever follows it, the first play's mail must name it before anybody knows which that will be. So it must name them all, and mail can go to and fro for ever.
 
+We built trails that drop no hop. A repeat that went by another type of actor was then parked, where it is applied now. But between two actors that answer each other, the scope of the 1,000th piece took 20,027 bytes in place of 107,
+and that run 7.6 s in place of 0.6, since a receiver looks up every hop. It grows by 20 bytes a piece, so a sound conversation would slow down until its turns were too large to save, in a cluster that was never recovered. It was not kept.
+
 **The recovered actor takes more turns with mail before this one,** so that both its numbers are new. `TestBugRecoveryRepeatsMailOffItsTrail` shows it. No receiver can tell that from sound mail.
 Let turn 0 have been lost, whose mail reached the ledger by way of a made-up actor. After the recovery turn 0 mails elsewhere, and turn n mails the ledger in that way. In one program this is the lost fee, made late.
 In another the first fee is now waived, and this is a second one. Both send the same bytes, so whatever the mail carries, the ledger must do the same with both. That holds for every n.
-So the only rule that never books twice parks all that the scope ever leads to again, such as every beat of a repeating timer, each for an operator to retry. We did not take that.
+So the only rule that never books twice parks all that the scope ever leads to again, such as every beat of a repeating timer, each for an operator to retry.
+
+We built that rule: a receiver doubts any hop that it has seen in another epoch. The open test passed. After a recovery that had lost nothing, 100 of the next 100 beats of a sound sender were parked, where none is now, and four tests of sound mail failed. It was not kept.
+A hop could say at which number its epoch began, which would spare the scopes that lost nothing. One that lost a single beat would still have every later one parked, by the argument above, so we did not give it a format.
 
 The calls of an actor with a made-up key still [get new keys](bug-generated-key-pays-twice.md).

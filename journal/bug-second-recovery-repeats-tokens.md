@@ -18,7 +18,8 @@ A token is still always above the shard's last, so a wrong clock spoils nothing 
 **What is left.** The new tokens are not above the lost ones if the survivor's clock is behind the time of their last fence, or if the disk missed two recoveries or more, since the count outweighs the date.
 `TestBugUnknownRecoveryOutranksTokens` shows the first.
 Nor are they in a shard that the missed recovery restarted, and that still has a majority among these survivors. It goes on with its old tokens, whatever the date: `TestBugUnknownRecoveryOutranksAShardThatGoesOn`.
-Restarting every shard at each recovery would put those under the date too. It was not built: every ordinary recovery would then cast doubt on the mail and the watches of shards that have lost nothing.
+Restarting every shard at each recovery would put those under the date too. We built that for each recovery that restarts the directory. The second test then passed, and the first still failed.
+But three tests of ordinary recoveries failed: a shard with a majority was restarted from one replica, kept 60 entries that nobody knew to be committed, and forgot a split that was in its log. Its mail and watches would be in doubt too. It was not kept.
 
 **No node can fix all of that.** Take a survivor, its disk and its clock, and let it recover and give out a token T. In another world the same disk lay unused while other nodes were recovered so often, or so much later by their clocks,
 that they gave out a token above T. Then they were lost. The survivor reads the same bytes and the same time in both worlds, so it gives out T in both. Whatever rule chooses T, the second world exists unless T is the last token of all.
