@@ -91,11 +91,15 @@ func (d *Directory) Waiting() string {
 		return errRemoved.Error()
 	}
 	known, reason := d.knownCluster(), d.refusal.Load()
+	stranger, torn := d.members.Stranger()
 	switch {
 	case d.Self.SetAside && reason != nil:
 		return fmt.Sprintf("this node has set its disk aside, and waits to be admitted to cluster %v again: %s; %s", known, *reason, setAsideAdvice)
 	case d.Self.SetAside:
 		return fmt.Sprintf("this node has set its disk aside, and waits for cluster %v to rebuild it; %s", known, setAsideAdvice)
+	case reason != nil && torn && stranger.Cluster != known:
+		return fmt.Sprintf("this node has met two clusters, and waits to be admitted to the first, %v, while %s at %s belongs to %v; "+
+			"stop the nodes of the one that was given up, as by a restore, or correct --join. The first says: %s", known, stranger.Name, stranger.Addr, stranger.Cluster, *reason)
 	case reason != nil:
 		return "this node is waiting to be admitted: " + *reason
 	case known != 0:

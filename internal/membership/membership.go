@@ -108,6 +108,7 @@ type Membership struct {
 	view     atomic.Pointer[View]
 	changed  atomic.Pointer[chan struct{}]
 	leaseEnd atomic.Int64 // an instant; written under mu
+	refusal  atomic.Pointer[refusal]
 
 	wallClocks wallClocks // written under mu
 	distances  distances  // likewise

@@ -138,7 +138,22 @@ func (d delegate) NotifyMerge(nodes []*memberlist.Node) error {
 		return nil
 	}
 	d.m.log.refused(stranger.Name, stranger.Addr, stranger.Cluster, ours)
+	d.m.refusal.Store(&refusal{stranger.Member, time.Now()})
 	return errForeign
+}
+
+// A refusal is of a list with a member of another cluster.
+type refusal struct {
+	stranger Member
+	at       time.Time
+}
+
+// Stranger returns a member of another cluster whose list this node has lately refused. A seed is tried again and again, so that lasts while it runs.
+func (m *Membership) Stranger() (_ Member, ok bool) {
+	if r := m.refusal.Load(); r != nil && time.Since(r.at) < seekRest {
+		return r.stranger, true
+	}
+	return Member{}, false
 }
 
 // side returns this node's cluster or, failing that, the one whose members it sees.
