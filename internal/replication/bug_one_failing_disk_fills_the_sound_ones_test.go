@@ -34,8 +34,9 @@ func writeBesideASlowCopy(t *testing.T, perTable time.Duration) {
 			w.set(l, 0, make([]byte, size))
 			time.Sleep(50 * time.Millisecond)
 			kept := sender.Store.Logged(rig.Shard)
-			// Giving up is due at room. Until the disk is measured and the log cut, in under half a second, nine more writes may come.
-			if kept > 3*room {
+			// Giving up is due with the write that passes room. It then takes up to half a second: 250 ms until the disk is
+			// measured, a tick to end the copy, and a tick to cut the log. That is nine more writes, and one is for their framing.
+			if kept > room+11*size {
 				t.Fatalf("the sender keeps %d KiB of log, and has %d beyond its reserve", kept>>10, 2*room>>10)
 			}
 			sender.FS.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: total, AvailBytes: uint64(reserve + 2*room - kept)})
