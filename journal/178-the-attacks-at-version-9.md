@@ -24,7 +24,7 @@ Every attack on a fix found a bug that the fix had caused. Two fixes were undone
 
 Someone who had written none of them checked the changes from `8c39325` to `c78f4d3`. They reopened two bugs that had been closed too early, and made three tests stricter again. What remains:
 
-- The simulator's slow disk has its small segments back, and seed 9,000,004 then misses the 15 s about every other time. So it left `make sim`, although the test was not wrong. It is an expected failure of [`slow_catch_up_outlasts_a_failover`](bug-slow-catch-up-outlasts-a-failover.md), and `TestSlowCatchUpLosesNothing` holds it to the promises that have no time limit.
-- After that review, `TestBugOneFailingDiskFillsTheSoundOnes` failed in CI, and then in about 6 runs of 100. Its limit had just been halved, to 512 KiB, which left no room for the writes between two measurements of the disk. It is now 768 KiB; the most seen was 544.
+- The simulator's slow disk has its small segments back, and seed 9,000,004 then misses the 15 s about every other time. So it left `make sim`, although the test was not wrong. It is an expected failure of [`slow_catch_up_outlasts_a_failover`](bug-slow-catch-up-outlasts-a-failover.md), and `TestSlowCatchUpLosesNothing` held it to the promises that have no time limit. It [has since been put back](bug-flush-syncs-the-log-for-each-table.md).
+- After that review, `TestBugOneFailingDiskFillsTheSoundOnes` failed in CI, and then in about 6 runs of 100. Its limit had just been halved, to 512 KiB, which left no room for the writes between two measurements of the disk. It was then 768 KiB, and is now 608, which follows from the timing; the most seen was 544.
 - The generator of pairs plays only the stamp of version 9, though values of version 8 stay stored.
 - The router's two tests have their twins, and the removal of a go-between has its case again.

@@ -11,6 +11,6 @@
 **The fix.** Only a flush's first table syncs the log. Its write buffers are closed by then, so that covers all of them.
 
 **Tests.** `TestBugFlushSyncsTheLogForEachTable` took 20 s of virtual time without the fix. `TestFlushHoldsOnlyWhatTheLogHasSynced` guards the rule, also against a flush that counts on the last one's sync.
-We played the seed's scenario in 16 courses, by giving the scheduler other random numbers. Before, 7 failed, with waits of up to 21 s. Now none does, and the longest waits are 6 to 13.3 s. The seed is in `make sim` again.
+We played the seed's scenario in 16 courses, by giving the scheduler other random numbers. Before, 7 failed, with waits of up to 21 s. Now none does, nor any of 20 more, and the longest waits are 6 to 13.5 s. The seed is in `make sim` again.
 
 **Cost.** None that we know of. No format changed.

@@ -8,7 +8,7 @@
 The status counted the shards as under-replicated throughout, so it would have warned an operator off stopping that node.
 
 **What is fixed.** Most of that time went into [syncing twenty small tables in turn](bug-small-tables-are-synced-in-turn.md). In that seed actors now wait for 8 s.
-And a flush [synced the log for each of its tables](bug-flush-syncs-the-log-for-each-table.md). Without that, seed 9,000,004 passes in 16 courses of 16, and seeds 1, 11, 17, 79 and 187 of that series in three of three.
+And a flush [synced the log for each of its tables](bug-flush-syncs-the-log-for-each-table.md). Without that, seed 9,000,004 passes in 36 courses of 36, and seeds 1, 11, 17, 79 and 187 of that series in three of three.
 
 **What is left.** A shard that has lost one replica commits nothing until the slow one has caught up. Each snapshot takes two syncs, one install at a time.
 One that came from the lost leader is followed by another, since the next leader has not kept the log. And the simulator's write-ahead log, of 384 KiB, fills up meanwhile and waits for a flush of five syncs or more.
