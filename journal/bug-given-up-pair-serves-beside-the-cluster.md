@@ -12,7 +12,7 @@ But the pair did not ask nodes that it had never heard of, and the cluster did n
 
 **The fix.** Every node asks an enrolled node that its table lacks, as soon as gossip shows it. And whoever finds the other's lineage the earlier tells it of its table, which also stops a pair of an earlier release (`watchUnseated`).
 
-**Test.** `TestBugGivenUpPairServesBesideTheCluster`.
+**Test.** `TestBugGivenUpPairServesBesideTheCluster`. On real processes a pair of cluster version 6 stopped too.
 
 **Cost.** A node whose table has yet to show a newcomer calls that one, until it does. No format changes.
 

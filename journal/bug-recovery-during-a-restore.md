@@ -1,8 +1,8 @@
 # A restore said "Restored" although a recovery had dropped its rows
 
-`recovery_during_a_restore`. It broke P118.
+`restore_goes_on_across_a_recovery`. It broke P93 and P95.
 
-**Who found it.** One of our testers suspected it, and a test showed it.
+**Who found it.** One of our testers, on real processes with one replica. Another had suspected it, and a test showed it with three.
 
 **How it showed.** One node of three was down while a restore loaded its rows. The other two were lost, and the third was recovered by force while the command still retried. The restore succeeded, and a shipment had 0 of its 5 cents.
 
