@@ -8,6 +8,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync"
 )
 
 // Some fields of a binary state have no digest: those of a type with a method Equal, and those whose value lies in another
@@ -113,6 +114,19 @@ func plainlyWritesAgain(state Binary, form []byte, mayGrow bool) bool {
 	return census(again) == census(form)
 }
 
+// checkHeld is [checkOccupied] for one entry that may lie in an interface, where only the value shows the type.
+// It takes the column for the entry, which may be lacking, and the one around that.
+func checkHeld(t reflect.Type, outer, c *column, word uint32, rewritten func() bool) error {
+	mayBeRenamed := word&unexportedBit != 0 && len(outer.within) >= int(word%unexportedBit)
+	switch {
+	case c == nil && word&occupiedBit != 0 && outer.within != nil && !mayBeRenamed && !rewritten():
+		return errNoPlace(t)
+	case c != nil && !c.ignored && word&nilBit != 0 && !c.hasNil && !c.nullable:
+		return &UnknownField{Name: c.name, In: t, because: fmt.Sprintf(readsNilAsZero, c.name)}
+	}
+	return nil
+}
+
 // checkFilled reports an exported field that is listed as occupied, and that has been read as empty. gob does that to one whose name
 // has changed in Go and not in JSON. It is excused if the form is as long without it, since it must then be derived.
 func checkFilled(state Binary, in sight, form, list []byte) error {
@@ -125,14 +139,20 @@ func checkFilled(state Binary, in sight, form, list []byte) error {
 	for i, key := range keysOf(parts) {
 		root.within[key] = d.of(parts[i], key)
 	}
-	chain := []*column{root}
+	chain, rewritten := []*column{root}, sync.OnceValue(func() bool { return writesAgain(state, form, true) })
 	for entry := range slices.Chunk(list, digestEntry) {
 		depth, key, word := int(entry[0]), binary.BigEndian.Uint32(entry[1:]), binary.BigEndian.Uint32(entry[5:])
 		if depth >= len(chain) {
 			continue
 		}
-		c := chain[depth].within[key]
-		if chain = chain[:depth+1]; c == nil || c.ignored {
+		outer := chain[depth]
+		c := outer.within[key]
+		if chain = chain[:depth+1]; slices.ContainsFunc(chain, func(c *column) bool { return c.dynamic }) {
+			if err := checkHeld(v.Type(), outer, c, word, rewritten); err != nil {
+				return err
+			}
+		}
+		if c == nil || c.ignored {
 			continue
 		}
 		chain = append(chain, c)
