@@ -16,7 +16,7 @@ A gob's field was also taken to vary if the reader wrote the present time there.
 
 **Test.** `TestBugUnstoredTableStopsADeploy`.
 
-**Cost.** A state with an unexported map, or with an interface, is decoded once more at each save. Not measured. No format has changed.
+**Cost.** A state with an unexported map, or with an interface, is decoded once more at each save. For 600 KB in 25,000 small maps, the part of a save that shares the handler's time limit took 0.59 to 0.70 s against 0.48 to 0.65 at version 8, and a load 0.17 to 0.26 against 0.12 to 0.20, in four runs each on a busy machine. So a state that was near the limit overruns sooner. No format has changed.
 
 ## What is left
 
