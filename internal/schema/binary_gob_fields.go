@@ -59,6 +59,22 @@ func gobKeeps(form, second, stored []byte, mayGrow bool) (keeps, areGobs bool) {
 	return areGobs && !(mayGrow && changesHeader(form, stored)) && is.keeps(&was, &again, mayGrow), areGobs
 }
 
+// lacksGobField reports whether two forms are gobs, and the first has no field for a stored value. That may lie anywhere, or else only in a map's key.
+func lacksGobField(form, stored []byte, anywhere bool) bool {
+	var is, was gobField
+	return was.addGob(stored, 0, 0) && is.addGob(form, 0, 0) && is.lacks(&was, anywhere)
+}
+
+func (f *gobField) lacks(stored *gobField, anywhere bool) bool {
+	for name, inner := range stored.within {
+		own := f.within[name]
+		if own == nil && anywhere && len(inner.values) > 0 || own != nil && own.lacks(inner, anywhere || stored.isMap && name == "0") {
+			return true
+		}
+	}
+	return false
+}
+
 // addGob counts a form, and reports whether it is a gob.
 func (f *gobField) addGob(form []byte, keys uint64, depth int) (ok bool) {
 	stream, _ := cutGob(form)

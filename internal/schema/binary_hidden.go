@@ -29,6 +29,7 @@ type hiddenField struct {
 	within  map[uint32]*hiddenField
 	hidden  bool
 	dropped bool
+	lax     bool // it lies in a type that [comparesItself]. binary_occupied.go lists it unless it is zero, which a form may hold too.
 	details details
 }
 
@@ -72,7 +73,7 @@ func (f *hiddenField) entries(depth int) (list []byte) {
 	}
 	for _, key := range slices.Sorted(maps.Keys(f.within)) {
 		inner := f.within[key]
-		if rest := inner.entries(depth + 1); !inner.dropped && (inner.hidden || len(rest) > 0) {
+		if rest := inner.entries(depth + 1); !inner.dropped && (inner.hidden || inner.lax && inner.sum == 0 || len(rest) > 0) {
 			list = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(append(list, byte(depth)), key), digestOfSum(inner.sum))
 			list = append(list, rest...)
 		}
@@ -331,12 +332,14 @@ func (w *twinWalk) walkStruct(v, twin reflect.Value, f *hiddenField, hidden bool
 	w.open[v.Type()] = f
 	parts, others := partsOf(v, sight{all: true}), partsOf(twin, sight{all: true})
 	hidden = hidden || len(parts) != len(partsOf(v, w.own))
+	lax := f.lax || comparesItself(v.Type())
 	for i, key := range keysOf(parts) {
 		if f.within[key] == nil {
 			f.within[key] = &hiddenField{typ: parts[i].value.Type(), dropped: parts[i].value.Type() == droppedType}
 		}
 		if inner := f.within[key]; !inner.dropped {
 			hidden := hidden || parts[i].ignored
+			inner.lax = inner.lax || lax
 			values := w.walk(parts[i].value, others[i].value, inner, hidden, depth+1)
 			inner.sum, inner.hidden, sum = inner.sum+values, inner.hidden || hidden, sum+values
 		}
@@ -368,7 +371,7 @@ func hidesFields(t reflect.Type, own sight, seen map[reflect.Type]bool) bool {
 		return guarded(t) || hidesFields(t.Elem(), own, seen)
 	case reflect.Struct:
 		for f := range t.Fields() {
-			if mayHoldData(f) && (!own.sees(f) || f.Tag.Get("json") == "-" || hidesFields(f.Type, own, seen)) {
+			if mayHoldData(f) && (!own.sees(f) || comparesItself(t) || f.Tag.Get("json") == "-" || hidesFields(f.Type, own, seen)) {
 				return true
 			}
 		}

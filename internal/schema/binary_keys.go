@@ -29,19 +29,8 @@ func checkGobKeys(state Binary, form []byte, st stamp) error {
 	if !mayHideKeys(t) || bytes.HasPrefix(st.program, layoutOf(t)) {
 		return nil
 	}
-	var is, was gobField
-	if again, err := marshalBinary(state); err == nil && was.addGob(form, 0, 0) && is.addGob(again, 0, 0) && is.lacksInKey(&was, false) {
+	if again, err := marshalBinary(state); err == nil && lacksGobField(again, form, false) {
 		return errNoPlace(t)
 	}
 	return nil
-}
-
-func (f *gobField) lacksInKey(stored *gobField, inKey bool) bool {
-	for name, inner := range stored.within {
-		own := f.within[name]
-		if own == nil && inKey && len(inner.values) > 0 || own != nil && own.lacksInKey(inner, inKey || stored.isMap && name == "0") {
-			return true
-		}
-	}
-	return false
 }

@@ -128,7 +128,7 @@ func checkHeld(t reflect.Type, outer, c *column, word uint32, rewritten func() b
 }
 
 // checkFilled reports an exported field that is listed as occupied, and that has been read as empty. gob does that to one whose name
-// has changed in Go and not in JSON. It is excused if the form is as long without it, since it must then be derived.
+// has changed in Go and not in JSON. It is excused if the form is as long without it, and has all of a gob's fields, since it must then be derived.
 func checkFilled(state Binary, in sight, form, list []byte) error {
 	if len(list) == 0 {
 		return nil
@@ -157,7 +157,7 @@ func checkFilled(state Binary, in sight, form, list []byte) error {
 		}
 		chain = append(chain, c)
 		if _, occupied := c.occupied(key, 0, 0, true); word&(occupiedBit|unexportedBit) == occupiedBit && !occupied {
-			if again, err := marshalBinary(state); err != nil || len(again) != len(form) {
+			if again, err := marshalBinary(state); err != nil || len(again) != len(form) || lacksGobField(again, form, true) {
 				return fmt.Errorf("%v reads the stored %s as empty, as if it were renamed or moved", v.Type(), c.name)
 			}
 			return nil
