@@ -24,3 +24,17 @@ None of 2,000 now fails, with or without a paused node. On a busy machine half h
 
 **Cost.** Only in a crowd. A watch whose first node is silent can start a second later in Go and Python. In TypeScript each thousand that ask about stuck shards can delay the rest by over a second, and one whose turn has not come in 15 s fails.
 Turns before its start are not shown. To be exact, watch after a read.
+
+## What is left, on a starved machine
+
+A TypeScript process that falls behind takes its own lateness for the nodes' silence. We tried two ways to tell them apart, with 2,000 watches on three real nodes. The process shared one core with busy loops, and each actor took a turn 10 s after the watches began.
+The table has two runs of each, as watches that failed / that started too late for that turn.
+
+| | A third of a core | A seventh of a core |
+| --- | --- | --- |
+| As it is | 1,434 / 324, and 1,724 / 276 | 693 / 1,307, and 1,664 / 336 |
+| Wait 20 ms more at a time-out, to read what has come | 0 / 0, and 1,356 / 434 | 1,853 / 147, and 1,536 / 464 |
+| Count silence in eight timers in a row, which a late process stretches | 0 / 0, twice | 0 / 2,000, twice |
+
+The first does not help reliably. The second ends the failures, but on the slower machine every watch then missed the turn with no error, where many had been told. Neither was kept.
+No timing can mend both: a node says where an actor is when the question reaches it, so a process that cannot ask in time can only fail or start late.

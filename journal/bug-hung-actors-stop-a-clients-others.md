@@ -21,6 +21,6 @@ Each actor's own order is untouched. With the tester's script the median is now 
 **Cost.** Up to five more requests a second to a host that fails them all. During an outage, later calls to different actors may be tried before earlier ones.
 
 **What is left.** A sound call can still wait some seconds. One that has thousands of hung ones both before and behind it, and no other sound one to widen the window, waits its turn as before: no client can tell it from them.
-That is **still open**, as `lone_call_waits_among_hung_ones`. In Go against a stand-in, it takes 97 s behind 1,000, and over ten minutes behind 5,000.
+That is **still open**, as [`lone_call_waits_among_hung_ones`](bug-lone-call-waits-among-hung-ones.md). In Go against a stand-in, it takes 97 s behind 1,000, and over ten minutes behind 5,000.
 
 **Not taken.** To widen the window on a 503. A host that is overloaded, or whose disk is slow, gives those too.

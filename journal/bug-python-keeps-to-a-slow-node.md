@@ -14,4 +14,5 @@
 
 **Cost.** A far node that alone can serve a call gets no more time while a near one answers others, as in earlier releases.
 
-**Go** was not changed. By its code it gives a node whose answers or dials were slow up to 4.2 s, as in the last release, so it may keep to one that is late by less.
+**Go** was not changed. It gives a node whose answers or dials were slow up to 4.2 s, as `Config.AttemptTimeout` says. Against a stand-in whose host became 1 s late, and then 3 s, it kept to that host, and each send took 3 s.
+That is the price of waiting for a host whose disk is slow, which no other node can answer for any sooner.
