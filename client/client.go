@@ -39,7 +39,7 @@ type Config struct {
 	// sending blocks. The default is 64 MiB. Messages for shards that are not
 	// working are counted apart, so that they cannot crowd out the rest, and the
 	// two together never exceed three times this. Beside that come the messages
-	// to stuck actors that callers of [Client.Send] hold, and wait for.
+	// to stuck actors that callers hold while they wait, as in [Client.Send].
 	MaxPendingBytes int
 
 	// AttemptTimeout is how long a node may stay silent before the Client turns
@@ -92,9 +92,10 @@ type Client struct {
 	pending    int              // bytes in all lines
 	stalled    int              // of which, in stalled lines
 	lent       int              // of which, in calls that their callers hold anyway; see [Client.noteStuck]
+	held       int              // callers that wait in [Client.holdCaller]
 	blocked    int              // lines that are; see doubt.go
 	delivering int              // goroutines that are calling done functions
-	room       chan struct{}    // if not nil, closed when one of those five changes
+	room       chan struct{}    // if not nil, closed when one of those counts changes
 	broken     []*shard         // those with an open breaker that something waits for
 	stirred    []*sender        // those that may have something to send
 	nodes      map[string]*node // by URL

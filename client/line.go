@@ -24,7 +24,7 @@ type call struct {
 	Message
 	done    func(Ack, error) // nil once the caller has been answered
 	unwatch func() bool      // stops watching the caller's context
-	patient bool             // its caller blocks until it is answered
+	patient bool             // its caller blocks, and holds the message
 	lent    *int             // the Client's, while it counts there
 	doubted *doubted         // the Client's; nil if that drew the id, which the caller then cannot repeat
 
@@ -93,6 +93,11 @@ func (k *call) answer(ack Ack, err error, out *results) {
 		*out = append(*out, result{k.done, ack, err})
 		k.done = nil
 	}
+	k.endLoan()
+}
+
+// endLoan undoes [Client.noteStuck].
+func (k *call) endLoan() {
 	if k.lent != nil {
 		*k.lent, k.lent = *k.lent-k.size(), nil
 	}

@@ -71,7 +71,8 @@ func (c *Client) Send(ctx context.Context, m Message) (Ack, error) {
 
 // Go sends m without waiting for the answer, and blocks only while
 // [Config.MaxPendingBytes] is used up. The context covers the message's whole
-// life, not just this call.
+// life, not just this call. Once messages that are stuck have nearly all the room,
+// Go blocks until m is answered, or there is room to keep it.
 //
 // If Go returns an error, the message was not taken, though an earlier call with its
 // id may have been: the error then matches [ErrUnknown]. Otherwise done is called
@@ -119,7 +120,32 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 	if ctx.Done() != nil {
 		k.unwatch = context.AfterFunc(ctx, func() { c.abandon(k, ctx.Err()) })
 	}
+	if !patient {
+		c.holdCaller(k)
+	}
 	return nil
+}
+
+// holdCaller blocks a caller of [Client.Go] for as long as its message could take the last of the room and be stuck there. Only
+// an attempt can tell. Meanwhile the caller holds the message as one of [Client.Send] does, so the others' can be tried too.
+func (c *Client) holdCaller(k *call) {
+	k.patient = true
+	c.held++
+	for k.done != nil && c.needsLastRoom(k) {
+		_ = c.awaitRoom(context.Background()) // the end of the caller's context answers the call, and so does Close
+	}
+	c.held--
+	k.patient = false
+	k.endLoan()
+}
+
+// needsLastRoom reports whether to keep k would leave under an eighth of MaxPendingBytes, where much is stuck.
+func (c *Client) needsLastRoom(k *call) bool {
+	kept := c.pending - c.lent
+	if k.lent != nil {
+		kept += k.size()
+	}
+	return c.stalled >= c.maxPending && kept > 3*c.maxPending-c.maxPending/8
 }
 
 // admit waits until there is room for one more message to an actor.
@@ -190,6 +216,9 @@ type result struct {
 // unlockAndDeliver releases c.mu, and gives the results to their callers.
 func (c *Client) unlockAndDeliver(rs results) {
 	c.delivering++
+	if c.held > 0 {
+		c.signalRoom() // a done may wait for its own Go to return
+	}
 	c.mu.Unlock()
 	for _, r := range rs {
 		r.done(r.ack, r.err)
