@@ -92,12 +92,21 @@ Stop the old cluster first: both would fire the same timers and make the same ca
 		target.Found = func(ctx context.Context, request api.Init) error {
 			ctx, cancel := context.WithTimeout(ctx, wait)
 			defer cancel()
-			_, err := c.found(ctx, request)
-			return err
+			return c.foundUnlessRestoring(ctx, request)
 		}
 		return backup.Restore(ctx, store, target, o)
 	})
 	return cmd
+}
+
+// foundUnlessRestoring needs the first --url node only if the cluster is yet to be founded. Any node can say that an
+// earlier run has done that, and [backup.Restore] then checks that it was for the same backup.
+func (c *cli) foundUnlessRestoring(ctx context.Context, request api.Init) error {
+	if cluster, err := c.view(ctx); err == nil && cluster.Restoring {
+		return nil
+	}
+	_, err := c.found(ctx, request)
+	return err
 }
 
 // onBackup makes cmd do work on the backup that its argument names.
