@@ -16,7 +16,8 @@ import (
 // So until then a start only adds files, and one that fails can be taken back: see [retainer.undo].
 type retainer struct {
 	vfs.FS
-	found []string // the store's files before the start
+	found    []string // the store's files before the start
+	surveyed bool     // those are known
 
 	mu       sync.Mutex
 	released bool
@@ -34,6 +35,7 @@ func holdsData(name string) bool {
 // survey notes what the store holds before the start.
 func (r *retainer) survey(store string) (err error) {
 	r.found, err = r.List(store)
+	r.surveyed = err == nil
 	return err
 }
 
@@ -41,6 +43,9 @@ func (r *retainer) survey(store string) (err error) {
 // log then say all that they did, and the start has promised nothing to anybody. Otherwise each
 // attempt would keep its flushes, and on a full disk would use up the room that the next one needs.
 func (r *retainer) undo(f *folder) error {
+	if !r.surveyed {
+		return nil // the start has added nothing, and every file would look new
+	}
 	names, err := r.List(f.store)
 	if err != nil {
 		return err
