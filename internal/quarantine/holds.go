@@ -126,12 +126,16 @@ func (s *suspects) ownerless(deaths []*pb.Death) []*pb.Death {
 }
 
 // mayStray reports whether a call may leave a goroutine behind that crashes, so that its rehearsal must wait for that.
-func (s *suspects) mayStray(id callID, now time.Time) bool {
+// A read's id comes again for as long as its actor is unchanged, so what is known against that lapses.
+func (s *suspects) mayStray(id callID, read bool, now time.Time) bool {
 	if proof := s.strayProof(id.code); proof != nil && (age(proof, now) < recently || s.onProbation(id.code)) {
 		return true
 	} else if s.killed[id.code] && len(s.unexplained(s.codes[id.code])) >= 2 {
 		return true // the goroutine may eat memory, for which the kernel kills
 	}
+	if own := s.ownerless(s.calls[id.call]); len(own) > 0 && (!read || s.bears(own[0]) && age(own[0], now) < recently) {
+		return true
+	}
 	crashes := s.ownerless(s.crashes[id.code])
-	return len(s.ownerless(s.calls[id.call])) > 0 || len(crashes) >= 2 && s.bears(crashes[0]) && s.onProbation(id.code)
+	return len(crashes) >= 2 && s.bears(crashes[0]) && s.onProbation(id.code)
 }

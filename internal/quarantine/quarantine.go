@@ -68,6 +68,8 @@ func (c *Call) id() callID {
 	return callID{code, max(xxhash.Sum64(b), 1)}
 }
 
+func (c *Call) isRead() bool { return c.Role == sandbox.View || c.Role == sandbox.ViewItems }
+
 // view is the call that only reads the state which a handler's call was given.
 func (c *Call) view() *Call {
 	in := app.Input{Actor: c.Input.Actor, State: c.Input.State}
@@ -250,19 +252,20 @@ type Note struct {
 	call *Call
 	id   callID
 	slot *slot
+	read bool // a worker forgets the call before it ends the note
 }
 
 // Note is for a call that [Quarantine.Vet] has passed. The caller runs it, and then ends it.
 func (q *Quarantine) Note(c *Call) Note {
 	defer q.writes.end(q.writes.begin())
 	id := c.id()
-	return Note{q, c, id, q.recorder.enter(id)}
+	return Note{q, c, id, q.recorder.enter(id), c.isRead()}
 }
 
 // End takes the note back.
 func (n Note) End() {
 	defer n.q.writes.end(n.q.writes.begin())
-	n.q.recorder.leave(n.slot, n.id)
+	n.q.recorder.leave(n.slot, n.id, n.read)
 }
 
 // Run makes the call in the node, on this goroutine, as [sandbox.Program.Run] does.

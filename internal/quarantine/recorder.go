@@ -3,6 +3,7 @@ package quarantine
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -71,11 +72,13 @@ func (r recorder) enter(id callID) *slot {
 	return s
 }
 
-func (r recorder) leave(s *slot, id callID) {
-	r.noteCode(id.code)
-	last := &r.returned[codeCount+id.call%(returnedCount-codeCount-1)]
-	last.call.Store(id.call)
-	last.code.Store(id.code)
+// leave notes only the code of a read. Its id is that of each later read of the same state, which would all be suspects.
+func (r recorder) leave(s *slot, id callID, read bool) {
+	if r.noteCode(id.code); !read {
+		last := &r.returned[codeCount+id.call%(returnedCount-codeCount-1)]
+		last.call.Store(id.call)
+		last.code.Store(id.code)
+	}
 	s.call.CompareAndSwap(id.call, 0)
 }
 
@@ -104,9 +107,10 @@ func (r recorder) running() *pb.Death {
 	return d
 }
 
+// addCalls lists each once, although reads of one actor share an id: to be listed twice is the mark of [blame].
 func addCalls(d *pb.Death, slots []slot) {
 	for i := range slots {
-		if call := slots[i].call.Load(); call != 0 {
+		if call := slots[i].call.Load(); call != 0 && !slices.Contains(d.Calls, call) {
 			d.Calls, d.Codes = append(d.Calls, call), append(d.Codes, slots[i].code.Load())
 		}
 	}

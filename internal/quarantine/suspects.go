@@ -183,10 +183,21 @@ func (s *suspects) judge(id callID, now time.Time) verdict {
 	switch abandoned := s.abandoned[id.code]; {
 	case serving(s.calls[id.call], refuseDeaths, now), s.breakers[id.code].stops(id):
 		return convicted
-	case s.calls[id.call] != nil, proven, s.hangs.suspect(id), abandoned >= isolateAbandoned, serving(s.crashes[id.code], 2, now), s.onProbation(id.code), s.remanded(id.code, now):
+	case s.calls[id.call] != nil, proven, s.hangs.suspect(id), abandoned >= isolateAbandoned, s.servesForCrashes(id.code, now), s.onProbation(id.code), s.remanded(id.code, now):
 		return suspected
 	}
 	return trusted
+}
+
+// servesForCrashes reports whether some code is still rehearsed for the crashes that may have been its own. A deploy ends that.
+func (s *suspects) servesForCrashes(code uint64, now time.Time) bool {
+	own := slices.DeleteFunc(slices.Clone(s.crashes[code]), func(d *pb.Death) bool {
+		if id, known := culprit(d); known {
+			return id.code != code
+		}
+		return s.explained[d] && !slices.ContainsFunc(s.codes[code], func(proof *pb.Death) bool { return explains(proof, d) })
+	})
+	return serving(own, 2, now) && s.bears(own[0])
 }
 
 // blamesSandbox reports whether a suspect's overrun in the sandbox may be the sandbox's own fault, so

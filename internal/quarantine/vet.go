@@ -120,7 +120,7 @@ func (q *Quarantine) look(c *Call, id callID) (f findings) {
 		f.slight = !singledOut && !grave && !f.deadlyState && !s.hangs.suspect(id) && s.abandoned[id.code] < isolateAbandoned
 		f.patience = startPatience[spate]
 	}
-	f.linger = c.Crashed || s.mayStray(id, now)
+	f.linger = c.Crashed || s.mayStray(id, c.isRead(), now)
 	f.follow = f.linger || grave
 	f.reachesService = c.Crashed || len(deaths) >= 2 || len(blamedOn(deaths, id)) > 0 || s.shown(id.code, now)
 	f.grave = grave && s.onProbation(id.code)

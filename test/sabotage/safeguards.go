@@ -1545,7 +1545,7 @@ var safeguards = []safeguard{
 	{
 		name: "a rehearsal waits for a goroutine that was left behind",
 		file: "internal/quarantine/holds.go",
-		find: "|| len(crashes) >= 2 &&", put: "|| !BROKEN && len(crashes) >= 2 &&",
+		find: "return len(crashes) >= 2 &&", put: "return !BROKEN && len(crashes) >= 2 &&",
 		test:   "TestBugFailingCodeKillsForEver",
 		unseen: "a simulated process leaves no report of a crash",
 	},
