@@ -11,7 +11,7 @@ A binary state's exported field was taken to be safe, though a `MarshalJSON` may
 
 **Test.** `TestBugJSONStateRangesOverASharedMap` and `TestNoWalkEntersASharedMap`.
 
-**Cost.** One more decoding at each load, save and body, if a type with an unmarshaler has a map or an interface within it. No format has changed.
+**Cost.** One more decoding at each load, save and body, if a type with an unmarshaler has a map or an interface within it. For 800 KB in an unexported map a load took 84 to 99 ms against 74 to 97, and a save 237 to 257 against 247 to 302, in four runs each. No format has changed.
 
 ## What is left
 

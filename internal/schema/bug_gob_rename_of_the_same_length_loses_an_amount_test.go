@@ -2,7 +2,7 @@ package schema
 
 import "testing"
 
-// The name grows by as many bytes as a fee of 900 takes.
+// The name grows by as many bytes as one of these fees takes.
 func TestBugGobRenameOfTheSameLengthLosesAnAmount(t *testing.T) {
 	type (
 		first struct {
