@@ -15,8 +15,20 @@
 **What was tried.** For the third, the [second digests](bug-changed-form-of-another-package-is-misread.md) were made to bind every reader. That mends it, and the package's tests pass.
 But each read of a binary state then decodes it twice more, on top of [what already overran](bug-gob-state-overruns-from-version-8.md). It would also bring [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) to unchanged programs, for fields that have no digest today. It was not kept.
 
-The others are argued, and nothing was built. In the second, the stored bytes and the reader's fields are just those of a sound rename, and both readers leave the same fields zero. To refuse one refuses the other.
-In the first, a program that has always omitted its default stores the same bytes and shape. The stamp would have to say which omitted fields were zero, in each element.
+It was tried again, to bind a reader of the same layout only if it writes the form just as it was stored, which spares ciphers and most clocks. That mends it too.
+But a load of 1,000 such values took 26 ms (17 to 27) against 4.3 (3.3 to 4.6), and it stopped an unchanged program whose type stores a day and holds its age in days.
+No rule can spare that one. Its reader has the writer's fields, writes the same form, and holds another number, and so does that of a release which has moved the first day of its calendar.
+
+For the first, the stamp was made to list the fields beneath JSON methods that are zero somewhere. A reader that found one zero nowhere set it to zero, and waited if it then wrote more, and read that back as zero.
+That mends the case of the test, for about a tenth more time at each save and a fifth at each load. It was not kept:
+
+- It missed the same value in a map, and refused an `int` that became a `*int` beneath a marshaler. Both could be mended.
+- A load would give a marshaler a zero that its release never stored, and a loop on that [hangs](bug-save-probe-hangs.md).
+- It refuses a sound release that cannot be told from the unsound one. Let "normal" be left out, and be 0 in one release and 5 in the next, where 0 is now "lowest". Every byte and every field is that of a zero which has become a new default.
+
+In the second, the stored bytes and the reader's fields are just those of a sound rename, and both readers leave the same fields zero. To refuse one refuses the other.
+
+In each case, then, a sound program and an unsound one differ only in what their authors mean, which is [the third rule](../docs/actors.md#changing-a-type).
 
 **The way out.** Give the field a new name in JSON, or add a `Migrate`, whenever its methods change what stored bytes mean.
 
