@@ -252,7 +252,7 @@ func errAmbiguous(one, other reflect.Type, fromClient bool) error {
 }
 
 // stamping is what the cluster's version allows: see [app.Input].
-type stamping struct{ shape, full bool }
+type stamping struct{ shape, full, details bool }
 
 // encode is [schema.Encode] for a value that will be read by these conversions. It fails if they would not give it back.
 // That must not depend on its stamp, which a later release may match no better than it does an earlier form.
@@ -264,6 +264,9 @@ func (cs conversions) encode(value any, stamp stamping) ([]byte, error) {
 	data, err := encode(value)
 	if err == nil && stamp.full {
 		data = schema.WithZeroNames(data, value)
+	}
+	if err == nil && stamp.details {
+		data = schema.WithKinds(data, value)
 	}
 	if err != nil || len(cs) == 0 {
 		return data, err

@@ -157,6 +157,9 @@ func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 	if in.FullStamps {
 		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, stampVersion(in), func() { renewFor(state, data, in) })
 	}
+	if in.DetailStamps {
+		data = schema.WithKinds(data, state)
+	}
 	if in.State.Version == c.version() {
 		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())
 	}

@@ -168,7 +168,7 @@ func (e *effects) marshal(m any, earlier conversions) (body []byte, ok bool) {
 func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in app.Input) (app.Output, error) {
 	t := &Turn[S]{
 		key: Key[S](in.Actor.Key), position: in.Position, now: in.Now, result: in.Result,
-		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}, stamp: stamping{in.Stamp, in.FullStamps}},
+		effects: effects{program: k.program, own: reflect.TypeFor[S](), rand: in.Rand, collections: k.collections, rows: app.Overlay{Below: in.Rows}, stamp: stamping{in.Stamp, in.FullStamps, in.DetailStamps}},
 	}
 	if err := k.state.load(in.State, &t.State); err != nil {
 		return app.Output{}, err

@@ -92,7 +92,7 @@ const (
 	FullStampsVersion = 8
 	// DigestStampsVersion has it also tell of a binary state's nil elements, and of the fields that its digests leave out.
 	DigestStampsVersion = 9
-	// DetailStampsVersion has it also tell of the offsets of a binary state's times, and of the precision of its hidden floats.
+	// DetailStampsVersion has it also tell of the offsets of a binary state's times, of the precision of its hidden floats, and of the kinds in a JSON union.
 	DetailStampsVersion = 10
 
 	// DeletingVersion lets a node supersede a disk that it has set aside, or delete a damaged one if a rebuild needs the room.

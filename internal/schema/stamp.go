@@ -25,17 +25,18 @@ type stamp struct {
 	zeroNames    []byte // from cluster version 8: see stamp_zeronames.go
 	program      []byte // from cluster version 8, only if the form is binary: see binary_program.go
 	details      []byte // from cluster version 10, only if the form is binary: see binary_details.go
+	kinds        []byte // from cluster version 10: see stamp_kinds.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program, s.details)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program, s.details, s.kinds)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [11][]byte
+	var all [12][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9], all[10]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9], all[10], all[11]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.
@@ -77,7 +78,7 @@ func EncodeStamped(value any) ([]byte, error) {
 // WithoutShape returns a stored value without that part of its stamp, for a turn that has no room for it.
 func WithoutShape(data []byte) []byte {
 	value, st := cutStamp(data)
-	st.shape, st.unset, st.formerZeros, st.quotes, st.predecessors, st.zeroNames = nil, nil, nil, nil, nil, nil
+	st.shape, st.unset, st.formerZeros, st.quotes, st.predecessors, st.zeroNames, st.kinds = nil, nil, nil, nil, nil, nil, nil
 	return st.on(value)
 }
 
@@ -113,7 +114,7 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 		return err
 	}
 	read := reflect.ValueOf(into).Elem()
-	if err := reader.checkQuotes(st.quotes, data, read, shared); err != nil {
+	if err := cmp.Or(reader.checkQuotes(st.quotes, data, read, shared), reader.checkKinds(st.kinds, read, shared)); err != nil {
 		return err
 	} else if !reshaped {
 		return restoreOriginals(st.originals, read, scope{shared: shared})

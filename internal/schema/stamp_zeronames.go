@@ -113,12 +113,18 @@ func WithZeroNames(data []byte, value any) []byte {
 		}
 		return !f.cache // which other goroutines may use
 	})
-	for i, f := range own.allFields {
+	st.zeroNames = own.zeroNamesOf(omitted)
+	return st.on(data)
+}
+
+// zeroNamesOf returns that list for some enums.
+func (d described) zeroNamesOf(omitted map[*slot]bool) (list []byte) {
+	for i, f := range d.allFields {
 		if omitted[f] {
-			st.zeroNames = append(append(binary.AppendUvarint(st.zeroNames, uint64(i)), byte(len(f.zeroName()))), f.zeroName()...)
+			list = append(append(binary.AppendUvarint(list, uint64(i)), byte(len(f.zeroName()))), f.zeroName()...)
 		}
 	}
-	return st.on(data)
+	return list
 }
 
 // checkZeroNames reports an omitted zero for which the reader has another name, or none.
