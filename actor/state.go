@@ -69,9 +69,6 @@ func (c *stateCodec[S]) load(stored app.State, state *S) error {
 }
 
 func (c *stateCodec[S]) migrate(stored app.State, state *S) error {
-	if later := c.retypedAt(stored); later != 0 {
-		return c.load(app.State{Version: later, Data: stored.Data}, state)
-	}
 	m := c.migrations[stored.Version-1]
 	migrated, misfit, err := m.apply(stored.Data)
 	if err != nil {
@@ -100,20 +97,6 @@ func (c *stateCodec[S]) versionThatWrote(stored app.State, misfit error) uint32 
 		}
 	}
 	return 0
-}
-
-// retypedAt is [stateCodec.versionThatWrote] for a state that the old type may well read, as a text reads an enum's name.
-// No free change may lead from its writer to the old type, and the later type must be able to read it.
-func (c *stateCodec[S]) retypedAt(stored app.State) uint32 {
-	later := c.versionThatWrote(stored, nil)
-	if later == 0 {
-		return 0
-	}
-	old, t := c.typeAt(stored.Version), c.typeAt(later)
-	if !schema.Distinct(t, old) || schema.Writers(stored.Data, []reflect.Type{old, t})[0] || schema.DecodeState(stored.Data, reflect.New(t).Interface()) != nil {
-		return 0
-	}
-	return later
 }
 
 func (c *stateCodec[S]) typeAt(version uint32) reflect.Type {

@@ -1,15 +1,19 @@
-# A late migration ran on actors that were already in the new type
+# A late migration runs on actors that are already in the new type
 
-`late_migrate_runs_on_new_actors`.
+`late_migrate_runs_on_new_actors`, with `late_migrate_erases_a_new_actors_time`. **Open.** It breaks P128.
 
-**Who found it.** One of our testers.
+**Who found it.** Two of our testers.
 
-**How it showed.** A release turned a text of dollars into cents with the option `,string`, and forgot its `Migrate`. When that came, it also ran on the actors that had been begun meanwhile, and a fee of 900 became 90,000.
+**How it shows.** A release turns a text of dollars into cents with the option `,string`, and forgets its `Migrate`. When that comes, it also runs on the actors that were begun meanwhile, and a fee of 900 becomes 90,000.
+Likewise if a text becomes an enum or a time, or an interface a number. If it becomes `[]byte`, the new actors get 500.
 
-**The cause.** The stamp was [consulted](bug-late-migration-strands-new-actors.md) only if the old type failed to read the state. A string reads any text.
+**The cause.** The stamp is [consulted](bug-late-migration-strands-new-actors.md) only if the old type fails to read the state. A string reads any text.
 
-**The fix.** It is consulted first (`retypedAt` in `actor/state.go`). The migration is passed over if a later type has the writer's very shape and reads the state, and no free change leads from that shape to the old type.
+**Tried, and undone.** The stamp was consulted first. The tester's script held, but [a migration that was owed was then passed over](bug-owed-migrate-is-passed-over.md), in deploys that had made no mistake.
 
-**Test.** `TestBugLateMigrateRunsOnNewActors`.
+**Why no reader can tell.** This bug's test and the last case of that one have the same program and the same stored form, and need different answers. To refuse both would stop sound programs that work today, and leave this one no way out.
+Only the program's author knows which is meant, and a way to say so would be a new feature.
 
-**Cost.** The old type must be as it was, as the documents have always asked. One that has a string for an enum, where the new type has the stored shape, now looks like this case: the program and the stored bytes are the same. Maps, interfaces and raw JSON may still stand in.
+**To avoid it,** give a retyped field a new name. After such a mistake, have the `Migrate` tell the two forms by their values.
+
+**Test.** `TestBugLateMigrateRunsOnNewActors` is expected to fail.
