@@ -36,23 +36,17 @@ func TestBugTwoReadsAreBlamedForACrash(t *testing.T) {
 	}
 }
 
-func TestBugOneCrashSlowsSoundReadsForGood(t *testing.T) {
-	read, turn := call(1).view(), call(2)
-	q := afterStrayCrash(t, func(q *Quarantine) {
-		reused := *read
-		note := q.Note(&reused)
-		reused = Call{} // as a worker does
-		note.End()
-		q.Note(turn).End()
-	})
-	if q.look(read, read.id()).verdict != trusted || !q.look(turn, turn.id()).linger {
-		t.Error("of the calls that had returned, the turn alone should be a suspect")
+// Its Migrate may have started the goroutine.
+func TestBugReadThatLeavesACrashBehindKillsAgain(t *testing.T) {
+	read := call(1).view()
+	if q := afterStrayCrash(t, func(q *Quarantine) { q.Note(read).End() }); !q.look(read, read.id()).linger {
+		t.Error("a read that had just returned is not watched")
 	}
+}
 
-	q = afterStrayCrash(t, func(q *Quarantine) { q.Note(read) })
-	if !q.look(read, read.id()).linger {
-		t.Error("a read that was running is not watched")
-	}
+func TestBugOneCrashSlowsSoundReadsForGood(t *testing.T) {
+	read := call(1).view()
+	q := afterStrayCrash(t, func(q *Quarantine) { q.Note(read).End() })
 	q.env.Now = func() time.Time { return time.Now().Add(recently) }
 	if f := q.look(read, read.id()); f.verdict != suspected || f.linger {
 		t.Errorf("an hour later it should be rehearsed with no wait: %+v", f)

@@ -252,20 +252,19 @@ type Note struct {
 	call *Call
 	id   callID
 	slot *slot
-	read bool // a worker forgets the call before it ends the note
 }
 
 // Note is for a call that [Quarantine.Vet] has passed. The caller runs it, and then ends it.
 func (q *Quarantine) Note(c *Call) Note {
 	defer q.writes.end(q.writes.begin())
 	id := c.id()
-	return Note{q, c, id, q.recorder.enter(id), c.isRead()}
+	return Note{q, c, id, q.recorder.enter(id)}
 }
 
 // End takes the note back.
 func (n Note) End() {
 	defer n.q.writes.end(n.q.writes.begin())
-	n.q.recorder.leave(n.slot, n.id, n.read)
+	n.q.recorder.leave(n.slot, n.id)
 }
 
 // Run makes the call in the node, on this goroutine, as [sandbox.Program.Run] does.

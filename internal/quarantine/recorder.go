@@ -72,13 +72,11 @@ func (r recorder) enter(id callID) *slot {
 	return s
 }
 
-// leave notes only the code of a read. Its id is that of each later read of the same state, which would all be suspects.
-func (r recorder) leave(s *slot, id callID, read bool) {
-	if r.noteCode(id.code); !read {
-		last := &r.returned[codeCount+id.call%(returnedCount-codeCount-1)]
-		last.call.Store(id.call)
-		last.code.Store(id.code)
-	}
+func (r recorder) leave(s *slot, id callID) {
+	r.noteCode(id.code)
+	last := &r.returned[codeCount+id.call%(returnedCount-codeCount-1)]
+	last.call.Store(id.call)
+	last.code.Store(id.code)
 	s.call.CompareAndSwap(id.call, 0)
 }
 
