@@ -27,13 +27,13 @@ import (
 // checkGained takes a reading that is the caller's own, and the layout and the fields of its writer.
 func checkGained(state reflect.Value, in sight, form, layout []byte, root *storedField) error {
 	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{},
-		judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}, unlisted: map[typeField]bool{}, reshaped: reshapedForms{}}
+		judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}, unlisted: map[typeField]bool{}, met: map[reflect.Type]bool{}, reshaped: reshapedForms{}}
 	w.sameSize = sync.OnceValue(func() bool {
 		again, err := marshalBinary(state.Addr().Interface())
 		return err == nil && len(again) == len(form) || isSameGob(state.Addr().Interface(), form)
 	})
 	w.walk(state, root, nil, func() {}, 0)
-	if len(w.inOldRoom) > 0 && !bytes.Equal(layoutWithout(state.Type(), w.unlisted), layout) {
+	if len(w.inOldRoom) > 0 && w.hasChangedAField(state.Type(), layout) {
 		w.doubted = append(w.doubted, w.inOldRoom...)
 	}
 	for _, f := range w.doubted {
@@ -52,10 +52,11 @@ type gainWalk struct {
 	open       map[reflect.Type]*storedField // as in [digester]
 	judged     map[gainBeside]bool           // a form has its fields in one order, so one element of a list stands for the rest
 	doubted    []gainBeside
-	inOldRoom  []gainBeside        // doubted unless the release has only added fields
-	undigested map[gainBeside]bool // the fields that may not be new at all
-	unlisted   map[typeField]bool  // the gained fields, with a value or not
-	changes    int                 // counts the fields that it has found gained or lacking
+	inOldRoom  []gainBeside          // doubted unless the release has only added fields
+	undigested map[gainBeside]bool   // the fields that may not be new at all
+	unlisted   map[typeField]bool    // the gained fields, with a value or not
+	changes    int                   // counts the fields that it has found gained or lacking
+	met        map[reflect.Type]bool // the structs that it has compared with their writer's
 	reshaped   reshapedForms
 	// sameSize reports whether the state takes no more bytes than it did. A gained field then only holds what was there already.
 	sameSize func() bool
@@ -135,6 +136,12 @@ func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store
 	}
 }
 
+// hasChangedAField reports whether the release is known to do more than add fields. A struct that the value lacks, as in an empty list, may have gained some unseen.
+func (w *gainWalk) hasChangedAField(state reflect.Type, stored []byte) bool {
+	layout, structs := layoutWithout(state, w.unlisted)
+	return !bytes.Equal(layout, stored) && !slices.ContainsFunc(structs, func(t reflect.Type) bool { return !w.met[t] })
+}
+
 // leave takes a form that has been walked, and the count of changes before that.
 func (w *gainWalk) leave(form *ownForm, changes int) {
 	w.judge(form)
@@ -146,6 +153,7 @@ func (w *gainWalk) leave(form *ownForm, changes int) {
 func (w *gainWalk) walkFields(v reflect.Value, stored *storedField, in *ownForm, store func(), depth int) {
 	parts := partsOf(v, w.in)
 	keys := keysOf(parts)
+	w.met[v.Type()] = w.met[v.Type()] || stored.digested
 	lacks, renamed := len(stored.within) == 0, false // if it was no struct, it lacks what it was
 	for key, f := range stored.within {
 		if f.digested && !slices.Contains(keys, key) {

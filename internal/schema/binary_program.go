@@ -85,7 +85,8 @@ var layouts sync.Map // of []byte, by reflect.Type
 func layoutOf(state reflect.Type) []byte {
 	layout, known := layouts.Load(state)
 	if !known {
-		layout, _ = layouts.LoadOrStore(state, layoutWithout(state, nil))
+		own, _ := layoutWithout(state, nil)
+		layout, _ = layouts.LoadOrStore(state, own)
 	}
 	return bytes.Clone(layout.([]byte))
 }
@@ -96,11 +97,11 @@ type typeField struct {
 	name string
 }
 
-// layoutWithout returns the layout that a state had before it gained some fields, if nothing else has changed.
-func layoutWithout(state reflect.Type, gained map[typeField]bool) []byte {
+// layoutWithout returns the layout that a state had before it gained some fields, if nothing else has changed, and the structs whose fields are in it.
+func layoutWithout(state reflect.Type, gained map[typeField]bool) ([]byte, []reflect.Type) {
 	w := layoutWalk{in: programSight(state, nil), seen: map[reflect.Type]uint64{}, without: gained}
 	w.walk(state)
-	return binary.BigEndian.AppendUint32(nil, uint32(w.sum))
+	return binary.BigEndian.AppendUint32(nil, uint32(w.sum)), w.structs
 }
 
 type layoutWalk struct {
@@ -108,6 +109,7 @@ type layoutWalk struct {
 	in      sight
 	seen    map[reflect.Type]uint64 // the sum as it was then, which stands for the type from there on
 	without map[typeField]bool
+	structs []reflect.Type
 }
 
 func (w *layoutWalk) walk(t reflect.Type) {
@@ -131,7 +133,7 @@ func (w *layoutWalk) walk(t reflect.Type) {
 		for f := range t.Fields() {
 			name, _, _ := strings.Cut(f.Tag.Get("json"), ",")
 			if w.in.sees(f) && f.Tag.Get("json") != "-" && !w.without[typeField{t, cmp.Or(name, f.Name)}] {
-				w.sum = mix(w.sum, digestOfBytes([]byte(f.Name)))
+				w.sum, w.structs = mix(w.sum, digestOfBytes([]byte(f.Name))), append(w.structs, t)
 				w.walk(f.Type)
 			}
 		}
