@@ -46,6 +46,8 @@ or if it changes any field while an unexported one holds a library's value that 
 - **Unexported fields that are changed two at a time, in another package.** A release removes one text and renames the next. An old host finds the stored value under its first name, and the second empty.
   The stamp, the reader's fields and all that it reads and writes are those of a rename with a field added at the end, which must be served. So too a field that replaces another and writes its bytes: that is a new type for the same value.
   `TestBugChangedFieldsPassForARename` is expected to fail.
+- **A shift that also empties a nested form,** beside a rename (seed 1504941). That is then written in other bytes, as a new version would be. No fix has been tried. `TestBugShiftBesideARename` is expected to fail.
+- **A lost pointer, if the value [lacks one of its structs](bug-empty-list-makes-an-added-version-wait.md).**
 - **A checksum or a length at the start of the form** differs from the stored one, as a new version does. The reader is not told which it is.
 - **A state that was last saved before version 8** does not say which fields its writer had.
 

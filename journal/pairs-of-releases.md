@@ -34,6 +34,9 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With the testers' finds mended | 27,000 from 250,000 to 278,999 | 1,385,000 | 0 | 10 (2) | 263,034 |
 | With the stamps of version 8 | 9,000 from 280,000 to 294,499 | 467,000 | 0 | 2 (1) | 88,242 |
 | With the stamps of version 9 | 300,000 to 305,999 | 312,000 | 0 | 0 | 57,926 |
+| With the stamps of version 10 | 9,600 from 310,000 to 343,599 | 498,000 | 0 | 0 | 94,560 |
+| The same code, with `-version 8` | 320,000 to 321,499 | 78,000 | 0 | 0 | 14,781 |
+| With `-version 7` | 330,000 to 331,499 | 78,000 | 0 | 0 | 14,864 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
@@ -46,7 +49,7 @@ The oracle was also wrong about 163087, 185998 and 293123: in each, `omitzero` w
 
 **Binary states.** From 1,000,000 on, a seed stands for a state whose structs each have a form of their own, by gob or by hand, with exported or unexported fields, in either of two packages.
 A release may also move a type between those. It retypes nothing among `string`, `[]byte` and their kin, which are the same bytes in such a form.
-Of the first 600, 55 had a silent loss, most through [fields without a digest](bug-changed-form-of-another-package-is-misread.md). About one in a thousand [still has](bug-inserted-field-reads-other-bytes.md), so CI plays only some that once failed.
+Of the first 600, 55 had a silent loss, most through [fields without a digest](bug-changed-form-of-another-package-is-misread.md). About one in 15,000 [still has](bug-inserted-field-reads-other-bytes.md), so CI plays only some that once failed.
 
 | Code | Seeds | Passages | Silent losses (pairs) | False refusals (pairs) |
 | --- | --- | --- | --- | --- |
@@ -57,8 +60,15 @@ Of the first 600, 55 had a silent loss, most through [fields without a digest](b
 | With three of those mended | 1,040,000 to 1,048,999 | 444,000 | 23 (10) | 0 |
 | The same | 1,050,000 to 1,054,499 | 222,000 | 12 (6) | 0 |
 | With [tagged defaults](bug-gained-default-is-refused-despite-its-tag.md) served | 1,010,000 to 1,012,999 | 147,000 | 3 (2) | 0 |
+| Version 9 as released | 1,400,000 to 1,411,999 | 591,000 | 39 (13) | 0 |
+| With [the second fix](bug-inserted-field-reads-other-bytes.md#the-second-fix) | the same | 591,000 | 0 | 0 |
+| With the stamps of version 10 | 1,500,000 to 1,511,999 | 591,000 | 2 (1) | 0 |
+| With the last fixes for gobs and interfaces | 1,700,000 to 1,704,499 | 221,000 | 0 | 0 |
+| With `-version 8` | 1,600,000 to 1,602,999 | 148,000 | 1 (1) | 0 |
+| With `-version 7` | 1,610,000 to 1,610,899 | 45,000 | 348 (81) | 0 |
 
-Version 8 loses a value in each of those ten too. All that are left have an expected failure.
+Version 8 loses a value in each of those ten too. All that are left with the newest stamps have an expected failure. The loss with the stamps of version 8 is [a nil element](bug-nil-element-is-read-as-zero.md).
+Those with the stamps of version 7, which have no second digests, were not studied. The runs came before [one rule was narrowed](bug-empty-list-makes-an-added-version-wait.md). The generator gives no new field a default, so it cannot show that one is wrongly refused.
 
 **Cost.** CI plays 300 pairs, and some 50 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 
