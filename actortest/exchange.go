@@ -3,6 +3,7 @@ package actortest
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
@@ -68,15 +69,13 @@ func (w *World) claim(answer *delivery) bool {
 
 // timeoutOf finds an exchange's timer, whether it is waiting or parked.
 func (w *World) timeoutOf(exchange string) (alarm, bool) {
-	name := app.SequelTimer(exchange)
-	for i := range w.timers {
-		if w.timers[i].timer == name {
-			return w.timers[i], true
-		}
-	}
+	waiting := slices.Clone(w.timers)
 	for _, p := range w.parked {
-		if p.alarm.timer == name {
-			return p.alarm, true
+		waiting = append(waiting, p.alarm)
+	}
+	for _, a := range waiting {
+		if a.timer == app.SequelTimer(exchange) {
+			return a, true
 		}
 	}
 	return alarm{}, false
