@@ -110,7 +110,10 @@ func checkDetails(state Binary, form, list []byte) error {
 			return errBadStamp
 		} else if f == nil || !f.details.lack(kind, binary.BigEndian.Uint32(entry[5:]), binary.BigEndian.Uint32(entry[9:])) {
 			continue
-		} else if writesAgain(state, form, true) {
+		}
+		// A time that is read in some zone may only have met new rules for that. Then the form's size will do.
+		rezoned := kind == offsetDetail && f.details[kind].matters
+		if plainlyWritesAgain(state, form, true) || rezoned && (writesAgain(state, form, true) || isSameGob(state, form)) {
 			return nil
 		}
 		lost := [...]string{offsetDetail: "the offset of a time", precisionDetail: "some digits of a float"}[kind]
@@ -121,7 +124,7 @@ func checkDetails(state Binary, form, list []byte) error {
 
 var float32Holders sync.Map // of bool, by reflect.Type
 
-// mayLoseDetails spares most loads two more readings of the form. A reader that drops an offset writes other bytes, or fewer in a gob.
+// mayLoseDetails spares most loads two more readings of the form. A reader that drops an offset writes other bytes.
 func mayLoseDetails(state Binary, form, list []byte) bool {
 	var listed [256]bool
 	for entry := range slices.Chunk(list, detailEntry) {
@@ -130,7 +133,7 @@ func mayLoseDetails(state Binary, form, list []byte) bool {
 	if t := reflect.TypeOf(state).Elem(); listed[precisionDetail] {
 		holds, known := float32Holders.Load(t)
 		if !known {
-			holds, _ = float32Holders.LoadOrStore(t, hasKind(t, reflect.Float32, map[reflect.Type]bool{}))
+			holds, _ = float32Holders.LoadOrStore(t, hasKind(t, reflect.Float32, map[reflect.Type]bool{}) || hasKind(t, reflect.Interface, map[reflect.Type]bool{}))
 		}
 		if holds.(bool) {
 			return true
@@ -140,6 +143,5 @@ func mayLoseDetails(state Binary, form, list []byte) bool {
 		return false
 	}
 	again, err := marshalBinary(state)
-	size := gobValueBytes(form)
-	return err != nil || census(again) != census(form) && (size == 0 || gobValueBytes(again) != size)
+	return err != nil || census(again) != census(form)
 }

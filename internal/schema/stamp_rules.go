@@ -101,7 +101,7 @@ var withinRaw = func() *shape {
 
 // fixes reports whether a shape is an array's or a struct's, where its writer could have any number of elements, or any keys.
 func (s *shape) fixes(writer *shape) bool {
-	return writer.isFree() && !s.own && (s.isArray() || s.kind == kindStruct)
+	return writer.isFree() && !(s.own && (has(s.typ, jsonMarshaler) || has(s.typ, textMarshaler))) && (s.isArray() || s.kind == kindStruct)
 }
 
 func (s *shape) isFree() bool {
