@@ -1,17 +1,16 @@
-# A list of uint8 could not be widened
+# A list of uint8 cannot be widened
 
-`widened_uint8_list_stops_its_actor`.
+`widened_uint8_list_stops_its_actor`. **Open.** It breaks P129, and loses nothing.
 
 **Who found it.** One of our testers.
 
-**How it showed.** `type Status uint8` became an `int`, which needs no declaration. Each actor with a `[]Status` that was not empty got 500. Nothing was lost.
+**How it shows.** `type Status uint8` becomes an `int`, which should need no declaration. Each actor with a `[]Status` that is not empty gets 500.
 
 **The cause.** `encoding/json` writes a list of any uint8 type as base64.
 
-**The fix.** Where the stamp says bytes and the reader has a list of numbers, the text is spelt out first (`internal/schema/stamp_widened.go`).
+**Tried, and undone.** Where the stamp said bytes and the reader had a list of numbers, the text was spelt out first. The tester's script held. But another tester then retyped a `[]byte` of packed
+numbers to `[]int64`, with no `Migrate`, and it was read as one number for each byte. The two have the same stamp, and a refusal is better than that wrong answer.
 
-**Test.** `TestBugWidenedUint8ListStopsItsActor`.
+**To avoid it,** add a `Migrate` or a `Convert`.
 
-**Cost.** One more pass over a value with bytes in it, when another type has written it.
-
-**What is left.** It is **open** beneath a type's own JSON methods, and without a stamp. Nothing there shows that the text is base64, and to read another text as that would make numbers up. `TestBugWidenedUint8ListIsRefusedBeneathMethods` is expected to fail.
+**Tests.** `TestBugWidenedUint8ListStopsItsActor` is expected to fail. `TestBugPackedBytesAreReadAsNumbers` guards against the other.

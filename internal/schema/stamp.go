@@ -95,7 +95,6 @@ func (s *schema) decodeStored(data []byte, into any, gaps Gaps) error {
 	writer, err := st.writer(reader)
 	reshaped := writer != nil && writer != reader.shape
 	if reshaped {
-		data = widenBytes(data, writer, reader)
 		err = cmp.Or(checkRules(data, st.formerZeros, writer, reader.shape), checkUnset(st, writer, reader.shape))
 	}
 	if err == nil && writer != nil {
