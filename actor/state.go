@@ -106,13 +106,13 @@ func (c *stateCodec[S]) typeAt(version uint32) reflect.Type {
 	return c.migrations[version-1].old
 }
 
-// largeForm is a size at which the stamps of a binary state begin to take a part of a turn's time.
+// largeForm is a size at which the stamps of a state begin to take a part of a turn's time.
 const largeForm = 64 << 10
 
-// renewFor starts the turn's time again, if the state is large and binary. Its full stamp takes several
+// renewFor starts the turn's time again, if the state is large. Its stamp may take several
 // readings to make and to check. That is the runtime's work, and must not use up the handler's time.
-func renewFor(state any, data []byte, in app.Input) {
-	if _, binary := state.(schema.Binary); binary && in.FullStamps && len(data) > largeForm && in.Renew != nil {
+func renewFor(data []byte, in app.Input) {
+	if len(data) > largeForm && in.Renew != nil {
 		_ = in.Renew() // an overrun is seen when the turn returns
 	}
 }
@@ -137,11 +137,14 @@ func (c *stateCodec[S]) store(state *S, in app.Input) (app.State, error) {
 	if err != nil {
 		return app.State{}, fmt.Errorf("cannot encode the state %v, so the turn was not saved: %w", reflect.TypeFor[S](), err)
 	}
+	renew := func() { renewFor(data, in) }
+	renew()
 	if in.FullStamps {
-		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, stampVersion(in), func() { renewFor(state, data, in) })
+		data = schema.WithHiddenFields(schema.WithZeroNames(data, state), state, stampVersion(in), renew)
 	}
 	if in.DetailStamps {
 		data = schema.WithKinds(data, state)
+		renew()
 	}
 	if in.State.Version == c.version() {
 		data = schema.Replacing(in.State.Data, data, reflect.TypeFor[S]())

@@ -173,7 +173,7 @@ func run[M, S any](k *kind[S], m M, handler func(M, *Turn[S]) (any, error), in a
 	if err := k.state.load(in.State, &t.State); err != nil {
 		return app.Output{}, err
 	}
-	renewFor(&t.State, in.State.Data, in)
+	renewFor(in.State.Data, in)
 
 	reply, err := handler(m, t)
 	switch {
