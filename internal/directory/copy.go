@@ -32,7 +32,8 @@ var errUnfit = errors.New("the peer's table cannot be taken")
 
 // A rumour is the newest table that a peer is known to have.
 type rumour struct {
-	wake chan struct{}
+	wake     chan struct{}
+	rivalMet chan struct{}
 
 	mu      sync.Mutex
 	from    ident.Node
@@ -97,6 +98,7 @@ func (r *rumour) noteRival(peer ident.Node, version uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.rivals[peer] = lineage(version)
+	wake.Up(r.rivalMet)
 	if r.from == peer {
 		r.from, r.version = 0, 0
 	}
@@ -211,7 +213,7 @@ func (d *Directory) fetch(ctx context.Context, peer ident.Node, have *placement.
 		return nil, err
 	case a.Update != nil:
 		t, err := patch(have, a.Update)
-		if err == nil && mayHaveRivals(have) && areRivals(have, t) {
+		if err == nil && have != nil && d.refuses(have, t) {
 			err = errRival
 		}
 		if err != nil {

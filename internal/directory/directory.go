@@ -130,6 +130,7 @@ func New(c Config) (*Directory, error) {
 	}
 	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1), vouchNews: make(chan struct{}, 1)}
 	d.rumour.wake, d.rumour.unchecked, d.rumour.rivals = make(chan struct{}, 1), map[ident.Node]time.Time{}, map[ident.Node]uint64{}
+	d.rumour.rivalMet = make(chan struct{}, 1)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.surveyor.take = d.takeInventory
 	d.table.Store(t)
@@ -143,6 +144,8 @@ func New(c Config) (*Directory, error) {
 func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.members, d.store = m, s
 	s.StopObsolete(d.obsolete)
+	looksOut := d.mustLookOut(d.Table())
+	m.WithholdLease(looksOut)
 	if t := d.Table(); t != nil {
 		d.seat(t)
 	}
@@ -150,7 +153,12 @@ func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
 	d.Env.Metrics.MustRegister(collector{d})
 	d.running.Go(d.follow)
 	d.running.Go(d.watchAbsences)
-	d.running.Go(d.watchRivals)
+	d.running.Go(func() {
+		if looksOut {
+			d.lookOut()
+		}
+		d.watchRivals()
+	})
 	d.running.Go(d.watchUnseated)
 	d.running.Go(d.tidy)
 	d.running.Go(d.askForLeap)

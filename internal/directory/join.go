@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/api"
@@ -35,6 +36,12 @@ func (d *Directory) join() {
 				return
 			}
 			d.refused(err)
+			// That may be the table of a recovery that was abandoned, whose version would hide the cluster's for ever.
+			if mayHaveRivals(seen) && !seen.Quorum(d.members.View().Alive) {
+				seen = nil
+				d.rumour.take(math.MaxUint64) // which is of that table too
+				pause(d.ctx, joinRetry, d.Changed(), nil)
+			}
 		}
 		if !pause(d.ctx, joinRest, d.Changed(), nil) || !pause(d.ctx, d.Env.Jitter(joinRetry), d.rumour.wake, changed) {
 			return
