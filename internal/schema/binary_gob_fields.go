@@ -2,6 +2,8 @@ package schema
 
 import (
 	"maps"
+	"reflect"
+	"slices"
 	"strconv"
 )
 
@@ -52,11 +54,39 @@ func (f *gobField) keeps(stored, second *gobField, mayGrow bool) bool {
 	return true
 }
 
-// gobKeeps reports whether two forms are gobs, and if so whether the first [gobField.keeps] the stored one.
-func gobKeeps(form, second, stored []byte, mayGrow bool) (keeps, areGobs bool) {
+// gobKeeps reports whether two forms are gobs, and if so whether the first [gobField.keeps] the stored one. It takes the names of its [Dropped] fields.
+func gobKeeps(form, second, stored []byte, mayGrow bool, dropped ...string) (keeps, areGobs bool) {
 	var is, again, was gobField
 	areGobs = is.addGob(form, 0, 0) && again.addGob(second, 0, 0) && was.addGob(stored, 0, 0)
+	was.forgetZeros(&is, dropped, false)
 	return areGobs && !(mayGrow && changesHeader(form, stored)) && is.keeps(&was, &again, mayGrow), areGobs
+}
+
+// forgetZeros takes a stored field and the reader's, which may be nil. Within one that the reader lacks and has declared [Dropped], merely to be there is no value.
+func (f *gobField) forgetZeros(own *gobField, dropped []string, inDropped bool) {
+	if inDropped {
+		maps.DeleteFunc(f.values, func(v gobValue, _ int) bool { return v.digest == digestOfBytes(nil) })
+	}
+	for name, inner := range f.within {
+		if inDropped || own.within[name] == nil && slices.Contains(dropped, name) {
+			inner.forgetZeros(nil, nil, true)
+		} else if own.within[name] != nil {
+			inner.forgetZeros(own.within[name], dropped, false)
+		}
+	}
+}
+
+// droppedIn returns the names that a state's [Dropped] fields have in JSON, which are those that a gob has stored.
+func droppedIn(state Binary) (names []string) {
+	anyStructIn(reflect.TypeOf(state), func(t reflect.Type) bool {
+		for _, f := range placesOf(t) {
+			if t.FieldByIndex(f.index).Type == droppedType {
+				names = append(names, f.name)
+			}
+		}
+		return false
+	})
+	return names
 }
 
 // lacksGobField reports whether two forms are gobs, and the first has no field for a stored value. That may lie anywhere, or else only in a map's key.

@@ -210,7 +210,7 @@ func writesAgain(state Binary, form []byte, mayGrow bool) bool {
 	third, err := marshalBinary(state)
 	if err != nil {
 		return false
-	} else if keeps, areGobs := gobKeeps(again, third, form, mayGrow); areGobs {
+	} else if keeps, areGobs := gobKeeps(again, third, form, mayGrow, droppedIn(state)...); areGobs {
 		return keeps
 	}
 	// One that is never the same twice, as when it is encrypted, has only its length to go by.

@@ -108,7 +108,7 @@ func plainlyWritesAgain(state Binary, form []byte, mayGrow bool) bool {
 	again, err := marshalBinary(state)
 	if err != nil || bytes.HasPrefix(again, form) {
 		return err == nil
-	} else if keeps, areGobs := gobKeeps(again, again, form, mayGrow); areGobs {
+	} else if keeps, areGobs := gobKeeps(again, again, form, mayGrow, droppedIn(state)...); areGobs {
 		return keeps
 	}
 	return census(again) == census(form)
