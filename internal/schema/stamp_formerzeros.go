@@ -15,6 +15,7 @@ import (
 // Replacing returns a value of some type, fresh from its encoding, with what its stamp inherits from the stored value that it replaces.
 func Replacing(old, data []byte, t reflect.Type) []byte {
 	own := shapeOf(t)
+	data = own.withoutFormerZeros(old, data)
 	oldValue, was := cutStamp(old)
 	if len(was.shape) == 0 || len(was.formerZeros) == 0 && bytes.Equal(was.shape, own.stored) {
 		return data
