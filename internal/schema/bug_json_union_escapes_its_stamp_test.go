@@ -82,7 +82,8 @@ func TestBugJSONUnionEscapesItsStamp(t *testing.T) {
 			By   carriage `json:",omitempty"`
 		}
 		want("a pointer to zero", fateOfKind[earlier](t, charge{Rate: new(3)}, charge{Rate: new(0)}), added)
-		want("any other pointer", fateOfKind[earlier](t, charge{Rate: new(3)}, charge{}), fits)
+		want("any other pointer", fateOfKind[earlier](t, charge{Rate: new(3)}), fits)
+		want("a nil", fateOfKind[earlier](t, charge{Rate: new(3)}, charge{}), added)
 		want("a new pointer", fateOfKind[charge](t, earlier{Rate: 3}, earlier{}), fits)
 	}
 	{
