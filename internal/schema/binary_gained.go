@@ -32,6 +32,8 @@ func checkGained(state reflect.Value, in sight, form, layout []byte, root *store
 		again, err := marshalBinary(state.Addr().Interface())
 		return err == nil && len(again) == len(form) || isSameGob(state.Addr().Interface(), form)
 	})
+	w.head = leadingSumOf(form, (&ownForm{write: writerOf(state)}).written())
+	w.form = w.head.blank(form)
 	w.walk(state, root, nil, func() {}, 0)
 	if len(w.inOldRoom) > 0 && w.hasChangedAField(state.Type(), layout) {
 		w.doubted = append(w.doubted, w.inOldRoom...)
@@ -48,6 +50,7 @@ func checkGained(state reflect.Value, in sight, form, layout []byte, root *store
 type gainWalk struct {
 	in         sight
 	form       []byte
+	head       leadingSum
 	budget     int
 	open       map[reflect.Type]*storedField // as in [digester]
 	judged     map[gainBeside]bool           // a form has its fields in one order, so one element of a list stands for the rest
@@ -73,6 +76,7 @@ type gainBeside struct {
 type ownForm struct {
 	write  func() ([]byte, error)
 	whole  bool // it is the state
+	head   leadingSum
 	gained []formField
 	stored []formField
 }
@@ -103,6 +107,9 @@ func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store
 	}
 	if write := writerOf(v); write != nil {
 		in, store = &ownForm{write: write, whole: in == nil}, func() {}
+		if in.whole {
+			in.head = w.head
+		}
 		defer w.leave(in, w.changes)
 	}
 	switch kind {
@@ -264,7 +271,7 @@ func isCountOf(v reflect.Value, b byte) bool {
 func (o *ownForm) written() []byte {
 	defer func() { _ = recover() }() // a marshaler need not expect the value
 	if form, err := o.write(); err == nil {
-		return bytes.Clone(form)
+		return o.head.blank(form)
 	}
 	return nil
 }
