@@ -118,7 +118,8 @@ func DecodeState(data []byte, state any) error {
 		!slices.ContainsFunc(formerSights(own, digests, st.occupied), asItsWriterSaw) {
 		return err
 	}
-	if err := cmp.Or(checkHidden(b, form, digests, st), checkGobKeys(b, form, st), checkProgramDigests(b, form, digests, st), checkDetails(b, form, st.details)); err != nil {
+	if err := cmp.Or(checkHidden(b, form, digests, st), checkGobKeys(b, form, st), checkProgramDigests(b, form, digests, st), checkDetails(b, form, st.details),
+		checkHeldFields(b, own.shared, form, st.held)); err != nil {
 		return err
 	}
 	return restoreOriginals(st.originals, v, scope{true, own.shared})

@@ -324,6 +324,9 @@ type digester struct {
 	numbers bool // columns are to list their integers
 	foreign bool // they are to be opaque wherever they would be to a state of another package, as its writer's may have been
 
+	held    heldStructs // if not nil, the walk is to fill it
+	holders int         // how many interfaces and keys it is in
+
 	target    *column // if not nil, the walk is to disturb each of its values
 	disturbed int     // how many of those it has
 	missed    bool    // one of those could not be disturbed
@@ -430,7 +433,12 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		if held := reflect.Indirect(inner); kind == reflect.Interface && (!held.IsValid() || !guarded(inner.Type()) && held.IsZero()) {
 			d.bare++
 		}
-		if d.walk(inner, c, place, depth+1); kind == reflect.Interface && d.disturbed > disturbed && !d.shared {
+		holders := d.holders
+		if kind == reflect.Interface {
+			d.holders++
+		}
+		d.walk(inner, c, place, depth+1)
+		if d.holders = holders; kind == reflect.Interface && d.disturbed > disturbed && !d.shared {
 			v.Set(inner)
 		}
 		// A pointer to zero is not nil. Whether a struct is zero may depend on a derived field.
@@ -444,6 +452,9 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 		outer := d.open[v.Type()]
 		d.open[v.Type()] = cmp.Or(outer, c)
 		parts := partsOf(v, d.sight)
+		if d.held != nil && d.holders > 0 {
+			d.held.note(v.Type(), parts)
+		}
 		for i, key := range keysOf(parts) {
 			if former, renamed := d.sight.formerKeys[mix(cmp.Or(outer, c).id, uint64(key))]; renamed {
 				key = former
@@ -498,7 +509,9 @@ func (d *digester) whole(key reflect.Value, in *column, depth int) uint64 {
 	var c column
 	open, target, outside := d.open, d.target, d.sight
 	d.open, d.target, d.sight = map[reflect.Type]*column{}, nil, d.sight.inKey()
+	d.holders++
 	d.walk(key, &c, 0, depth)
+	d.holders--
 	d.open, d.target, d.sight, in.loose = open, target, outside, in.loose || c.anyLoose() // the place of all that is under the key depends on it
 	return c.total()
 }

@@ -36,7 +36,7 @@ type hiddenField struct {
 // WithHiddenFields returns what [EncodeStateStamped] has made of a state, with that list, and with the digests of binary_program.go.
 // Each may take as long as the rest of a save, so it calls renew before each.
 // From cluster version 9 those digests also note nil elements, and the list has every field if they leave one out that is shared or has a cycle.
-// From version 10 it adds the list of binary_details.go.
+// From version 10 it adds the lists of binary_details.go and binary_held.go.
 func WithHiddenFields(data []byte, state any, version int, renew func()) []byte {
 	t := reflect.TypeOf(state).Elem()
 	if _, binary := state.(Binary); !binary {
@@ -56,6 +56,9 @@ func WithHiddenFields(data []byte, state any, version int, renew func()) []byte 
 	renew()
 	if version >= 10 {
 		st.details = detailsOf(form, r)
+		if len(st.occupied) > 0 { // or else every field has a digest
+			st.held = heldIn(r.state, r.shared).list()
+		}
 		renew()
 	}
 	var leftOut bool

@@ -26,17 +26,18 @@ type stamp struct {
 	program      []byte // from cluster version 8, only if the form is binary: see binary_program.go
 	details      []byte // from cluster version 10, only if the form is binary: see binary_details.go
 	kinds        []byte // from cluster version 10: see stamp_kinds.go
+	held         []byte // from cluster version 10, only if the form is binary: see binary_held.go
 }
 
 func (s stamp) on(value []byte) []byte {
-	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program, s.details, s.kinds)
+	return app.Stamped(value, s.shape, s.originals, s.occupied, s.unset, s.formerZeros, s.quotes, s.predecessors, s.hidden, s.zeroNames, s.program, s.details, s.kinds, s.held)
 }
 
 func cutStamp(data []byte) ([]byte, stamp) {
 	value, parts := app.CutStamp(data)
-	var all [12][]byte
+	var all [13][]byte
 	copy(all[:], parts)
-	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9], all[10], all[11]}
+	return value, stamp{all[0], all[1], all[2], all[3], all[4], all[5], all[6], all[7], all[8], all[9], all[10], all[11], all[12]}
 }
 
 // writer returns the shape of the type that wrote the value, or nil if that is not known. If it is the reader's own, it is that very shape.

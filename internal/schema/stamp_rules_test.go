@@ -316,7 +316,7 @@ func FuzzStamp(f *testing.F) {
 	f.Add(ShapeIn(data), editsFor([]byte("null"), []byte(" null")), make([]byte, digestEntry))
 	f.Add([]byte{byte(kindPointer), byte(kindEarlier), 0}, []byte{}, []byte{})
 	f.Fuzz(func(t *testing.T, shape, originals, occupied []byte) {
-		data := stamp{shape, originals, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied}.on([]byte(`{"V":[{"k":{"Fee":{"Cents":1,"x":null}}}]}`))
+		data := stamp{shape, originals, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied, occupied}.on([]byte(`{"V":[{"k":{"Fee":{"Cents":1,"x":null}}}]}`))
 		types := []reflect.Type{reflect.TypeFor[of[[]own[map[string]*plain]]](), reflect.TypeFor[of[json.RawMessage]]()}
 		for _, t := range types {
 			_, _ = Decode(data, reflect.New(t).Interface()), Covers(t, shape)
