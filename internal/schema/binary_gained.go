@@ -27,7 +27,7 @@ import (
 // checkGained takes a reading that is the caller's own, and the layout and the fields of its writer.
 func checkGained(state reflect.Value, in sight, form, layout []byte, root *storedField) error {
 	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{},
-		judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}, unlisted: map[typeField]bool{}, met: map[reflect.Type]bool{}, reshaped: reshapedForms{}}
+		judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}, unlisted: map[typeField]bool{}, met: map[reflect.Type]bool{}, reshaped: reshapedForms{}, vacant: map[reflect.Type][]byte{}}
 	w.sameSize = sync.OnceValue(func() bool {
 		again, err := marshalBinary(state.Addr().Interface())
 		return err == nil && len(again) == len(form) || isSameGob(state.Addr().Interface(), form)
@@ -61,6 +61,7 @@ type gainWalk struct {
 	changes    int                   // counts the fields that it has found gained or lacking
 	met        map[reflect.Type]bool // the structs that it has compared with their writer's
 	reshaped   reshapedForms
+	vacant     map[reflect.Type][]byte // the nested forms that have been read as zero, as they are written now
 	// sameSize reports whether the state takes no more bytes than it did. A gained field then only holds what was there already.
 	sameSize func() bool
 }
@@ -109,6 +110,8 @@ func (w *gainWalk) walk(v reflect.Value, stored *storedField, in *ownForm, store
 		in, store = &ownForm{write: write, whole: in == nil}, func() {}
 		if in.whole {
 			in.head = w.head
+		} else if _, known := w.vacant[v.Type()]; !known && v.IsZero() {
+			w.vacant[v.Type()] = in.written()
 		}
 		defer w.leave(in, w.changes)
 	}
@@ -210,7 +213,8 @@ func (w *gainWalk) judge(form *ownForm) {
 		}
 		written := form.written()
 		at := form.place(gained, written)
-		if at.start < 0 || !w.hasBytesUpTo(written[:at.start], form.whole) {
+		if at.start < 0 || !w.hasBytesUpTo(written[:at.start], form.whole) &&
+			!(gained.lacks && form.whole && w.hasBytesUpTo(emptied(written[:at.start], w.vacant), true)) {
 			continue
 		}
 		follows := func(f formField) bool {

@@ -3,6 +3,8 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
+	"reflect"
+	"slices"
 )
 
 // A handwritten form often holds others, each after its length. One of those may be written in other bytes than were stored:
@@ -48,6 +50,24 @@ func sizedFormAt(outer, nested []byte, at int) span {
 		}
 	}
 	return nowhere
+}
+
+// emptied returns some bytes with a length of 0 in place of each of some nested forms. A shifted reader may have found that, and so read a zero.
+func emptied(written []byte, forms map[reflect.Type][]byte) (stored []byte) {
+	for len(written) > 0 {
+		put, end := written[:1], 1
+		for _, coding := range slices.Backward(lengthCodings) { // so that the widest decides
+			if form, after := coding.cut(written); after > 0 {
+				for _, zero := range forms {
+					if bytes.Equal(form, zero) {
+						put, end = make([]byte, after-len(form)), after
+					}
+				}
+			}
+		}
+		stored, written = append(stored, put...), written[end:]
+	}
+	return stored
 }
 
 // reshapedForms has those of the nested structs that have gained or lost a field, as they are written now. They are kept by their lengths.

@@ -10,6 +10,3 @@ func TestBugChangedFieldsPassForARename(t *testing.T) {
 		1041960, // one is removed and the next renamed, which looks like a rename of the first and a new field at the end
 		1050606) // one takes the place of another, which looks like a new type for the same value
 }
-
-// A field comes first in the form, and another is renamed. The old host reads a nested form as empty, and so writes other bytes before that one.
-func TestBugShiftBesideARename(t *testing.T) { replay(t, 1504941) }
