@@ -41,7 +41,7 @@ func (p *datedPrice) UnmarshalJSON(data []byte) error {
 }
 
 func TestBugDefaultOfATimeIsRefused(t *testing.T) {
-	_, from9 := saved(t, undatedPrice{900, firstTariff})
+	_, from9, _ := saved(t, undatedPrice{900, firstTariff})
 	if got, err := fateOf(from9, new(datedPrice)); got != fits {
 		t.Errorf("a sound change is refused: %v", err)
 	}

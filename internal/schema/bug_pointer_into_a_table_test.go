@@ -42,7 +42,7 @@ func (h *haulOfPallets) read(form []byte) {
 
 func TestBugPointerIntoATablePassesForANewField(t *testing.T) {
 	state := &handwritten[haul]{haul{hauliers[1], 9}}
-	for _, version := range []int{8, 9} {
+	for _, version := range []int{8, 9, 10} {
 		data, err := EncodeStateStamped(state)
 		if err == nil {
 			err = DecodeState(WithHiddenFields(data, state, version, func() {}), new(handwritten[haulOfPallets]))

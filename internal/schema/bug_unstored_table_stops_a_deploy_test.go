@@ -62,9 +62,9 @@ func (a *codedAccount) read(form []byte) { *a = codedAccount{form[0], listPrices
 func fatesADayLater(t *testing.T, want int, value, into any) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		from8, from9 := saved(t, value)
+		from8, from9, from10 := saved(t, value)
 		time.Sleep(24 * time.Hour)
-		for _, data := range [][]byte{from8, from9} {
+		for _, data := range [][]byte{from8, from9, from10} {
 			if got, err := fateOf(data, into); got != want {
 				t.Errorf("a day later a %T as a %T fares as %d, want %d: %v", value, into, got, want, err)
 			}

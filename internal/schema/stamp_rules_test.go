@@ -19,9 +19,13 @@ import (
 // Values from cluster version 8 stay stored for good, so one of those must fare the same.
 func fate(t *testing.T, value, into any) (int, error) {
 	t.Helper()
-	from8, from9 := saved(t, value)
+	from8, from9, from10 := saved(t, value)
 	earlier, why := fateOf(from8, reflect.New(reflect.TypeOf(into).Elem()).Interface())
+	later, whyLater := fateOf(from10, reflect.New(reflect.TypeOf(into).Elem()).Interface())
 	got, err := fateOf(from9, into)
+	if got != later {
+		t.Errorf("%#v as a %T fares as %d (%v), but from version 10 as %d (%v)", value, into, got, err, later, whyLater)
+	}
 	if got != earlier {
 		t.Errorf("%#v as a %T fares as %d (%v), but from version 8 as %d (%v)", value, into, got, err, earlier, why)
 	}
@@ -31,14 +35,16 @@ func fate(t *testing.T, value, into any) (int, error) {
 // wantFateFromVersion9 is wantFate for what only the stamp of that version can tell.
 func wantFateFromVersion9(t *testing.T, want int, value, into any) {
 	t.Helper()
-	_, from9 := saved(t, value)
-	if got, err := fateOf(from9, into); got != want {
-		t.Errorf("%#v as a %T fares as %d, want %d: %v", value, into, got, want, err)
+	_, from9, from10 := saved(t, value)
+	for i, data := range [][]byte{from9, from10} {
+		if got, err := fateOf(data, reflect.New(reflect.TypeOf(into).Elem()).Interface()); got != want {
+			t.Errorf("from version %d, %#v as a %T fares as %d, want %d: %v", 9+i, value, into, got, want, err)
+		}
 	}
 }
 
-// saved returns what a node stores of a value at cluster versions 8 and 9.
-func saved(t *testing.T, value any) (from8, from9 []byte) {
+// saved returns what a node stores of a value at cluster versions 8, 9 and 10.
+func saved(t *testing.T, value any) (from8, from9, from10 []byte) {
 	t.Helper()
 	pointer := reflect.New(reflect.TypeOf(value))
 	pointer.Elem().Set(reflect.ValueOf(value))
@@ -47,14 +53,15 @@ func saved(t *testing.T, value any) (from8, from9 []byte) {
 		t.Fatalf("saving %#v: %v", value, err)
 	}
 	from8 = WithHiddenFields(slices.Clone(data), pointer.Interface(), 8, func() {})
+	from10 = WithKinds(WithHiddenFields(slices.Clone(data), pointer.Interface(), 10, func() {}), pointer.Interface())
 	from9 = WithHiddenFields(data, pointer.Interface(), 9, func() {})
 	booksDays++
-	for _, data := range [][]byte{from8, from9} {
+	for _, data := range [][]byte{from8, from9, from10} {
 		if err := DecodeState(data, reflect.New(pointer.Type().Elem()).Interface()); err != nil {
 			t.Errorf("%T cannot read what it has saved: %v", value, err)
 		}
 	}
-	return from8, from9
+	return from8, from9, from10
 }
 
 func fateOf(data []byte, into any) (int, error) {
