@@ -39,6 +39,17 @@ A checksum at the end no longer hides the order of two fields: the one whose byt
 **Cost.** A state of another layout writes each changed nested form once more. Not measured. A release now needs a `Migrate` if it makes a field of a stored version or spare bit and also changes another field,
 or if it changes any field while an unexported one holds a library's value that has no text.
 
+## The third fix
+
+- **A leading checksum or length** passed for a new version. A CRC-32 or a length of four bytes, in the first 16 of the state's form, is now blanked before the rule is held.
+  Both the stored form and the reader's must have the right one in the same place (`binary_sum.go`). `TestBugInsertedFieldAfterAChecksum` fails without that.
+- **A shift that also emptied a nested form** (seed 1504941) had the reader write other bytes before the new field. If its struct lacks a stored field, the rule now also tries a length of 0
+  for each nested form that was read as zero. `TestBugShiftBesideARename` fails without that.
+
+PAIRS
+
+**Cost.** A state of another layout is written once more, and so is one zero of each type of nested form. Not measured. No format has changed.
+
 ## What is left
 
 - **A cipher.** Take a stored form with an empty note. One reader has a fee before the note, and reads the note's length as 1. Another has a fee at the end, whose default is 1.
@@ -46,9 +57,8 @@ or if it changes any field while an unexported one holds a library's value that 
 - **Unexported fields that are changed two at a time, in another package.** A release removes one text and renames the next. An old host finds the stored value under its first name, and the second empty.
   The stamp, the reader's fields and all that it reads and writes are those of a rename with a field added at the end, which must be served. So too a field that replaces another and writes its bytes: that is a new type for the same value.
   `TestBugChangedFieldsPassForARename` is expected to fail.
-- **A shift that also empties a nested form,** beside a rename (seed 1504941). That is then written in other bytes, as a new version would be. No fix has been tried. `TestBugShiftBesideARename` is expected to fail.
-- **A lost pointer, if the value [lacks one of its structs](bug-empty-list-makes-an-added-version-wait.md).**
-- **A checksum or a length at the start of the form** differs from the stored one, as a new version does. The reader is not told which it is.
+- **A lost pointer, if the value [lacks one of its structs](bug-empty-list-makes-an-added-version-wait.md).** `TestBugInsertedFieldTakesAPointersByte` is expected to fail.
+- **Any other checksum or length at the start of the form,** or one at the start of a nested form, differs from the stored one, as a new version does. The reader is not told which it is.
 - **A state that was last saved before version 8** does not say which fields its writer had.
 
 **The way out.** Add fields at the end, or have `UnmarshalBinary` refuse a form that is too short.

@@ -12,14 +12,31 @@ A reader holds its own struct of that name to those two rules. Pairing them by t
 
 **Test.** `TestBugJSONUnionEscapesItsStamp`.
 
-**Cost.** A value with such an interface is decoded and walked once more at each save. If it has a listed kind, it stores that one's shape, and is walked once more at each load. Not measured. Other values pay nothing.
+**Cost.** A value with such an interface is decoded and walked once more at each save. If it has a listed kind, it stores that one's shape, and is walked once more at each load. Other values pay nothing.
+
+## The second fix
+
+A release that took the pointer off a kind's field still read an omitted nil as zero, and `actor.Dropped` still got 503.
+
+The list now has the fields with an omitted nil too, and a reader with no pointer there waits. A rollback from `*int` to `int` must go on working,
+so a save leaves a field out if the value that it replaces had each of its nils in the same place, and did not list them. `actor.Dropped` is looked for in the kinds that have been read, which takes no stamp.
+
+**Tests.** `TestBugUnionReadsNilAsZero` and `TestBugFieldOfAKindCannotBeDropped`. The tester's script now holds in all three cases.
+
+## What version 10's stamps cost
+
+In microseconds, with the calls that a turn makes and no node. Each is the least of five runs, on a machine so busy that runs differed by half. The first four are copies of Parcelwise's types.
+
+| State | Save at 9 | at 10 | Load at 9 | at 10 | Bytes at 9 | at 10 |
+| --- | --- | --- | --- | --- | --- | --- |
+TABLE
 
 ## What is left
 
 `union_is_only_partly_stamped`. **Open.** `TestBugUnionIsOnlyPartlyStamped` is expected to fail.
 
-- An omitted nil is read as zero by a release with no pointer there. The stamp would also have to say which nils only stand for an earlier release's zeros, or every rollback from `*int` to `int` would stop. That has not been built.
-- `actor.Dropped` does not work within a kind, since the reader looks for it in static types. The actor waits, and loses nothing. No fix has been tried.
-- A kind that is renamed in Go in the same release is not checked, nor is a value from before version 10.
+- A kind that is renamed in Go in the same release is not checked, nor is a value from before version 10. A nil from then stays unlisted while it keeps its place.
+- So does the nil of a field that was added after its entry was stored. The old stamp does not tell that from a former zero.
+- `actor.Dropped` does not work if another struct in the same union's value lacks the field, and may have written the same object. The actor waits, and loses nothing.
 
 **The way out.** Give the union one pointer for each kind, in place of the interface.

@@ -49,7 +49,7 @@ The oracle was also wrong about 163087, 185998 and 293123: in each, `omitzero` w
 
 **Binary states.** From 1,000,000 on, a seed stands for a state whose structs each have a form of their own, by gob or by hand, with exported or unexported fields, in either of two packages.
 A release may also move a type between those. It retypes nothing among `string`, `[]byte` and their kin, which are the same bytes in such a form.
-Of the first 600, 55 had a silent loss, most through [fields without a digest](bug-changed-form-of-another-package-is-misread.md). About one in 15,000 [still has](bug-inserted-field-reads-other-bytes.md), so CI plays only some that once failed.
+Of the first 600, 55 had a silent loss, most through [fields without a digest](bug-changed-form-of-another-package-is-misread.md). A few [still have](bug-inserted-field-reads-other-bytes.md), so CI plays only some that once failed.
 
 | Code | Seeds | Passages | Silent losses (pairs) | False refusals (pairs) |
 | --- | --- | --- | --- | --- |
