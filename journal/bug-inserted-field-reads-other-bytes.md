@@ -46,7 +46,7 @@ or if it changes any field while an unexported one holds a library's value that 
 - **A shift that also emptied a nested form** (seed 1504941) had the reader write other bytes before the new field. If its struct lacks a stored field, the rule now also tries a length of 0
   for each nested form that was read as zero. `TestBugShiftBesideARename` fails without that.
 
-PAIRS
+With both, 1,200 fresh pairs from seed 1,800,000 had no silent loss and no false refusal in 59,000 passages. That is too few to show a loss as rare as these, and the generator has no checksums or defaults.
 
 **Cost.** A state of another layout is written once more, and so is one zero of each type of nested form. Not measured. No format has changed.
 

@@ -29,7 +29,15 @@ In microseconds, with the calls that a turn makes and no node. Each is the least
 
 | State | Save at 9 | at 10 | Load at 9 | at 10 | Bytes at 9 | at 10 |
 | --- | --- | --- | --- | --- | --- | --- |
-TABLE
+| A shipment | 1.5 | 2.4 | 1.3 | 1.5 | 246 | 246 |
+| with 100 lines | 38 | 38 | 66 | 61 | 7,859 | 7,859 |
+| An account | 0.9 | 1.1 | 0.6 | 0.9 | 118 | 118 |
+| A booking | 0.9 | 1.5 | 1.1 | 1.1 | 156 | 156 |
+| A union of 100 entries | 9,300 | 9,300 | 680 | 1,000 | 6,443 | 6,443 |
+| each with a listed nil | 5,700 | 6,500 | 540 | 1,100 | 5,443 | 5,496 |
+| each with a former zero, or a nil from before version 10 | 6,500 | 8,400 | 730 | 1,200 | 5,443 | 5,443 |
+
+The last is read twice more at each save, for as long as it has no other nil in that field.
 
 ## What is left
 

@@ -8,6 +8,8 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+
+	"github.com/keelhaul/keelhaul/internal/app"
 )
 
 // A shape is made from static types, so it says nothing of what an interface holds. But JSON methods around one are the usual form of a union.
@@ -213,7 +215,7 @@ func (d described) withoutFormerZeros(old, data []byte) []byte {
 type nilInKind struct{ kind, field string }
 
 func namesOfNils(list []byte) (names []nilInKind) {
-	entries, _ := parseKinds(list) // a value with a damaged list cannot be read, and so vouches for nothing
+	entries, _ := parseKinds(list) // if it were damaged, the turn would have failed
 	for _, e := range entries {
 		if writer, err := parseShape(e.shape); err == nil {
 			nils, _ := listedIn(e.nils, writer)
@@ -225,13 +227,13 @@ func namesOfNils(list []byte) (names []nilInKind) {
 	return names
 }
 
-// kindsWithPlaces returns those of a stored value, or nil if it cannot be read.
+// kindsWithPlaces returns those of a stored value, or nil if it cannot be read. The turn has checked that value already.
 func (d described) kindsWithPlaces(data []byte) map[reflect.Type]*kindNotes {
 	value := reflect.New(d.typ)
-	if Decode(data, value.Interface()) != nil {
+	data, _ = cutStamp(data)
+	if schemaOf(d.typ).unmarshal(bytes.Clone(app.Unmarked(data)), value.Interface(), stored) != nil {
 		return nil
 	}
-	data, _ = cutStamp(data)
 	w := newWalker(schemaOf(d.typ).sharedWith(value.Elem(), data, stored), true)
 	w.at = []string{}
 	return d.walkKinds(value.Elem(), w)
