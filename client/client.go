@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -92,7 +93,7 @@ type Client struct {
 	pending    int              // bytes in all lines
 	stalled    int              // of which, in stalled lines
 	lent       int              // of which, in calls that their callers hold anyway; see [Client.noteStuck]
-	held       int              // callers that wait in [Client.holdCaller]
+	held       list.List        // the calls whose callers wait in [Client.holdCaller], oldest first
 	blocked    int              // lines that are; see doubt.go
 	delivering int              // goroutines that are calling done functions
 	room       chan struct{}    // if not nil, closed when one of those counts changes
@@ -225,6 +226,7 @@ func (c *Client) awaitRoom(ctx context.Context) error {
 }
 
 func (c *Client) signalRoom() {
+	c.releaseHeld()
 	if c.room != nil {
 		close(c.room)
 		c.room = nil

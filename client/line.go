@@ -25,6 +25,7 @@ type call struct {
 	done    func(Ack, error) // nil once the caller has been answered
 	unwatch func() bool      // stops watching the caller's context
 	patient bool             // its caller blocks, and holds the message
+	resume  chan struct{}    // not nil while [Client.holdCaller] holds its caller, who waits for it to be closed
 	lent    *int             // the Client's, while it counts there
 	doubted *doubted         // the Client's; nil if that drew the id, which the caller then cannot repeat
 
@@ -93,11 +94,16 @@ func (k *call) answer(ack Ack, err error, out *results) {
 		*out = append(*out, result{k.done, ack, err})
 		k.done = nil
 	}
-	k.endLoan()
+	k.release() // before done is called, which may wait for its own Go to return
 }
 
-// endLoan undoes [Client.noteStuck].
-func (k *call) endLoan() {
+// release notes that the caller blocks no longer. It undoes [Client.holdCaller] and [Client.noteStuck].
+func (k *call) release() {
+	k.patient = false
+	if k.resume != nil {
+		close(k.resume)
+		k.resume = nil
+	}
 	if k.lent != nil {
 		*k.lent, k.lent = *k.lent-k.size(), nil
 	}
@@ -235,7 +241,7 @@ func (c *Client) account(l *line, bytes int) {
 // noteStuck keeps a stuck actor's message from taking others' room while its caller blocks. That caller would hold it just the
 // same if it were kept out, so to refuse others saves no memory. Once the caller leaves it counts again, and can be dropped (doubt.go).
 func (c *Client) noteStuck(k *call) {
-	if k.patient && k.done != nil && k.lent == nil {
+	if k.patient && k.lent == nil {
 		k.lent = &c.lent
 		c.lent += k.size()
 	}
@@ -344,12 +350,18 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		}
 		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
 		l.cursor = l.head
+		wasHead := k == l.head
 		if k.droppable() {
 			c.settle(k, Ack{}, nil, out)
 		}
 		if problem != nil && problem.ActorOnly {
 			o.retryAfter = stuckPause(l.failures)
 			c.noteStuck(k)
+			if wasHead { // those behind it are stuck too, and no attempt will say so
+				for behind := l.head; behind != nil; behind = behind.next {
+					c.noteStuck(behind)
+				}
+			}
 		} else if objects(o.err) {
 			k.company = (o.company + 1) / 2
 			if k.bare = k.company == 1; o.company == 1 {

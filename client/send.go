@@ -129,14 +129,29 @@ func (c *Client) submit(ctx context.Context, m Message, patient bool, done func(
 // holdCaller blocks a caller of [Client.Go] for as long as its message could take the last of the room and be stuck there. Only
 // an attempt can tell. Meanwhile the caller holds the message as one of [Client.Send] does, so the others' can be tried too.
 func (c *Client) holdCaller(k *call) {
-	k.patient = true
-	c.held++
-	for k.done != nil && c.needsLastRoom(k) {
-		_ = c.awaitRoom(context.Background()) // the end of the caller's context answers the call, and so does Close
+	if !c.needsLastRoom(k) {
+		return
 	}
-	c.held--
-	k.patient = false
-	k.endLoan()
+	// Thousands may be held, so each has its own channel: c.room would wake them all at every answer.
+	resume := make(chan struct{})
+	k.patient, k.resume = true, resume
+	place := c.held.PushBack(k)
+	c.mu.Unlock()
+	<-resume // the end of the caller's context answers the call, and so does Close
+	c.mu.Lock()
+	c.held.Remove(place)
+}
+
+// releaseHeld lets the callers of [Client.holdCaller] go, in their order, while there is room to keep their messages.
+func (c *Client) releaseHeld() {
+	for place := c.held.Front(); place != nil; place = c.held.Front() {
+		k := place.Value.(*call)
+		if k.done != nil && c.needsLastRoom(k) {
+			return
+		}
+		c.held.Remove(place)
+		k.release()
+	}
 }
 
 // needsLastRoom reports whether to keep k would leave under an eighth of MaxPendingBytes, where much is stuck.
@@ -216,9 +231,6 @@ type result struct {
 // unlockAndDeliver releases c.mu, and gives the results to their callers.
 func (c *Client) unlockAndDeliver(rs results) {
 	c.delivering++
-	if c.held > 0 {
-		c.signalRoom() // a done may wait for its own Go to return
-	}
 	c.mu.Unlock()
 	for _, r := range rs {
 		r.done(r.ack, r.err)
