@@ -59,6 +59,7 @@ A cluster is founded only once; nodes that start later join it by themselves.`,
 // waiting for whenever that changes.
 func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) {
 	// Two nodes that have not met must not each be asked to found a cluster.
+	others := c.urls[1:]
 	c.urls = c.urls[:1]
 
 	asked := false // an earlier request of ours may have founded the cluster
@@ -68,9 +69,11 @@ func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) 
 		switch {
 		case err != nil && !transient(err):
 			return cluster, err
+		case err != nil && request.Restore != nil && c.anyTakesWrites(ctx, others):
+			return cluster, api.Errorf(api.CodeAlreadyInitialized, "the cluster is already founded") // the restore checks by whom
 		case err != nil:
 			waiting = c.urls[0] + " to come up"
-		case cluster.Initialized && asked && cluster.InMajority && (cluster.Waiting == "" || cluster.Restoring):
+		case asked && takesWrites(cluster):
 			return cluster, nil
 		case cluster.Initialized && asked:
 			waiting = "the new cluster to take sends"
@@ -99,4 +102,21 @@ func (c *cli) found(ctx context.Context, request api.Init) (api.Cluster, error) 
 			return cluster, fmt.Errorf("gave up waiting for %s: %w; check the nodes' logs and --join flags, or raise --wait", said, ctx.Err())
 		}
 	}
+}
+
+// takesWrites reports whether a node is in a founded cluster, and ready for sends or for a restore's rows.
+func takesWrites(cluster api.Cluster) bool {
+	return cluster.Initialized && cluster.InMajority && (cluster.Waiting == "" || cluster.Restoring)
+}
+
+// anyTakesWrites asks each of the nodes in turn.
+func (c *cli) anyTakesWrites(ctx context.Context, urls []string) bool {
+	for _, url := range urls {
+		node := *c
+		node.urls = []string{url}
+		if cluster, err := node.view(ctx); err == nil && takesWrites(cluster) {
+			return true
+		}
+	}
+	return false
 }
