@@ -6,6 +6,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"strconv"
@@ -124,6 +125,7 @@ type fitting struct {
 	input   bytes.Buffer
 	dec     jsontext.Decoder
 	unknown unknownFields
+	moves   moves        // for a response
 	gaps    Gaps         // nil unless they are wanted
 	kinds   map[int]byte // if not nil, the walk is only to fill it: see [schema.kindsOfStrings]
 	// judgement, if not nil, is all that the walk is for: see [schema.marksOfMembers].
@@ -160,7 +162,7 @@ func (s *schema) fit(data []byte, read any, shared sharing, from source, gaps Ga
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
 	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, digitBudget{body: data, message: read, shared: shared}
-	f.reshaped, f.shared = writer != nil && writer.typ == nil, shared
+	f.reshaped, f.shared, f.moves = writer != nil && writer.typ == nil, shared, moves{}
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {
@@ -168,7 +170,7 @@ func (s *schema) fit(data []byte, read any, shared sharing, from source, gaps Ga
 	}
 	err := f.value(s.root, s.root.typ.String())
 	f.digits, f.shared = digitBudget{}, nil
-	return f.unknown, err
+	return f.unknown, cmp.Or(err, f.moves.check())
 }
 
 func (f *fitting) value(n *node, label string) error {
@@ -278,7 +280,7 @@ func (f *fitting) object(n *node) error {
 	var (
 		unknown  *string
 		required int
-		seen     []*field // only for a client's body, or for the gaps
+		seen     []*field // not for a stored value, unless for the gaps
 	)
 	err := f.each(func() error {
 		name, err := f.name()
@@ -294,7 +296,7 @@ func (f *fitting) object(n *node) error {
 		if field != nil {
 			if f.from == request && slices.Contains(seen, field) {
 				return fmt.Errorf("the field %q is given twice", field.name)
-			} else if f.from == request || f.gaps != nil {
+			} else if f.from != stored || f.gaps != nil {
 				seen = append(seen, field)
 			}
 			if !field.optional {
@@ -313,15 +315,20 @@ func (f *fitting) object(n *node) error {
 		// whose name differs only in case. But it is as good a sign of a rename as any.
 		if unknown = new(string(name)); f.dec.PeekKind() != 'n' || n.folded(*unknown) != nil || f.from == request {
 			f.unknown.add(*unknown, n.typ)
+			if f.from == response {
+				f.moves.stray(*unknown)
+			}
 		} else {
 			f.gap(0, *unknown, lacking)
 		}
 		return f.dec.SkipValue()
 	})
-	if f.gaps != nil && required < n.required {
+	if (f.gaps != nil || f.from == response) && required < n.required {
 		for _, field := range n.fields {
 			if !field.optional && !slices.Contains(seen, field) {
-				f.gap(1, field.name, gained)
+				if f.gap(1, field.name, gained); f.from == response {
+					f.moves.miss(field)
+				}
 			}
 		}
 	}
@@ -433,7 +440,7 @@ func (f *fitting) float(t reflect.Type, bits int, label string) error {
 	if err != nil || f.from == request && strings.ContainsAny(text, ".eE") {
 		return err // a client that writes a fraction expects it to be rounded
 	}
-	return checkRounding(text, t, bits, label)
+	return f.checkRounding(text, t, bits, label)
 }
 
 // quotedNumber reads one for a field with the option "string". It may have been stored as a text, such as "007", whose spelling counts.
@@ -451,14 +458,17 @@ func (f *fitting) quotedNumber(n *node, label string) error {
 	if !same {
 		return fmt.Errorf("%s is a %v, which would change the spelling of the text that is stored for it", label, n.typ)
 	} else if isFloat(n.typ) {
-		return checkRounding(string(text), n.typ, n.typ.Bits(), label)
+		return f.checkRounding(string(text), n.typ, n.typ.Bits(), label)
 	}
 	return nil
 }
 
-func checkRounding(text string, t reflect.Type, bits int, label string) error {
+// checkRounding takes the number that has just been read. A float is written with the fewest digits that tell it
+// from others, so a float32 writes 123456792 as 123456790. An integer that was stored so meant just those digits.
+func (f *fitting) checkRounding(text string, t reflect.Type, bits int, label string) error {
 	parsed, err := parseFloat(text, bits)
-	if err == nil && !sameNumber(text, strconv.FormatFloat(parsed, 'e', -1, bits)) {
+	if err == nil && (!sameNumber(text, strconv.FormatFloat(parsed, 'e', -1, bits)) ||
+		f.reshaped && math.Abs(parsed) > 1<<24 && f.writerHere().pointee().isInteger() && !sameNumber(text, strconv.FormatFloat(parsed, 'f', 0, 64))) {
 		return fmt.Errorf("%s is a %v, which would round the number given for it to a float%d", label, t, bits)
 	}
 	return nil

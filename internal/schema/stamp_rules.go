@@ -23,6 +23,7 @@ import (
 //	5. an omitted zero,                             would write something else there   waits
 //	6. text, bytes or raw JSON,                     takes it for another of the three  fails
 //	7. any number of elements, or any keys,         would write others                 waits
+//	8. a struct that it writes as a list,           has inserted a field into that     fails
 //
 // To wait is to return an [*UnknownField], since the writer may be a later release. A field that is [Dropped], on
 // either side, breaks no rule. What the JSON shows by itself, such as an unknown member with a value, is left to [fitting].
@@ -35,8 +36,9 @@ import (
 //	3  [checkUnset]                            6  [described.checkRetypedStrings], [described.checkQuotes]
 type rules struct {
 	root        reflect.Type
-	formerZeros map[*slot]bool // the writer's fields to which rule 3 does not apply
-	waits       error          // the first reason to
+	formerZeros map[*slot]bool       // the writer's fields to which rule 3 does not apply
+	tuples      map[tupleLength]bool // those that have been judged
+	waits       error                // the first reason to
 }
 
 func checkRules(data, formerZeros []byte, writer, reader *shape) error {
@@ -74,6 +76,8 @@ func (r *rules) value(dec *jsontext.Decoder, writer, reader *shape, name string)
 			return fmt.Errorf(misreadsString, r.root, name)
 		}
 		return err
+	case next == '[' && own.mayShiftTuple(w): // rule 8
+		return r.tuple(dec, w, own, name)
 	case next == '{' && own.bare().kind == kindStruct:
 		return r.object(dec, w, own)
 	case (next == '{' || next == '[') && own.bare().elem != nil:
@@ -231,6 +235,10 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 			if err := r.fields(w.shape, own.shape, nil); err != nil {
 				return err
 			}
+		case w.isArray() && own.isArray() && !w.own && !own.own:
+			if err := r.omittedElements(w.name, w.elem, own.elem); err != nil {
+				return err
+			}
 		case (w.tellsNilFromZero() || w.own && w.kind == kindStruct && !w.plainZero && !own.own) && !own.nullable(): // rule 3, also for an optional of the program's own
 			if !own.isOptionalFor(w) {
 				r.wait(w.name, readsNilAsZero)
@@ -240,6 +248,20 @@ func (r *rules) fields(writer, reader *shape, seen *members) error {
 		case (w.kind != own.kind || own.fixes(w.shape)) && !own.omitsZero() && !own.hidden && !own.writesZeroLike(w.shape): // rule 5
 			r.wait(w.name, writesValueForNone)
 		}
+	}
+	return nil
+}
+
+// omittedElements is [rules.fields] for those of an array that was left out, since all of them were zero.
+func (r *rules) omittedElements(name string, writer, reader *shape) error {
+	switch {
+	case writer.own || reader.own || reader.kind == kindDropped:
+	case writer.isArray() && reader.isArray():
+		return r.omittedElements(name, writer.elem, reader.elem)
+	case writer.kind == kindStruct && reader.kind == kindStruct:
+		return r.fields(writer, reader, nil)
+	case writer.tellsNilFromZero() && !reader.nullable(): // rule 3
+		r.wait(name, readsNilAsZero)
 	}
 	return nil
 }

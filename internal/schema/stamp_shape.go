@@ -293,6 +293,11 @@ func (s *shape) nullable() bool {
 
 func (s *shape) isArray() bool { return s.kind == kindList && s.detail > 0 }
 
+// isInteger reports whether it is one that encoding/json writes itself.
+func (s *shape) isInteger() bool {
+	return s.kind == kindNumber && !s.code && reflect.Kind(s.detail) >= reflect.Int && reflect.Kind(s.detail) <= reflect.Uintptr
+}
+
 // tellsNilFromZero reports whether its nil means something else than any value that it can hold.
 func (s *shape) tellsNilFromZero() bool {
 	return s.kind == kindPointer || s.kind == kindAny || s.kind == kindRaw
