@@ -12,4 +12,4 @@
 
 **Test.** `TestBugDroppedZeroStructBesideATableWaits`.
 
-**Cost.** It goes by the name. So a hidden pointer to zero is as unguarded as at version 9 if another struct of the state has a `Dropped` field of its name.
+**Cost.** It goes by the name. So a hidden pointer to zero is as unguarded as at version 9 if another struct of the state has a `Dropped` field of its name. That is **open**, as a case of `namesake_hides_a_lost_field`: `TestBugDroppedNamesakeHidesAPointerToZero` is expected to fail.

@@ -14,4 +14,4 @@ The turn fails if a new field lies among the stored elements, and one of the wri
 **Test.** `TestBugFieldInsertedInATuple`.
 
 **Cost.** Such a struct is read once and written twice more for each of its fields, once in a load, until it is saved again.
-Only plain numbers, flags, texts and times are tried. A field of another type, or two that change places, are cases of [`marshaler_changes_a_meaning_unseen`](bug-marshaler-changes-a-meaning-unseen.md).
+Only plain numbers, flags, texts and times are tried. A field of another type, or two that change places, are cases of [`marshaler_changes_a_meaning_unseen`](bug-marshaler-changes-a-meaning-unseen.md). `TestBugListInsertedInATuple` is expected to fail.

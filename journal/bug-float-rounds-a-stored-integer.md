@@ -12,4 +12,4 @@
 
 **Test.** `TestBugFloatRoundsAStoredInteger`.
 
-**Cost.** Such an actor needs a `Migrate`. Without a stamp, or beneath JSON methods, the digits may be a float's own, and still pass. A number that goes from one float to another keeps its digits, as 0.1 does, and not its bits.
+**Cost.** Such an actor needs a `Migrate`. Without a stamp, or beneath JSON methods, the digits may be a float's own, and still pass. That is **open**, as a case of `marshaler_changes_a_meaning_unseen`: `TestBugFloatRoundsAnIntegerBeneathMethods` is expected to fail. A number that goes from one float to another keeps its digits, as 0.1 does, and not its bits.

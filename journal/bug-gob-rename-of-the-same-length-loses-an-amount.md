@@ -10,4 +10,4 @@
 
 **Test.** `TestBugGobRenameOfTheSameLengthLosesAnAmount`.
 
-**Cost.** None. A gob that is compressed or encrypted still has only its length to go by.
+**Cost.** None. A gob that is compressed or encrypted still has only its length to go by. That is **open**, as a case of `stored_field_passes_for_a_cache`: `TestBugRenameInACompressedGobLosesAnAmount` is expected to fail.

@@ -58,7 +58,7 @@ With both, 1,200 fresh pairs from seed 1,800,000 had no silent loss and no false
   The stamp, the reader's fields and all that it reads and writes are those of a rename with a field added at the end, which must be served. So too a field that replaces another and writes its bytes: that is a new type for the same value.
   `TestBugChangedFieldsPassForARename` is expected to fail.
 - **A lost pointer, if the value [lacks one of its structs](bug-empty-list-makes-an-added-version-wait.md).** `TestBugInsertedFieldTakesAPointersByte` is expected to fail.
-- **Any other checksum or length at the start of the form,** or one at the start of a nested form, differs from the stored one, as a new version does. The reader is not told which it is.
+- **Any other checksum or length at the start of the form,** or one at the start of a nested form, differs from the stored one, as a new version does. The reader is not told which it is. `TestBugInsertedFieldAfterAShortLength` is expected to fail.
 - **A state that was last saved before version 8** does not say which fields its writer had.
 
 **The way out.** Add fields at the end, or have `UnmarshalBinary` refuse a form that is too short.

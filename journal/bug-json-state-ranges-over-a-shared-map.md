@@ -19,4 +19,4 @@ A binary state's exported field was taken to be safe, though a `MarshalJSON` may
 To pass over them would lose a handler's change to its copy in silence. To refuse them would stop every program that copies a table which nobody writes. Only the entries tell the two apart, and Go has no safe way to read those without the lock.
 `TestBugCopyIsComparedWithASharedMap` is expected to fail.
 
-By reading, two narrower ways remain. A probe that takes a member away may get a table in place of the value's own map, and compare those. And a body's table is not found if its type refuses the body once its vast exponents are made small.
+Two narrower ways remain. A probe that takes a member away may get a table in place of the value's own map, and compare those. And a body's table is not found if its type refuses the body once its vast exponents are made small. `TestBugProbeMeetsASharedMap` and `TestBugBodyWithAnExponentEntersASharedMap` are expected to fail.

@@ -44,7 +44,7 @@ The last is read twice more at each save, for as long as it has no other nil in 
 `union_is_only_partly_stamped`. **Open.** `TestBugUnionIsOnlyPartlyStamped` is expected to fail.
 
 - A kind that is renamed in Go in the same release is not checked, nor is a value from before version 10. A nil from then stays unlisted while it keeps its place.
-- So does the nil of a field that was added after its entry was stored. The old stamp does not tell that from a former zero.
-- `actor.Dropped` does not work if another struct in the same union's value lacks the field, and may have written the same object. The actor waits, and loses nothing.
+- So does the nil of a field that was added after its entry was stored. The old stamp does not tell that from a former zero. `TestBugUnionTakesAnAddedNilForZero` is expected to fail.
+- `actor.Dropped` does not work if another struct in the same union's value lacks the field, and may have written the same object. The actor waits, and loses nothing. `TestBugFieldOfOneKindCannotBeDropped` is expected to fail.
 
 **The way out.** Give the union one pointer for each kind, in place of the interface.

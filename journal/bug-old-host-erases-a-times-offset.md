@@ -25,4 +25,4 @@ If that gives other bytes, as with a cipher, the load decodes it twice more too.
 | Load, with offsets | 1.9 (1.7 to 3.5) | 4.4 (3.3 to 4.4) |
 
 **What is left.** A state that was last saved earlier [has no such list](bug-unstamped-value-is-misread.md). An offset in the padding of a cipher, or in spare bytes within a gob, [is taken on its length](bug-old-host-erases-an-encrypted-field.md#what-is-left).
-A time that the writer reads in `time.Local` is not listed, since a form with no offsets is read so too, on machines whose zones may differ.
+A time that the writer reads in `time.Local` is not listed, since a form with no offsets is read so too, on machines whose zones may differ. That is **open**, as a case of `marshaler_changes_a_meaning_unseen`: `TestBugLocalTimeLosesItsOffset` is expected to fail.

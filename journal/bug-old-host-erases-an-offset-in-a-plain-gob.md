@@ -12,4 +12,4 @@
 
 **Test.** `TestBugOldHostErasesAnOffsetInAPlainGob` and `TestArrayWithAnUnmarshalerPadsNoList`. The float is shown only by the tester's script.
 
-**Cost.** A gob with an offset that another process has written may be decoded twice more. A reader that moves the time to some other zone than UTC is still taken on the size, since the zone's rules may have changed.
+**Cost.** A gob with an offset that another process has written may be decoded twice more. A reader that moves the time to some other zone than UTC is still taken on the size, since the zone's rules may have changed. That is **open**, as a case of `marshaler_changes_a_meaning_unseen`: `TestBugReaderMovesATimeToItsZone` is expected to fail.

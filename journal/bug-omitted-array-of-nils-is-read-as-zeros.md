@@ -12,4 +12,4 @@
 
 **Test.** `TestBugOmittedArrayOfNilsIsReadAsZeros`.
 
-**Cost.** If a release gives such an array pointers, an old host or a rollback waits for the actors that it has saved with none set. Elements with JSON methods of their own are not looked into.
+**Cost.** If a release gives such an array pointers, an old host or a rollback waits for the actors that it has saved with none set. Elements with JSON methods of their own are not looked into. That is **open**, as a case of `marshaler_changes_a_meaning_unseen`: `TestBugOmittedNilsWithMethodsAreReadAsZeros` is expected to fail.
