@@ -50,6 +50,9 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	if err := checkSeatless(next, salvage, d.members.View()); err != nil {
 		return api.Recovery{}, err
 	}
+	if err := checkVersions(t, next, d.members.View()); err != nil {
+		return api.Recovery{}, err
+	}
 	if err := checkRivals(next, salvage); err != nil {
 		return api.Recovery{}, err
 	}
@@ -145,6 +148,8 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 		}
 		if o.err == nil && o.answer.Version > versionOf(d.Table()) {
 			o.err = d.pull(ctx, nodes[i])
+		} else if o.err == nil {
+			o.err = d.checkOlderTable(ctx, nodes[i], o.answer.Version)
 		}
 		if o.err == nil && o.answer.Update.GetVersion() > versionOf(found.table) {
 			found.table, o.err = patch(nil, o.answer.Update)
@@ -175,6 +180,20 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 		return nil, api.Errorf(api.CodeConflict, "no running node has a readable copy of the cluster's table; start the others, or see `keelhaul disk inspect`")
 	}
 	return found, nil
+}
+
+// checkOlderTable refuses a survivor that has a rival's table, which no pull has shown since it is not newer.
+// Its replicas may still have the later epochs, and would be preferred to this side's.
+func (d *Directory) checkOlderTable(ctx context.Context, peer ident.Node, version uint64) error {
+	own := d.Table()
+	if lineage(version) == 0 || !mayHaveRivals(own) || version == own.Version && own.Seated(peer) {
+		return nil
+	}
+	t, err := d.fetch(ctx, peer, nil)
+	if err == nil && areRivals(own, t) {
+		return api.Errorf(api.CodeConflict, "its table cannot be taken: %v", errRival)
+	}
+	return err
 }
 
 // mayCoordinate leaves a recovery to a node that has its disk, for as long as there is one.
@@ -295,6 +314,16 @@ func checkSeatless(t *placement.Table, salvage placement.Salvage, view *membersh
 			advice = fmt.Sprintf("The node at %s has the same name. Stop the one whose disk is to be left out, and keep its folder", holder.Addr)
 		}
 		return api.Errorf(api.CodeConflict, "%s at %s has more of shard %d than the plan would keep, and can have no seat. %s", m.Name, m.Addr, r.Shard, advice)
+	}
+	return nil
+}
+
+// checkVersions refuses a plan that gives a seat to a node whose program is too old. It would stop as soon as it had the table.
+func checkVersions(t, next *placement.Table, view *membership.View) error {
+	for _, m := range view.Members() {
+		if err := next.CheckVersion(m.Version); err != nil && next.Seated(m.ID) && !t.Seated(m.ID) {
+			return api.Errorf(api.CodeConflict, "the plan would give %s a seat, but %v", m.Name, err)
+		}
 	}
 	return nil
 }

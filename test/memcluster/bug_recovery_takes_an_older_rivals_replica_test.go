@@ -1,0 +1,65 @@
+package memcluster_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/test/memcluster"
+)
+
+// Two sides were recovered apart. The one that was abandoned has the lower version of the table, but the later epoch of the shard, which the other side did not have to restart.
+// It runs, without a quorum, when the other is recovered again.
+func TestBugRecoveryTakesAnOlderRivalsReplica(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		c.Found(3, `"shards": 1`)
+		rival, survivor := c.Nodes[0], c.Nodes[1]
+		twinsPay(t, c, rival, 1, "before")
+		fourth := c.Add()
+		fourth.Start()
+		time.Sleep(10 * time.Second)
+		rival.Kill()
+		fourth.Kill()
+		time.Sleep(10 * time.Second)
+		recoverSide(t, c, survivor)
+		growAndDie := func(by int, side ...*memcluster.Node) {
+			for range by {
+				n := c.Add()
+				n.Config.Join = []string{side[0].Config.Listen}
+				n.Start()
+				side = append(side, n)
+			}
+			time.Sleep(20 * time.Second)
+			for _, n := range side {
+				n.Kill()
+			}
+		}
+		startVouched := func(n *memcluster.Node) {
+			n.Start()
+			time.Sleep(10 * time.Second)
+			oldDisksCall(c, n, "/v1/cluster/vouch", "{}")
+			time.Sleep(5 * time.Second)
+		}
+		twinsPay(t, c, survivor, 1, "after")
+		growAndDie(2, survivor, c.Nodes[2])
+
+		startVouched(rival)
+		recoverSide(t, c, rival)
+		growAndDie(1, rival)
+
+		startVouched(survivor)
+		rival.Config.Join = []string{survivor.Config.Listen}
+		startVouched(rival)
+		status, body := lastCopyAsk(c, survivor, "POST", "/v1/cluster/recover", "", "{}")
+		if status == http.StatusOK || !strings.Contains(string(body), "another forced recovery") {
+			t.Errorf("a plan beside a rival: %d %s", status, body)
+		}
+		rival.Kill()
+		time.Sleep(15 * time.Second)
+		recoverSide(t, c, survivor)
+		if paid, ok := twinsPaid(c, survivor, 1); !ok || paid != 2 {
+			t.Errorf("it reads %d of 2 cents (answered: %v)", paid, ok)
+		}
+	})
+}
