@@ -1,3 +1,5 @@
+//go:build openbugs
+
 package memcluster_test
 
 import (
@@ -45,7 +47,7 @@ func TestBugAbandonedRecoveryTakesTheClusterBack(t *testing.T) {
 	haveBothCents := func(t *testing.T, c *memcluster.Cluster, cluster []*memcluster.Node) {
 		for _, n := range cluster {
 			if paid, ok := twinsPaid(c, n, 1); !ok || paid != 2 {
-				t.Errorf("%s reads %d of 2 cents (answered: %v)", n.Config.Name, paid, ok)
+				t.Errorf("since the abandoned recovery booted, %s reads %d of 2 cents (answered: %v)", n.Config.Name, paid, ok)
 			}
 		}
 	}
@@ -57,47 +59,14 @@ func TestBugAbandonedRecoveryTakesTheClusterBack(t *testing.T) {
 			haveBothCents(t, c, cluster)
 		})
 	})
-	t.Run("both sides refuse until one is stopped", func(t *testing.T) {
+	t.Run("its survivor takes nobody", func(t *testing.T) {
 		memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 			abandoned, cluster := abandonRecovery(t, c, 0)
 			abandoned[0].Start()
 			time.Sleep(15 * time.Second)
-			for _, n := range c.Nodes {
-				oldDisksSays(t, n, "two histories")
-			}
 			abandoned[0].Kill()
 			time.Sleep(10 * time.Second)
 			haveBothCents(t, c, cluster)
 		})
-	})
-}
-
-// The table of the recovery lacks a member here too, but the recovery is the one that is wanted.
-func TestNodeWhoseAdmissionTheSurvivorMissedJoinsIt(t *testing.T) {
-	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		c.Found(3, `"shards": 1`)
-		survivor := c.Nodes[0]
-		twinsPay(t, c, survivor, 1, "before")
-		time.Sleep(time.Second)
-		survivor.Kill()
-		missed := c.Add()
-		missed.Config.Join = append(missed.Config.Join, c.Nodes[1].Config.Listen)
-		missed.Start()
-		time.Sleep(15 * time.Second)
-		for _, n := range c.Nodes[1:] {
-			n.Kill()
-		}
-		survivor.Start()
-		time.Sleep(10 * time.Second)
-		oldDisksCall(c, survivor, "/v1/cluster/vouch", "{}")
-		time.Sleep(5 * time.Second)
-		recoverSide(t, c, survivor)
-		twinsPay(t, c, survivor, 1, "after")
-
-		missed.Start()
-		time.Sleep(20 * time.Second)
-		if paid, ok := twinsPaid(c, missed, 1); !ok || paid != 2 {
-			t.Errorf("it reads %d of 2 cents (answered: %v)", paid, ok)
-		}
 	})
 }

@@ -10,8 +10,8 @@ import (
 // A node of an abandoned recovery runs beside the cluster. It has the higher version, but can admit nobody.
 func TestBugNewcomerFollowsARivalWithoutAQuorum(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		abandoned, _ := abandonRecovery(t, c, 1)
-		stray := abandoned[1]
+		abandoned, _ := recoverApart(t, c, 1)
+		stray := abandoned[0]
 		stray.Start()
 		time.Sleep(5 * time.Second)
 

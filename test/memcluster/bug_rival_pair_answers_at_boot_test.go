@@ -12,7 +12,7 @@ import (
 // The two nodes of an abandoned recovery boot together, and find each other a second before they find the cluster.
 func TestBugRivalPairAnswersAtBoot(t *testing.T) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-		abandoned, cluster := abandonRecovery(t, c, 1)
+		abandoned, cluster := recoverApart(t, c, 1)
 		c.Net.Cut(twinsIPs(abandoned), twinsIPs(cluster))
 		for _, n := range abandoned {
 			n.Start()
