@@ -1,23 +1,24 @@
-# A recovery that had been abandoned took the cluster back
+# A recovery that was abandoned takes the cluster back
 
-`abandoned_recovery_takes_the_cluster_back`. It broke P9, P13 and P41.
+`abandoned_recovery_takes_the_cluster_back`. It is open, and breaks P9, P13 and P41.
 
 **Who found it.** One of our testers.
 
-**How it showed.** One node of three was recovered, a second joined it, and both died. The two that had been given up were repaired, went on as the cluster, and admitted two more.
-When the recovery's second node booted, all four stopped for good, although it had no quorum. That was new with [the fix for a pair that was given up](bug-given-up-pair-serves-beside-the-cluster.md).
-When its survivor booted, two of them went over to it and answered without an acknowledged payment, as in earlier releases.
+**How it shows.** One node of three is recovered, a second joins it, and both die. The two that were given up are repaired, go on as the cluster, and admit two more.
+When the recovery's second node boots, all four stop for good, although it has no quorum. That is new with [the fix for a pair that was given up](bug-given-up-pair-serves-beside-the-cluster.md),
+which stays since that pair lost turns after a sound recovery. When the survivor boots, two of them go over to it and answer without an acknowledged payment, as in earlier releases.
 
-**The cause.** A later lineage won unseen over a table that had had no recovery of its own.
+**The cause.** A later lineage wins over a table that has had no recovery of its own. These nodes see what they would see if the recovery were wanted, and its survivor had missed an admission. Nothing records which the operator meant.
 
-**The fix.** A table that has a member of which the later one has never heard is that one's [rival](bug-recovered-on-both-sides.md) (`outgrew`). Its nodes keep it, change nothing on disk,
-and refuse only while a quorum of the recovery is in reach.
+**The attempts.** We built two rules by which a table that has a member of which the later one never heard is that one's [rival](bug-recovered-on-both-sides.md).
 
-The survivors of a recovery that is wanted may merely have missed an admission. So a node still follows them if it has a seat among them, or if a quorum of theirs runs and none of its own side (`refuses`).
+1. It never yields. Where the recovery was wanted, the node that it had missed then never joined it.
+2. It yields only while a quorum of the recovery runs, and none of its own side. The test passed, and a tester then showed four faults on real nodes.
+   After a sound recovery, the nodes that were given up never saved their removal, and [acknowledged a payment that was lost](bug-given-up-nodes-serve-after-meeting-the-recovery.md), and the node that was missed did not join.
+   After an abandoned one, a single death still handed the cluster over, and a node that restarted waited for a table that it refused.
 
-**Tests.** `TestBugAbandonedRecoveryTakesTheClusterBack`, and `TestNodeWhoseAdmissionTheSurvivorMissedJoinsIt` for the other case.
+Both harm an operator who did as the documents say, to help one who did not. Neither was kept.
 
-**Cost.** No format changes. If the survivors missed an admission, and a quorum of those that were given up returns together, these now say "two histories" and not that they were removed.
-They can stop the recovered side while they run, and serve while it is out of reach. A node of an earlier release still follows the later lineage.
+Nodes could ignore a recovery that has no quorum. That was not built: a pair that was rightly given up would then acknowledge turns, which are lost, while the cluster is down. A stop is the lesser harm.
 
-**What is left** is [open](bug-abandoned-recovery-takes-a-lone-node.md).
+**Test.** `TestBugAbandonedRecoveryTakesTheClusterBack`, which is expected to fail.

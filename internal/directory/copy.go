@@ -32,8 +32,7 @@ var errUnfit = errors.New("the peer's table cannot be taken")
 
 // A rumour is the newest table that a peer is known to have.
 type rumour struct {
-	wake     chan struct{}
-	rivalMet chan struct{}
+	wake chan struct{}
 
 	mu      sync.Mutex
 	from    ident.Node
@@ -98,7 +97,6 @@ func (r *rumour) noteRival(peer ident.Node, version uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.rivals[peer] = lineage(version)
-	wake.Up(r.rivalMet)
 	if r.from == peer {
 		r.from, r.version = 0, 0
 	}
@@ -213,7 +211,7 @@ func (d *Directory) fetch(ctx context.Context, peer ident.Node, have *placement.
 		return nil, err
 	case a.Update != nil:
 		t, err := patch(have, a.Update)
-		if err == nil && have != nil && d.refuses(have, t) {
+		if err == nil && mayHaveRivals(have) && areRivals(have, t) {
 			err = errRival
 		}
 		if err != nil {

@@ -130,7 +130,6 @@ func New(c Config) (*Directory, error) {
 	}
 	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1), vouchNews: make(chan struct{}, 1)}
 	d.rumour.wake, d.rumour.unchecked, d.rumour.rivals = make(chan struct{}, 1), map[ident.Node]time.Time{}, map[ident.Node]uint64{}
-	d.rumour.rivalMet = make(chan struct{}, 1)
 	d.ctx, d.stop = context.WithCancel(context.Background())
 	d.surveyor.take = d.takeInventory
 	d.table.Store(t)

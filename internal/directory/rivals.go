@@ -19,41 +19,14 @@ import (
 // lineage. The tables are rivals, and stay so however often either is recovered again. Each has a quorum of its own, and
 // nothing in them says which history is wanted.
 //
-// The nodes that a recovery gave up are its rival too if they have admitted a node that it never heard of. They may
-// have been the cluster for weeks, and the recovery have been abandoned.
-//
 // So neither wins. A node never takes a rival's table, and it gives up its lease for as long as it can reach a quorum
 // of a rival. The other side does the same. An operator chooses by stopping one side, and nothing is changed on any disk.
 
 var errRival = errors.New("it is of another forced recovery; stop that node if its side is to be given up")
 
-func areRivals(a, b *placement.Table) bool {
-	return recoveredApart(a, b) || outgrew(a, b) || outgrew(b, a)
-}
-
-// outgrew reports whether a table has a member that one of a later lineage has never heard of.
-func outgrew(earlier, later *placement.Table) bool {
-	return lineage(earlier.Version) < lineage(later.Version) &&
-		slices.ContainsFunc(earlier.Members, func(m placement.Member) bool { return later.Member(m.ID) == nil })
-}
-
-// refuses reports whether this node must keep its own table, although a peer has a newer one.
-//
-// A recovery's survivors may merely have missed an admission. So a node that knows of that one still follows
-// them if it has a seat among them, or if a quorum of theirs runs and none of its own side.
-func (d *Directory) refuses(own, newer *placement.Table) bool {
-	if recoveredApart(own, newer) {
-		return true
-	} else if !outgrew(own, newer) || newer.Seated(d.Self.ID) {
-		return false
-	}
-	alive := d.members.View().Alive
-	return !newer.Quorum(alive) || own.Quorum(func(n ident.Node) bool { return alive(n) && !newer.Seated(n) })
-}
-
-// recoveredApart reports whether two tables began the earlier of their lineages with different rosters.
+// areRivals reports whether two tables began the earlier of their lineages with different rosters.
 // It is never true of one history, since a recovery leaves the stamps of the rows that it does not change.
-func recoveredApart(a, b *placement.Table) bool {
+func areRivals(a, b *placement.Table) bool {
 	recovery := min(lineage(a.Version), lineage(b.Version)) << lineageShift
 	if recovery == 0 {
 		return false
@@ -80,7 +53,7 @@ func mayHaveRivals(t *placement.Table) bool { return lineage(versionOf(t)) > 0 }
 
 // An outsider is a living node of this cluster that has no seat in this node's table, or may be on a rival's side although it has one.
 type outsider struct {
-	table *placement.Table // its own
+	table *placement.Table // its own, if that has been recovered
 	// mayServe says that its disk is trusted. One that waits, as a node does that returns with the older table, harms nobody.
 	mayServe bool
 }
@@ -103,13 +76,11 @@ func (d *Directory) lookOut() {
 	}
 }
 
-// watchRivals withholds the lease while a rival could serve. It calls nobody in a cluster that was never recovered, until that meets one.
+// watchRivals withholds the lease while a rival could serve. It calls nobody in a cluster that was never recovered.
 func (d *Directory) watchRivals() {
-	for met, changed := false, d.Changed(); !met && !mayHaveRivals(d.Table()); changed = d.Changed() {
+	for changed := d.Changed(); !mayHaveRivals(d.Table()); changed = d.Changed() {
 		select {
 		case <-changed:
-		case <-d.rumour.rivalMet:
-			met = true
 		case <-d.ctx.Done():
 			return
 		}
@@ -154,7 +125,7 @@ func (d *Directory) askOutsider(t *placement.Table, m membership.Member, known o
 	a, err := d.ask(d.ctx, m.ID, &pb.Request{Kind: &pb.Request_Pull{Pull: math.MaxUint64}})
 	if err != nil {
 		return known
-	} else if a.Version == 0 {
+	} else if lineage(a.Version) == 0 {
 		return outsider{}
 	}
 	if a.Version != versionOf(known.table) {
@@ -194,7 +165,7 @@ func servingRivals(t *placement.Table, outsiders map[ident.Node]outsider, alive 
 func (d *Directory) setRivals(rivals []string) {
 	var reason *string
 	if len(rivals) > 0 {
-		reason = new(fmt.Sprintf("the cluster has two histories, since a forced recovery has parted this side from that of %s; neither side serves while they meet. "+
+		reason = new(fmt.Sprintf("the cluster has two histories, since it was recovered by force both here and on the side of %s; neither side serves while they meet. "+
 			"Stop every node of the side that is to be given up, and keep its data folders, which may have turns that the other lacks", strings.Join(rivals[:min(len(rivals), maxListed)], ", ")))
 	}
 	before := d.rivalry.Swap(reason)

@@ -1069,7 +1069,7 @@ var safeguards = []safeguard{
 	{
 		name: "recovery: no rival's table is taken, even from a member",
 		file: "internal/directory/copy.go",
-		find: "&& d.refuses(have, t) {", put: "&& !BROKEN && d.refuses(have, t) {",
+		find: "&& areRivals(have, t) {", put: "&& !BROKEN && areRivals(have, t) {",
 		pkg: "test/memcluster", test: "TestBugRivalTableComesByANodeWithTwoSeats",
 		unseen: "no simulated cluster is recovered on both sides of a cut",
 	},
