@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,13 +41,9 @@ type child struct {
 	ready    chan struct{}
 	ended    chan struct{}
 	exit     *Failure // set before ended is closed
-	crowd    int      // likewise: how many calls were running, if it has passed its limit of memory
 	// seized says that it has answered nothing for long, or has had a deep stack. While Go moves or scans
 	// one of those, which on starved processors takes seconds, the other calls stand still.
 	seized atomic.Bool
-	// places, unless it is nil, bounds the calls that run at once, until lifted is closed. Both are set before the first.
-	places chan struct{}
-	lifted <-chan struct{}
 
 	mu      sync.Mutex
 	numbers uint64
@@ -94,11 +89,7 @@ func (c *child) receive() {
 		}
 	}
 	c.process.Kill()
-	if c.exit = c.process.Wait(); strings.Contains(c.exit.Stack, overLimit) {
-		c.mu.Lock()
-		c.crowd = len(c.calls)
-		c.mu.Unlock()
-	}
+	c.exit = c.process.Wait()
 	close(c.ended)
 }
 
@@ -163,15 +154,6 @@ func (c *child) exchange(ctx context.Context, call *Call, timeout time.Duration)
 		}
 	case <-ctx.Done():
 		return ctx.Err()
-	}
-	if c.places != nil && call.Role != 0 { // the call that does nothing needs none
-		select {
-		case c.places <- struct{}{}:
-			defer func() { <-c.places }()
-		case <-c.lifted:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
 	}
 	number, responses := c.register()
 	defer c.unregister(number)

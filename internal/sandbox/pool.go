@@ -24,8 +24,6 @@ const (
 	maxKills, killPause = 4, 250 * time.Millisecond
 	// keepIdle spares a trickle of calls the start of a process each.
 	keepIdle = 10 * time.Second
-	// thinning is how many times fewer calls run at once, after they have together used up a child's memory.
-	thinning = 8
 )
 
 // Pool rehearses calls in child processes, and finds out which call ends one.
@@ -37,10 +35,6 @@ const (
 //
 // Some crashes are no one call's: they take two calls at once, or come from a goroutine
 // that a call has left behind. Those are told to Unexplained.
-//
-// But calls pile up while a child starts, and together may need more memory than they ever would in the node.
-// That says nothing of them. So the next children run fewer at once, down to one,
-// until the pool has been idle, or one of those calls has crashed alone after all.
 type Pool struct {
 	// Crashed, if it is set before the first call, is told whenever the shared child has
 	// ended by itself, with all the code that it ran, and how it ended.
@@ -60,7 +54,6 @@ type Pool struct {
 	mu      sync.Mutex
 	shared  *sharedChild // nil if there is none that takes calls
 	unready bool         // the last one ended before it could take any
-	crowded *sharedChild // the last that ran out of memory with several calls in it, or nil
 }
 
 type sharedChild struct {
@@ -76,7 +69,6 @@ type sharedChild struct {
 	explained bool          // one of them has crashed again, or was not seen to its end
 	settled   chan struct{} // signals a change to those two
 	judged    chan struct{} // closed once it has ended, and all have been told what that means
-	solved    chan struct{} // closed once one of its calls has crashed alone
 }
 
 // NewPool starts no process until it is used.
@@ -107,9 +99,6 @@ func (p *Pool) Run(ctx context.Context, call *Call, timeout time.Duration) error
 	}
 	harmless := err == nil || ranToItsEnd(err)
 	p.mu.Lock()
-	if Is(err, Crashed) && !closed(shared.solved) {
-		close(shared.solved)
-	}
 	shared.unsettled--
 	shared.explained = shared.explained || !harmless
 	p.mu.Unlock()
@@ -281,23 +270,13 @@ func (p *Pool) join() (*sharedChild, error) {
 		if err != nil {
 			return nil, err
 		}
-		if p.noteCrowd(p.shared); p.crowded != nil {
-			c.places, c.lifted = make(chan struct{}, max(p.crowded.crowd/thinning, 1)), p.crowded.solved
-		}
-		s := &sharedChild{child: c, ran: map[Code]bool{}, born: time.Now(), settled: make(chan struct{}, 1), judged: make(chan struct{}), solved: make(chan struct{})}
+		s := &sharedChild{child: c, ran: map[Code]bool{}, born: time.Now(), settled: make(chan struct{}, 1), judged: make(chan struct{})}
 		s.idle = time.AfterFunc(keepIdle, func() { p.retireIfIdle(s) })
 		p.shared = s
 		go p.watch(s)
 	}
 	p.shared.users++
 	return p.shared, nil
-}
-
-// noteCrowd takes the shared child that has ended, if any. The caller holds p.mu.
-func (p *Pool) noteCrowd(ended *sharedChild) {
-	if ended != nil && ended.crowd > 1 {
-		p.crowded = ended
-	}
 }
 
 // watch reports a shared child's crash, unless children end with no call in them too.
@@ -313,11 +292,10 @@ func (p *Pool) watch(s *sharedChild) {
 	p.mu.Lock()
 	killed, ran := s.killed, slices.Collect(maps.Keys(s.ran))
 	p.unready = !killed && !closed(s.ready)
-	p.noteCrowd(s)
 	p.mu.Unlock()
 	if !killed && p.Crashed != nil && len(ran) > 0 && closed(s.ready) && p.checkSound(context.Background()) == nil {
 		p.Crashed(ran, s.exit)
-		if p.Unexplained != nil && !s.exit.Killed && s.crowd <= 1 && !p.explains(s) {
+		if p.Unexplained != nil && !s.exit.Killed && !p.explains(s) {
 			p.Unexplained(ran, age)
 		}
 	}
@@ -352,9 +330,6 @@ func (p *Pool) leave(s *sharedChild, stillRunning bool) {
 func (p *Pool) retireIfIdle(s *sharedChild) {
 	p.mu.Lock()
 	idle := s.users == 0 && closed(s.ready)
-	if idle && p.shared == s {
-		p.crowded = nil
-	}
 	p.mu.Unlock()
 	if idle {
 		p.retire(s)
