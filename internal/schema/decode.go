@@ -125,7 +125,6 @@ type fitting struct {
 	input   bytes.Buffer
 	dec     jsontext.Decoder
 	unknown unknownFields
-	moves   moves        // for a response
 	gaps    Gaps         // nil unless they are wanted
 	kinds   map[int]byte // if not nil, the walk is only to fill it: see [schema.kindsOfStrings]
 	// judgement, if not nil, is all that the walk is for: see [schema.marksOfMembers].
@@ -162,7 +161,7 @@ func (s *schema) fit(data []byte, read any, shared sharing, from source, gaps Ga
 	defer fittings.Put(f)
 	f.from, f.data, f.input, f.unknown, f.gaps, f.quoted = from, data, *bytes.NewBuffer(data), unknownFields{}, gaps, false
 	f.rewritten, f.writer, f.verdicts, f.digits = rewritten, writer, verdicts{}, digitBudget{body: data, message: read, shared: shared}
-	f.reshaped, f.shared, f.moves = writer != nil && writer.typ == nil, shared, moves{}
+	f.reshaped, f.shared = writer != nil && writer.typ == nil, shared
 	if from == request { // of two members with one name, only the last would count
 		f.dec.Reset(&f.input, namesOnce...)
 	} else {
@@ -170,7 +169,7 @@ func (s *schema) fit(data []byte, read any, shared sharing, from source, gaps Ga
 	}
 	err := f.value(s.root, s.root.typ.String())
 	f.digits, f.shared = digitBudget{}, nil
-	return f.unknown, cmp.Or(err, f.moves.check())
+	return f.unknown, err
 }
 
 func (f *fitting) value(n *node, label string) error {
@@ -280,7 +279,7 @@ func (f *fitting) object(n *node) error {
 	var (
 		unknown  *string
 		required int
-		seen     []*field // not for a stored value, unless for the gaps
+		seen     []*field // only for a client's body, or for the gaps
 	)
 	err := f.each(func() error {
 		name, err := f.name()
@@ -296,7 +295,7 @@ func (f *fitting) object(n *node) error {
 		if field != nil {
 			if f.from == request && slices.Contains(seen, field) {
 				return fmt.Errorf("the field %q is given twice", field.name)
-			} else if f.from != stored || f.gaps != nil {
+			} else if f.from == request || f.gaps != nil {
 				seen = append(seen, field)
 			}
 			if !field.optional {
@@ -315,20 +314,15 @@ func (f *fitting) object(n *node) error {
 		// whose name differs only in case. But it is as good a sign of a rename as any.
 		if unknown = new(string(name)); f.dec.PeekKind() != 'n' || n.folded(*unknown) != nil || f.from == request {
 			f.unknown.add(*unknown, n.typ)
-			if f.from == response {
-				f.moves.stray(*unknown)
-			}
 		} else {
 			f.gap(0, *unknown, lacking)
 		}
 		return f.dec.SkipValue()
 	})
-	if (f.gaps != nil || f.from == response) && required < n.required {
+	if f.gaps != nil && required < n.required {
 		for _, field := range n.fields {
 			if !field.optional && !slices.Contains(seen, field) {
-				if f.gap(1, field.name, gained); f.from == response {
-					f.moves.miss(field)
-				}
+				f.gap(1, field.name, gained)
 			}
 		}
 	}
