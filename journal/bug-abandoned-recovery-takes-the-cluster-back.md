@@ -21,4 +21,4 @@ Both harm an operator who did as the documents say, to help one who did not. Nei
 
 Nodes could ignore a recovery that has no quorum. That was not built: a pair that was rightly given up would then acknowledge turns, which are lost, while the cluster is down. A stop is the lesser harm.
 
-**Test.** `TestBugAbandonedRecoveryTakesTheClusterBack`, which is expected to fail.
+**Tests.** `TestBugAbandonedRecoveryTakesTheClusterBack` and `TestBugAbandonedRecoveryStopsAPair` are expected to fail. So is `TestBugRivalPairAnswersAtBoot`, in which the nodes of a rival [answer for a moment](bug-rival-answers-at-every-boot.md).

@@ -15,4 +15,4 @@ Before [it counted as a rival](bug-twice-recovered-node-takes-the-cluster-back.m
 
 **Cost.** A cluster of one that has ever been recovered serves 1.5 s later after a start. Others do not wait. No format changes.
 
-**Limits.** A node that gossip does not join to the others in that time is as behind a cut. A rival of several nodes that boot together is not held back. That is **open**, as a case of `abandoned_recovery_takes_a_lone_node`: `TestBugRivalPairAnswersAtBoot` is expected to fail.
+**Limits.** A node that gossip does not join to the others in that time is as behind a cut. A rival of several nodes that boot together is not held back. That is **open**, as a case of `abandoned_recovery_takes_the_cluster_back`: `TestBugRivalPairAnswersAtBoot` is expected to fail.
