@@ -125,8 +125,13 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 		return "", err
 	}
 	var view api.Cluster
-	if err := retry(ctx, func() error { return t.anyNode(ctx, http.MethodGet, "/v1/cluster", nil, &view) }); err != nil {
-		return "", err
+	for range t.URLs { // a node that has come back with an empty folder does not know how the cluster began
+		if err := retry(ctx, func() error { return t.anyNode(ctx, http.MethodGet, "/v1/cluster", nil, &view) }); err != nil {
+			return "", err
+		} else if view.Initialized {
+			break
+		}
+		t.next.Add(1)
 	}
 	return attempt.name(), attempt.resumes(&view)
 }
