@@ -1,0 +1,27 @@
+//go:build openbugs
+
+package client
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/keelhaul/keelhaul/internal/ident"
+)
+
+// The harm is CPU time, which no fake clock shows. So this checks its cause: who is woken by an answer.
+func TestBugCallersThatWaitForRoomSlowAGoClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const room = 1 << 20
+		var stuck ident.Actor
+		c := &Client{maxPending: room, pending: room, stalled: room, ordered: map[ident.Actor]*line{stuck: {stalled: true}}}
+		go func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			_ = c.admit(t.Context(), stuck, 0, true)
+		}()
+		if synctest.Wait(); c.room != nil {
+			t.Error("callers for stuck actors wait on the channel that every answer closes")
+		}
+	})
+}
