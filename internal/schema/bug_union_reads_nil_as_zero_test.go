@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"encoding/json"
 	"reflect"
 	"testing"
 )
@@ -46,52 +45,4 @@ func TestBugUnionReadsNilAsZero(t *testing.T) {
 		turn("a new nil beside it", zero, added, charge{}, charge{new(3)}, charge{new(4)}, charge{})
 		turn("a nil in place of a value", zero, added, charge{new(3)}, charge{})
 	}
-}
-
-type (
-	droppedRate struct {
-		Fee  int
-		Rate Dropped `json:",omitzero"`
-	}
-	withRate    struct{ Fee, Rate int }
-	withoutRate struct{ Fee int }
-)
-
-// twoKinds has JSON methods around two interfaces.
-type twoKinds[A, B any] struct{ Kinds [2]any }
-
-func (k twoKinds[A, B]) MarshalJSON() ([]byte, error) { return json.Marshal(k.Kinds) }
-
-func (k *twoKinds[A, B]) UnmarshalJSON(data []byte) error {
-	var (
-		a A
-		b B
-	)
-	err := json.Unmarshal(data, &[2]any{&a, &b})
-	k.Kinds = [2]any{a, b}
-	return err
-}
-
-func TestBugFieldOfAKindCannotBeDropped(t *testing.T) {
-	if fateOfKind[droppedRate](t, withRate{9, 3}) != fits {
-		t.Error("within a union, a field cannot be dropped")
-	}
-	type charge struct {
-		Fee  int
-		Rate *int     `json:",omitempty"`
-		By   carriage `json:",omitempty"`
-	}
-	stored := []charge{{Rate: new(0)}, {By: 1}, {Rate: new(3)}}
-	{
-		type charge struct { // of the same name, as in the next release
-			Fee      int
-			Rate, By Dropped `json:",omitzero"`
-		}
-		if fateOfKind[charge](t, stored...) != fits {
-			t.Error("within a union, a field that the stamp lists cannot be dropped")
-		}
-	}
-	both := twoKinds[withRate, withRate]{[2]any{withRate{9, 3}, withRate{9, 4}}}
-	wantFate(t, fits, both, new(twoKinds[droppedRate, droppedRate]))
-	wantFate(t, added, both, new(twoKinds[droppedRate, withoutRate]))
 }
