@@ -19,9 +19,9 @@ A reader holds its own struct of that name to those two rules. Pairing them by t
 A release that took the pointer off a kind's field still read an omitted nil as zero, and `actor.Dropped` still got 503.
 
 The list now has the fields with an omitted nil too, and a reader with no pointer there waits. A rollback from `*int` to `int` must go on working,
-so a save leaves a field out if the value that it replaces had each of its nils in the same place, and did not list them. `actor.Dropped` is looked for in the kinds that have been read, which takes no stamp.
+so a save leaves a field out if the value that it replaces had each of its nils in the same place, and did not list them.
 
-**Tests.** `TestBugUnionReadsNilAsZero` and `TestBugFieldOfAKindCannotBeDropped`. The tester's script now holds in all three cases.
+**Test.** `TestBugUnionReadsNilAsZero`.
 
 ## What version 10's stamps cost
 
@@ -45,6 +45,6 @@ The last is read twice more at each save, for as long as it has no other nil in 
 
 - A kind that is renamed in Go in the same release is not checked, nor is a value from before version 10. A nil from then stays unlisted while it keeps its place.
 - So does the nil of a field that was added after its entry was stored. The old stamp does not tell that from a former zero. `TestBugUnionTakesAnAddedNilForZero` is expected to fail.
-- `actor.Dropped` does not work if another struct in the same union's value lacks the field, and may have written the same object. The actor waits, and loses nothing. `TestBugFieldOfOneKindCannotBeDropped` is expected to fail.
+- `actor.Dropped` does not work in a kind, and [an attempt lost data](bug-dropped-in-one-kind-erases-anothers-field.md). The actor waits, and loses nothing. `TestBugFieldOfAKindCannotBeDropped` and `TestBugFieldOfOneKindCannotBeDropped` are expected to fail.
 
 **The way out.** Give the union one pointer for each kind, in place of the interface.

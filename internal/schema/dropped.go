@@ -17,31 +17,15 @@ func (d divergence) isDropped(t reflect.Type) bool {
 	if d.at.dropped(t) {
 		return true
 	}
-	return anyStructIn(t, d.mayBeDroppedFrom) && !d.at.parent().leadsToAnotherStruct(t, d.at.name())
-}
-
-func (d divergence) mayBeDroppedFrom(t reflect.Type) bool {
-	return d.mayLieIn(t) && slices.ContainsFunc(placesOf(t), func(f place) bool { return f.name == d.at.name() && t.FieldByIndex(f.index).Type == droppedType })
-}
-
-// mayLieIn reports whether the object around a member has all that a struct always writes.
-func (d divergence) mayLieIn(t reflect.Type) bool {
 	object, _ := d.written.(map[string]any)
-	return !slices.ContainsFunc(placesOf(t), func(f place) bool {
-		_, written := object[f.name]
-		return f.exported && !f.optional && f.name != "-" && !written
-	})
-}
-
-// isDroppedFromKind is [divergence.isDropped] for the kinds that a value of some type holds: see stamp_kinds.go.
-// No path tells those apart, so there must be no other struct in them that may have lost the member.
-func (d divergence) isDroppedFromKind(in reflect.Type, kinds []reflect.Type) bool {
-	isRival := func(t reflect.Type) bool {
-		writesFields := slices.Contains(kinds, t) || slices.ContainsFunc(placesOf(t), func(f place) bool { return f.exported })
-		return writesFields && d.mayLieIn(t) && !d.mayBeDroppedFrom(t)
-	}
-	return slices.ContainsFunc(kinds, func(t reflect.Type) bool { return anyStructIn(t, d.mayBeDroppedFrom) }) &&
-		!slices.ContainsFunc(kinds, func(t reflect.Type) bool { return anyStructIn(t, isRival) }) && !d.at.parent().leadsToAnotherStruct(in, d.at.name())
+	return anyStructIn(t, func(t reflect.Type) bool {
+		fields := placesOf(t)
+		return slices.ContainsFunc(fields, func(f place) bool { return f.name == d.at.name() && t.FieldByIndex(f.index).Type == droppedType }) &&
+			!slices.ContainsFunc(fields, func(f place) bool {
+				_, written := object[f.name]
+				return f.exported && !f.optional && f.name != "-" && !written
+			})
+	}) && !d.at.parent().leadsToAnotherStruct(t, d.at.name())
 }
 
 // leadsToAnotherStruct reports whether the path leads to a struct in t that encoding/json could write, and that has no field of some name.

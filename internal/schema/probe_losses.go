@@ -2,9 +2,7 @@ package schema
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
-	"sync"
 )
 
 // lost reports what a type that decodes itself has lost of some stored JSON, which it has read
@@ -15,12 +13,11 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 		found, lost divergences
 	)
 	p.stamp, p.verdicts = f.witnessFor(p), &f.verdicts
-	kinds := sync.OnceValue(func() []reflect.Type { return p.stamp.kindsIn(value) })
 	varies.learn(1) // which is cheaper than to probe a list that has only moved
 	for first := true; first || len(lost) > 0 && varies.learn(maxWrites); first = false {
 		found = nil
 		found.find(p.given, varies.inOrderOf(p.given, tree(again)), nil)
-		lost = p.withoutDerived(slices.DeleteFunc(p.losses(found, kinds), func(d divergence) bool { return varies.excuses(d) && !p.stamp.mayHideField(d.at) }))
+		lost = p.withoutDerived(slices.DeleteFunc(p.losses(found), func(d divergence) bool { return varies.excuses(d) && !p.stamp.mayHideField(d.at) }))
 	}
 	f.noteGaps(found)
 	gainers := p.gainers(found)
@@ -40,8 +37,8 @@ func (f *fitting) lost(p *probe, value any, again []byte) error {
 	return nil
 }
 
-// losses returns the divergences at which something that was stored is no longer there. It takes the kinds that the value holds.
-func (p *probe) losses(found divergences, kinds func() []reflect.Type) divergences {
+// losses returns the divergences at which something that was stored is no longer there.
+func (p *probe) losses(found divergences) divergences {
 	p.echo(found)
 	p.unchecked = map[spot]bool{}
 	gainers := p.gainers(found)
@@ -51,7 +48,7 @@ func (p *probe) losses(found divergences, kinds func() []reflect.Type) divergenc
 			return true
 		case d.how == changed:
 			return p.markedDerived(d.at) && d.at.in(p.typ) == nil
-		case p.markedDerived(d.at) || d.isDropped(p.typ) || d.isDroppedFromKind(p.typ, kinds()):
+		case p.markedDerived(d.at) || d.isDropped(p.typ):
 			return true
 		case d.value == nil && !gainers[d.at.parent().spot()] && !p.stamp.nullMayCount(d.at): // unless it was renamed, it has no value to lose
 			return true

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -34,11 +33,6 @@ func (f *fitting) writerHere() *shape {
 		}
 	}
 	return s
-}
-
-// kindsIn takes a pointer to what the part has been read as, and returns the types in its unions. That needs no stamp.
-func (w *witness) kindsIn(value any) []reflect.Type {
-	return slices.Collect(maps.Keys(shapeOf(w.probe.typ).kindsIn(reflect.ValueOf(value).Elem(), w.probe.shared)))
 }
 
 // shapesAround returns the innermost shapes that a part is known to lie in.
