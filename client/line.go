@@ -350,18 +350,12 @@ func (c *Client) land(k *call, o outcome, out *results) {
 		}
 		k.lastErr, k.uncertain, k.cutOffs = o.err, k.uncertain || o.uncertain, o.cutOffs
 		l.cursor = l.head
-		wasHead := k == l.head
 		if k.droppable() {
 			c.settle(k, Ack{}, nil, out)
 		}
 		if problem != nil && problem.ActorOnly {
 			o.retryAfter = stuckPause(l.failures)
 			c.noteStuck(k)
-			if wasHead { // those behind it are stuck too, and no attempt will say so
-				for behind := l.head; behind != nil; behind = behind.next {
-					c.noteStuck(behind)
-				}
-			}
 		} else if objects(o.err) {
 			k.company = (o.company + 1) / 2
 			if k.bare = k.company == 1; o.company == 1 {
