@@ -42,3 +42,8 @@ There the pause and the storm kept their promises and histories, and missed targ
 ## Version 9, and the whole
 
 At saturation on 12 cores `94ff072` took 66,700 events a second (59,400-76,300) against 69,200 (65,800-84,900) at `379c13b`, in four runs each. The medians are 4% apart, and every pair was slower, by 2 to 10%.
+
+## Version 10
+
+Likewise `3d662db` took 76,400 events a second (59,400-79,200) against 81,000 (70,200-97,000) at `379c13b`. The medians are 6% apart, but the pairs ranged from 13% faster to 30% slower, so the machine's noise is larger than the cost.
+Parcelwise's states take up to a microsecond longer to save than at version 9. Binary states take [up to twice as long](bug-old-host-erases-a-times-offset.md), and [unions](bug-json-union-escapes-its-stamp.md) up to twice as long to load.
