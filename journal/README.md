@@ -215,8 +215,10 @@ The [known issues](../README.md#known-issues) say which are open.
 - [176](176-what-version-7-costs.md) What version 7 costs.
 - [177](177-the-attacks-at-version-8.md) The attacks at version 8.
 - [178](178-the-attacks-at-version-9.md) The attacks at version 9.
+- [179](179-the-attacks-at-version-10.md) The attacks at version 10.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
+- [`abandoned_recovery_takes_the_cluster_back`](bug-abandoned-recovery-takes-the-cluster-back.md) A recovery that was abandoned takes the cluster back.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
 - [`added_field_gets_500_from_old_host`](bug-added-field-gets-500-from-old-host.md) An old host said 500 for an added field.
@@ -226,6 +228,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
+- [`all_founders_restart_during_init`](bug-all-founders-restart-during-init.md) A new cluster never serves if all founders restart during `init`.
 - [`answer_behind_a_parked_one_times_out`](bug-answer-behind-a-parked-one-times-out.md) An answer behind parked mail lost to its time-out.
 - [`answer_behind_many_parked_times_out`](bug-answer-behind-many-parked-times-out.md) An answer behind parked mail timed out, if thousands of routes had failed.
 - [`any_200_passes_for_stored`](bug-any-200-passes-for-stored.md) A backup took any 200 to mean that a part was stored.
@@ -262,8 +265,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`bytes_field_lets_a_vast_number_through`](bug-bytes-field-lets-a-vast-number-through.md) A field of bytes let a vast number through.
 - [`bytes_misread_as_raw_message`](bug-bytes-misread-as-raw-message.md) Bytes were misread as raw JSON.
 - [`call_keys_drift`](bug-call-keys-drift.md) After a restore, some repeated calls had new keys, and a new one had an old key.
+- [`callers_behind_a_stuck_message_fill_a_go_client`](bug-callers-behind-a-stuck-message-fill-a-go-client.md) Callers behind a stuck message fill a Go client.
+- [`callers_that_wait_for_room_slow_a_go_client`](bug-callers-that-wait-for-room-slow-a-go-client.md) Callers that wait for room slow a Go client.
 - [`changed_form_of_another_package_is_misread`](bug-changed-form-of-another-package-is-misread.md) A changed form of another package's type was misread.
 - [`client_crawls_after_a_short_cut`](bug-client-crawls-after-a-short-cut.md) After a short cut, a far client's backlog crawled.
+- [`client_is_slow_to_find_a_node_again`](bug-client-is-slow-to-find-a-node-again.md) A Python or TypeScript client was slow to find a node again.
 - [`client_resends_a_forgotten_id`](bug-client-resends-a-forgotten-id.md) A client repeated a message whose id had expired.
 - [`clients_stay_on_a_removed_node_behind_balancer`](bug-clients-stay-on-a-removed-node-behind-balancer.md) Clients stayed on a removed node behind a balancer.
 - [`clock_ahead_fires_early`](bug-clock-ahead-fires-early.md) One wrong clock fired a day's timers early.
@@ -273,24 +279,28 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`cmp_passes_for_equality`](bug-cmp-passes-for-equality.md) A method `Cmp` passed for equality.
 - [`command_stops_at_its_first_url`](bug-command-stops-at-its-first-url.md) The command stopped at its first address.
 - [`command_watch_skips_behind_its_health_check`](bug-command-watch-skips-behind-its-health-check.md) The command's watch began late, behind its health check.
+- [`compaction_beside_a_stalled_copy_fills_a_disk`](bug-compaction-beside-a-stalled-copy-fills-a-disk.md) A compaction filled a disk while a copy waited for its next chunk.
 - [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md) A follower whose compaction was slow went far past its memory.
 - [`confirmed_plan_keeps_less`](bug-confirmed-plan-keeps-less.md) A recovery could keep less than the plan that was confirmed.
 - [`convert_fails_for_list_in_map_order`](bug-convert-fails-for-list-in-map-order.md) A `Convert` could not run on a list in a map's order.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
 - [`convert_refuses_values_from_before_its_field`](bug-convert-refuses-values-from-before-its-field.md) A `Convert` refused values from before its field.
 - [`convert_skipped`](bug-convert-skipped.md) A renamed field that had no value skipped its Convert.
+- [`copied_table_stops_an_upgrade`](bug-copied-table-stops-an-upgrade.md) A handler's copy of a table stopped an unchanged program after the upgrade.
 - [`copies_take_over_the_original`](bug-copies-take-over-the-original.md) A copy of a node had the original's good disk retired.
 - [`copy_at_the_same_address`](bug-copy-at-the-same-address.md) A copy that had run elsewhere made two sound nodes set their disks aside.
 - [`copy_from_one_node`](bug-copy-from-one-node.md) A copy from when the cluster was one node forked the history.
 - [`copy_from_one_node_keeps_its_fork`](bug-copy-from-one-node-keeps-its-fork.md) A copy from when the cluster was one node kept its own history after the others were back.
 - [`copy_never_catches_up`](bug-copy-never-catches-up.md) A large, busy shard was copied again and again.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
+- [`crashes_keep_sound_handlers_in_the_sandbox`](bug-crashes-keep-sound-handlers-in-the-sandbox.md) Crashes kept sound handlers in the sandbox for days.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
 - [`crowd_of_watches_fails_on_a_sound_cluster`](bug-crowd-of-watches-fails-on-a-sound-cluster.md) A crowd of watches failed on a sound cluster.
 - [`cut_link_starves_a_replica`](bug-cut-link-starves-a-replica.md) A replica behind a cut link got no entries.
 - [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
 - [`cut_of_gossip_alone_passes_the_check`](bug-cut-of-gossip-alone-passes-the-check.md) A link that dropped only gossip passed the check.
 - [`damaged_log_is_not_replayed`](bug-damaged-log-is-not-replayed.md) A recovery drops turns that only a damaged disk's log has.
+- [`dash_tag_hides_a_lost_gob_field`](bug-dash-tag-hides-a-lost-gob-field.md) The tag "-" hid the loss of a field within a gob.
 - [`dead_host_is_never_forgotten`](bug-dead-host-is-never-forgotten.md) A gateway answered 503 for ever after a host had lost power.
 - [`dead_newcomer_retires_its_successor`](bug-dead-newcomer-retires-its-successor.md) The request of a newcomer that had died retired the one that ran in its place.
 - [`deadly_only_in_a_node`](bug-deadly-only-in-a-node.md) A message that is deadly only in a node kills three times.
@@ -311,8 +321,12 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`drain_and_removal_leave_two_copies`](bug-drain-and-removal-leave-two-copies.md) A drain and a removal left two copies, and none counted as missing.
 - [`drain_believes_an_empty_node`](bug-drain-believes-an-empty-node.md) A drain believed a node with an empty disk.
 - [`drain_never_ends_beside_a_dead_node`](bug-drain-never-ends-beside-a-dead-node.md) A drain never ended beside a dead node.
+- [`drained_node_never_says_one_replica`](bug-drained-node-never-says-one-replica.md) The steps for an upgrade with one replica had a wait that never ended.
 - [`dropped_field_in_list_form_stops_actor`](bug-dropped-field-in-list-form-stops-actor.md) `actor.Dropped` did not work in a map that is written as a list.
+- [`dropped_in_one_kind_erases_anothers_field`](bug-dropped-in-one-kind-erases-anothers-field.md) A field that one kind had dropped erased another kind's.
+- [`dropped_tagged_struct_beside_a_table_waits`](bug-dropped-tagged-struct-beside-a-table-waits.md) A gob that drops a tagged struct beside a table waits.
 - [`dropped_voter_cannot_be_recovered`](bug-dropped-voter-cannot-be-recovered.md) The loss of one disk of three ended a shard, and `recover` saw nothing.
+- [`dropped_zero_struct_beside_a_table_waits`](bug-dropped-zero-struct-beside-a-table-waits.md) A gob could not drop a zero struct and lose a table at once.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
 - [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox.
 - [`empty_disk_behind_a_cut_halts_the_upgrade`](bug-empty-disk-behind-a-cut-halts-the-upgrade.md) An empty disk behind a cut link halted the upgrade.
@@ -321,6 +335,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`empty_disk_ousts_a_running_node_when_its_name_follows`](bug-empty-disk-ousts-a-running-node-when-its-name-follows.md) An empty disk ousted a running node when its name followed.
 - [`empty_folder_is_admitted_into_a_deadlock`](bug-empty-folder-is-admitted-into-a-deadlock.md) An empty folder was admitted into a deadlock.
 - [`empty_id_flag_sends_twice`](bug-empty-id-flag-sends-twice.md) `--id ""` drew a random id.
+- [`empty_list_makes_an_added_version_wait`](bug-empty-list-makes-an-added-version-wait.md) An empty list made an added version wait.
+- [`empty_node_sticks_to_the_old_cluster`](bug-empty-node-sticks-to-the-old-cluster.md) After a restore, a new node waits for the old cluster.
 - [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
 - [`encrypted_part_hides_new_field`](bug-encrypted-part-hides-new-field.md) An encrypted part hid a new field.
@@ -330,6 +346,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`end_refuses_readable_items`](bug-end-refuses-readable-items.md) `End` refused a large collection whose items could all be read.
 - [`enum_cannot_stop_writing_its_zero`](bug-enum-cannot-stop-writing-its-zero.md) An enum could not stop writing its zero.
 - [`enum_zero_still_changes_its_name`](bug-enum-zero-still-changes-its-name.md) An omitted enum's zero still changed its name.
+- [`equal_lets_an_old_host_erase_a_zero`](bug-equal-lets-an-old-host-erase-a-zero.md) A method Equal let an old host erase a zero.
 - [`eventsource_ends_during_an_upgrade`](bug-eventsource-ends-during-an-upgrade.md) A browser's watch ended during a rolling upgrade.
 - [`every_disk_goes_back`](bug-every-disk-goes-back.md) When every disk goes back, the loss is not seen.
 - [`example_logs_its_payment_key`](bug-example-logs-its-payment-key.md) The example logged its payment provider's key.
@@ -337,6 +354,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`expired_id_is_never_free`](bug-expired-id-is-never-free.md) An id that was left in doubt could never be used again.
 - [`expired_watch_gives_bad_advice`](bug-expired-watch-gives-bad-advice.md) After a restore, an expired watch advised another that expired too.
 - [`failed_accept`](bug-failed-accept.md) One failed accept closed the API for good.
+- [`failed_listing_deletes_the_store`](bug-failed-listing-deletes-the-store.md) A start that could not list its store deleted it.
 - [`failed_put_becomes_final_refusal`](bug-failed-put-becomes-final-refusal.md) A failed Put became a final refusal.
 - [`failed_stat_sets_a_sound_disk_aside`](bug-failed-stat-sets-a-sound-disk-aside.md) One passing I/O error condemned a sound disk.
 - [`failed_statfs_stops_the_node`](bug-failed-statfs-stops-the-node.md) One failed statfs stopped a node.
@@ -352,10 +370,13 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`fatal_provider_of_slow_service_kills_for_ever`](bug-fatal-provider-of-slow-service-kills-for-ever.md) A provider that died of a slow answer killed nodes for ever.
 - [`fee_never_charged`](bug-fee-never-charged.md) After one huge fee, an account's later fees were never charged.
 - [`fetch_answers_outgrow_memory`](bug-fetch-answers-outgrow-memory.md) A leader did not count its answers to fetches.
+- [`field_inserted_in_a_tuple`](bug-field-inserted-in-a-tuple.md) A field that was inserted in a tuple read the next one's element.
 - [`first_digests_range_over_a_shared_map`](bug-first-digests-range-over-a-shared-map.md) The first digests ranged over a map that other goroutines write.
 - [`five_slow_disks_outlast_a_failover`](bug-five-slow-disks-outlast-a-failover.md) With five replicas on slow disks, a failover takes over 15 s.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
+- [`float_rounds_a_stored_integer`](bug-float-rounds-a-stored-integer.md) A float rounded a stored integer.
+- [`flush_syncs_the_log_for_each_table`](bug-flush-syncs-the-log-for-each-table.md) A flush on a slow disk took two syncs of the log for each of its tables.
 - [`forgeries_of_a_log_that_is_gone`](bug-forgeries-of-a-log-that-is-gone.md) The hostile tests forged a log that no node has any more.
 - [`forked_log_is_acknowledged`](bug-forked-log-is-acknowledged.md) A leader counted the acknowledgements of a log that had forked from its own.
 - [`four_kills_bar_a_message`](bug-four-kills-bar-a-message.md) With no sandbox, four kills bar a sound message for over a minute.
@@ -366,6 +387,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`generated_key_pays_twice`](bug-generated-key-pays-twice.md) After a restore, a call from an actor with a made-up key was paid twice.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
+- [`given_up_nodes_serve_after_meeting_the_recovery`](bug-given-up-nodes-serve-after-meeting-the-recovery.md) Nodes that were given up served again, after they had met the recovery.
+- [`given_up_pair_serves_beside_the_cluster`](bug-given-up-pair-serves-beside-the-cluster.md) Two nodes that were given up served beside the recovered cluster.
 - [`given_up_table_returns_after_a_vouch`](bug-given-up-table-returns-after-a-vouch.md) After a vouch, a node that returned brought back the table that was given up.
 - [`go_between_is_found_by_chance`](bug-go-between-is-found-by-chance.md) A way round a cut was found only by chance.
 - [`go_between_runs_out_of_tunnels`](bug-go-between-runs-out-of-tunnels.md) A go-between ran out of tunnels.
@@ -380,7 +403,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`go_single_send_is_resent_unseen`](bug-go-single-send-is-resent-unseen.md) A Go client said "not applied" of a single send that `net/http` had repeated.
 - [`gob_cannot_lose_a_cache_and_gain_an_array`](bug-gob-cannot-lose-a-cache-and-gain-an-array.md) A gob could not lose a cache and gain an array in one release.
 - [`gob_in_an_envelope_cannot_lose_a_cache`](bug-gob-in-an-envelope-cannot-lose-a-cache.md) A gob in an envelope could not lose a cache.
+- [`gob_interface_hides_a_lost_amount`](bug-gob-interface-hides-a-lost-amount.md) An interface in a gob hid a lost amount.
 - [`gob_rename_empties_library_value`](bug-gob-rename-empties-library-value.md) A Go rename emptied an address in a gob.
+- [`gob_rename_of_the_same_length_loses_an_amount`](bug-gob-rename-of-the-same-length-loses-an-amount.md) A rename in a gob lost the amounts of one size.
 - [`gob_rename_reads_nil_as_zero`](bug-gob-rename-reads-nil-as-zero.md) A nil in a binary state was read as zero after a rename.
 - [`gob_state_cannot_drop_a_field`](bug-gob-state-cannot-drop-a-field.md) A gob state could not drop a field as advised.
 - [`gob_state_overruns_from_version_8`](bug-gob-state-overruns-from-version-8.md) A large binary state overran from cluster version 8.
@@ -397,6 +422,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`heal_elects_a_hasty_leader`](bug-heal-elects-a-hasty-leader.md) A leader that a heal had just elected gave up the nodes that elected it.
 - [`heal_with_backlog`](bug-heal-with-backlog.md) After a heal, the last actors waited for nearly all of a client's backlog.
 - [`healthy_with_majority_on_one_machine`](bug-healthy-with-majority-on-one-machine.md) A shard counted as whole with most of its replicas on one machine.
+- [`held_callers_slow_a_go_clients_others`](bug-held-callers-slow-a-go-clients-others.md) Callers that `Go` holds slow a Go client's others.
 - [`held_sum_vouches_for_a_stored_zero`](bug-held-sum-vouches-for-a-stored-zero.md) A digest of what fields held let a new default replace a stored zero.
 - [`held_sums_follow_back_pointers`](bug-held-sums-follow-back-pointers.md) The digests of omitted fields followed pointers back.
 - [`hidden_field_passes_for_its_equal`](bug-hidden-field-passes-for-its-equal.md) A hidden field passed for its equal.
@@ -419,6 +445,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`inserted_field_reads_other_bytes`](bug-inserted-field-reads-other-bytes.md) A field in the middle of a handwritten form may read the bytes of others.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
 - [`json_state_ranges_over_a_shared_map`](bug-json-state-ranges-over-a-shared-map.md) The checks of a JSON value range over a map that other goroutines write.
+- [`json_union_escapes_its_stamp`](bug-json-union-escapes-its-stamp.md) A union in JSON escaped its stamp.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
 - [`keys_check_trusts_a_stale_roster`](bug-keys-check-trusts-a-stale-roster.md) `keys check` took the list of nodes from one that was cut off.
 - [`keys_new_needs_its_own_output`](bug-keys-new-needs-its-own-output.md) `keys new` failed if the settings named the files that it was to make.
@@ -438,10 +465,13 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`large_state_never_crosses_a_narrow_link`](bug-large-state-never-crosses-a-narrow-link.md) A replica with a large state was never rebuilt over a narrow link.
 - [`large_state_with_clock_member_stops_later`](bug-large-state-with-clock-member-stops-later.md) A large state with a member from the clock stopped later.
 - [`large_timers_outgrow_memory`](bug-large-timers-outgrow-memory.md) Large timers that were due together took a node past its memory.
+- [`large_union_state_overruns_after_the_upgrade`](bug-large-union-state-overruns-after-the-upgrade.md) A large JSON state with unions overran after the upgrade.
+- [`large_write_on_narrow_links_stops_its_shard`](bug-large-write-on-narrow-links-stops-its-shard.md) Where all links are narrow, a large write stops its shard.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
 - [`late_delivery_blocks_mail_after_recovery`](bug-late-delivery-blocks-mail-after-recovery.md) After a forced recovery, one late delivery stopped a sender's mail for ever.
+- [`late_migrate_runs_on_new_actors`](bug-late-migrate-runs-on-new-actors.md) A late migration runs on actors that are already in the new type.
 - [`late_migration_strands_new_actors`](bug-late-migration-strands-new-actors.md) A late migration stopped the actors that were begun without it.
 - [`late_panic_beside_busy_handlers_kills_for_ever`](bug-late-panic-beside-busy-handlers-kills-for-ever.md) A late panic beside busy handlers is never contained.
 - [`late_trace_stops_sender`](bug-late-trace-stops-sender.md) A caller's transport could stop the Go client's sends to a host for good.
@@ -458,16 +488,19 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
+- [`lone_call_waits_among_hung_ones`](bug-lone-call-waits-among-hung-ones.md) A lone call waits among calls that hang.
 - [`lone_go_between_is_found_late`](bug-lone-go-between-is-found-late.md) A lone go-between among hundreds was found late.
 - [`lone_message_fails_behind_a_proxy`](bug-lone-message-fails-behind-a-proxy.md) A Go message that went alone failed behind a proxy that decodes paths.
 - [`lone_node_forgets_its_tail`](bug-lone-node-forgets-its-tail.md) A log that was cut short was accepted in silence.
 - [`long_end_stops_its_handler_for_others`](bug-long-end-stops-its-handler-for-others.md) A long `End` stopped its handler for other actors.
 - [`long_fraction_stops_every_node`](bug-long-fraction-stops-every-node.md) A long fraction ended every node.
 - [`long_integer_ends_python_watches`](bug-long-integer-ends-python-watches.md) A long integer ended Python's watches.
+- [`long_list_leaves_a_field_unguarded`](bug-long-list-leaves-a-field-unguarded.md) A long linked list left a field of a binary state unguarded.
 - [`long_reply_passes`](bug-long-reply-passes.md) actortest passed a reply that a node refuses.
 - [`long_result_passes`](bug-long-result-passes.md) `actortest` let a service's reply of over 1 MiB pass.
 - [`longest_timeout_never_ends_a_call`](bug-longest-timeout-never-ends-a-call.md) With the longest time-out, a call never ended.
 - [`lost_revocation`](bug-lost-revocation.md) A revoked token came back.
+- [`lost_tunnel_hides_a_reversal`](bug-lost-tunnel-hides-a-reversal.md) The search after a lost tunnel overlooked a link that had just been mended one way.
 - [`lost_vote_counts`](bug-lost-vote-counts.md) A vote that a disk had lost still elected a leader.
 - [`machine_with_most_nodes_stops_cluster`](bug-machine-with-most-nodes-stops-cluster.md) The loss of a machine with most of the nodes stops the cluster.
 - [`mail_waits_behind_another_kind`](bug-mail-waits-behind-another-kind.md) Mail waited behind a backlog of another kind.
@@ -477,6 +510,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`many_slow_actors_hold_parked_retries`](bug-many-slow-actors-hold-parked-retries.md) Many slow actors kept other actors' messages parked.
 - [`many_slow_failures_are_never_told`](bug-many-slow-failures-are-never-told.md) Many handlers that failed slowly hung their senders.
 - [`many_timers_in_a_turn_overrun`](bug-many-timers-in-a-turn-overrun.md) A turn with many timers overran.
+- [`many_union_items_overrun_after_the_upgrade`](bug-many-union-items-overrun-after-the-upgrade.md) A turn that puts many unions overruns after the upgrade.
 - [`marshaler_bars_rollback_of_a_pointer`](bug-marshaler-bars-rollback-of-a-pointer.md) JSON methods barred the roll-back from `*int` to `int`.
 - [`marshaler_changes_a_meaning_unseen`](bug-marshaler-changes-a-meaning-unseen.md) A marshaler changes a value's meaning, and no stamp shows it.
 - [`marshaler_drops_zero`](bug-marshaler-drops-zero.md) Behind a marshaler, an old host dropped a newer field that was false, 0 or "".
@@ -494,6 +528,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`moved_state_finds_a_field_empty`](bug-moved-state-finds-a-field-empty.md) A state that had moved to another package found a field empty.
 - [`moved_type_stops_a_binary_state`](bug-moved-type-stops-a-binary-state.md) A type that moved to another package stopped a binary state.
 - [`namesake_blocks_admission`](bug-namesake-blocks-admission.md) A stray process blocked admissions, and two empty disks retired a true one.
+- [`namesake_hides_a_lost_field`](bug-namesake-hides-a-lost-field.md) A field of the same name hides one that a binary state has lost.
 - [`namesake_tries_regress`](bug-namesake-tries-regress.md) The tries of 66da3db misread, stopped or hung types that were sound.
 - [`narrow_fetch_stops_other_shards`](bug-narrow-fetch-stops-other-shards.md) A large entry on a narrow link stopped other shards.
 - [`narrow_link_fills_the_sound_disks`](bug-narrow-link-fills-the-sound-disks.md) One node's narrow link filled a sound node's disk.
@@ -502,7 +537,9 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`nested_derived_field_stops_actor`](bug-nested-derived-field-stops-actor.md) A nested field that a binary state worked out from the clock stopped its actor.
 - [`new_command_cannot_go_back`](bug-new-command-cannot-go-back.md) The new command could not restore into the first release's nodes.
 - [`new_default_replaces_a_stored_zero`](bug-new-default-replaces-a-stored-zero.md) A new default replaced a stored zero.
+- [`new_display_zone_stops_an_encrypted_state`](bug-new-display-zone-stops-an-encrypted-state.md) A new display zone stops an encrypted state.
 - [`new_scope_hides_repeated_sibling`](bug-new-scope-hides-repeated-sibling.md) After a forced recovery, mail in a scope that was new to its receiver was applied twice.
+- [`newcomer_follows_a_rival_without_a_quorum`](bug-newcomer-follows-a-rival-without-a-quorum.md) An empty node waited for a rival that could admit nobody.
 - [`newer_disk_forks_a_vouched_majority`](bug-newer-disk-forks-a-vouched-majority.md) A node that returned with what a vouch had given up forked the logs.
 - [`nil_element_is_read_as_zero`](bug-nil-element-is-read-as-zero.md) A binary state's nil element was read as zero.
 - [`nil_rat_is_read_as_zero`](bug-nil-rat-is-read-as-zero.md) A nil `*big.Rat` was read as 0.
@@ -515,6 +552,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`null_rename_reads_as_zero`](bug-null-rename-reads-as-zero.md) An old host read a renamed field that was null as zero.
 - [`old_cluster_loses_more_than_planned`](bug-old-cluster-loses-more-than-planned.md) Below cluster version 7 a recovery lost more than its plan said.
 - [`old_command_backs_up_and_pays_twice`](bug-old-command-backs-up-and-pays-twice.md) An earlier release's command took a backup, and after its restore every customer paid twice.
+- [`old_command_hides_a_warning`](bug-old-command-hides-a-warning.md) An earlier release's `recover` left out two of the plan's warnings.
 - [`old_command_restores_and_pays_twice`](bug-old-command-restores-and-pays-twice.md) An earlier release's command restored a backup, and every customer paid twice.
 - [`old_convert_takes_newer_message`](bug-old-convert-takes-newer-message.md) An old map form swallowed a new field.
 - [`old_copy_and_old_peer`](bug-old-copy-and-old-peer.md) On three nodes, an old copy passed on the word of a peer that had gone back too.
@@ -524,22 +562,32 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`old_host_drops_explicit_null`](bug-old-host-drops-explicit-null.md) An old host dropped an explicit null.
 - [`old_host_ends_actor_with_newer_items`](bug-old-host-ends-actor-with-newer-items.md) An old host ended an actor whose items it could not read.
 - [`old_host_erases_a_bit_within_a_gob`](bug-old-host-erases-a-bit-within-a-gob.md) An old host erased a bit within a gob.
+- [`old_host_erases_a_hidden_pointer_to_zero`](bug-old-host-erases-a-hidden-pointer-to-zero.md) An old host erased a hidden pointer to a zero.
 - [`old_host_erases_a_pointer_into_a_table`](bug-old-host-erases-a-pointer-into-a-table.md) An old host erased a pointer into a table.
+- [`old_host_erases_a_times_offset`](bug-old-host-erases-a-times-offset.md) An old host erased the offset of a time.
 - [`old_host_erases_a_zero_at_the_end_of_a_form`](bug-old-host-erases-a-zero-at-the-end-of-a-form.md) An old host erased a zero at the end of a binary form.
+- [`old_host_erases_an_encrypted_field`](bug-old-host-erases-an-encrypted-field.md) An old host erased a field within an encrypted form.
+- [`old_host_erases_an_offset_in_a_plain_gob`](bug-old-host-erases-an-offset-in-a-plain-gob.md) An old host erased an offset in a plain gob.
 - [`old_host_erases_explicit_zero`](bug-old-host-erases-explicit-zero.md) An old host erased an explicit zero.
 - [`old_host_erases_field_of_another_package`](bug-old-host-erases-field-of-another-package.md) An old host erased a field of another package's type.
 - [`old_host_erases_library_value_in_gob`](bug-old-host-erases-library-value-in-gob.md) An old host erased a library's value in a gob state.
 - [`old_host_fills_in_an_unset_field`](bug-old-host-fills-in-an-unset-field.md) An old host filled in a field that was not set.
 - [`old_host_gives_question_an_empty_answer`](bug-old-host-gives-question-an-empty-answer.md) An old host gave a question an empty answer.
+- [`old_host_merges_keys_of_a_gob_map`](bug-old-host-merges-keys-of-a-gob-map.md) An old host merged the keys of a gob's map.
+- [`old_host_pads_a_list_and_prunes_a_map`](bug-old-host-pads-a-list-and-prunes-a-map.md) An old host padded a list, and pruned a map.
+- [`old_host_pads_a_list_beside_a_cache`](bug-old-host-pads-a-list-beside-a-cache.md) An old host pads a list beside a cache.
 - [`old_host_turns_zero_into_nil`](bug-old-host-turns-zero-into-nil.md) A zero that passed through a pointer could not be read again.
 - [`old_node_overwrites_newer_item`](bug-old-node-overwrites-newer-item.md) An old host overwrote an item that it could not read.
 - [`old_padded_id_applies_twice`](bug-old-padded-id-applies-twice.md) An id that an earlier version saved with its padding was applied again without it.
 - [`old_receipt_knows_64_bits`](bug-old-receipt-knows-64-bits.md) An old receipt takes a crafted body for a repeat.
+- [`older_newcomer_takes_a_seat`](bug-older-newcomer-takes-a-seat.md) A node of an older release was admitted just after the version rose.
+- [`omitted_array_of_nils_is_read_as_zeros`](bug-omitted-array-of-nils-is-read-as-zeros.md) An omitted array of nil pointers was read as zeros.
 - [`omitted_nil_is_read_as_zero`](bug-omitted-nil-is-read-as-zero.md) An omitted nil was read as zero.
 - [`omitted_struct_erases_explicit_zero`](bug-omitted-struct-erases-explicit-zero.md) An omitted struct erases a pointer to zero.
 - [`omitted_text_becomes_year_one`](bug-omitted-text-becomes-year-one.md) An omitted text came back as the year 1.
 - [`omitzero_on_an_optional_stops_its_actor`](bug-omitzero-on-an-optional-stops-its-actor.md) To take `omitzero` off an optional stopped its actor.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
+- [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
 - [`one_failing_disk_fills_the_sound_ones`](bug-one-failing-disk-fills-the-sound-ones.md) One failing disk filled the sound ones.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
@@ -558,6 +606,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`overload_outlasts_heal`](bug-overload-outlasts-heal.md) On overwhelmed cores, a split costs far more than 15 s.
 - [`overrun_job_is_written_twice`](bug-overrun-job-is-written-twice.md) Two goroutines wrote whether an overrun job was slow.
 - [`oversized_send_stops_its_actor`](bug-oversized-send-stops-its-actor.md) A message over a limit held up its actor for good.
+- [`owed_migrate_is_passed_over`](bug-owed-migrate-is-passed-over.md) A migration that was owed was passed over.
 - [`padded_bodies`](bug-padded-bodies.md) Spaces in bodies took a node past any --memory.
 - [`padded_id_applies_twice`](bug-padded-id-applies-twice.md) An id that ended in a space was two ids.
 - [`page_on_another_port_operates_the_cluster`](bug-page-on-another-port-operates-the-cluster.md) A page on another port could operate a node without keys.
@@ -589,6 +638,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`python_keeps_to_a_slow_node`](bug-python-keeps-to-a-slow-node.md) A Python client kept to a node that was slow to reach.
 - [`python_sends_on_a_closed_connection`](bug-python-sends-on-a-closed-connection.md) Python sent on connections that had been closed.
 - [`python_threads_overtake`](bug-python-threads-overtake.md) Python threads overtook each other on the way to one actor.
+- [`queued_watch_ignores_its_signal`](bug-queued-watch-ignores-its-signal.md) A TypeScript watch in a crowd was slow to end at its signal.
+- [`quiet_watch_ends_after_a_restore`](bug-quiet-watch-ends-after-a-restore.md) A quiet actor's watch ended in a cluster that had once been restored.
 - [`quiet_watch_is_late`](bug-quiet-watch-is-late.md) A quiet watch's comment came after its time-out.
 - [`quoted_null_is_applied_as_zero`](bug-quoted-null-is-applied-as-zero.md) "null" in a field with the option string was applied as zero.
 - [`rare_rejections_starve_a_far_go_client`](bug-rare-rejections-starve-a-far-go-client.md) Rare rejections starved a far Go client.
@@ -597,11 +648,13 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`raw_message_changes`](bug-raw-message-changes.md) A `json.RawMessage` came back as other bytes.
 - [`raw_message_hides_binary_field`](bug-raw-message-hides-binary-field.md) A `json.RawMessage` switched off its neighbours' digests.
 - [`read_ahead_fails_turn`](bug-read-ahead-fails-turn.md) Reading ahead failed a turn on a row that it never asked for.
+- [`read_that_leaves_a_crash_behind_kills_again`](bug-read-that-leaves-a-crash-behind-kills-again.md) A read that left a crash behind killed again.
 - [`reads_are_stale_behind_a_cache`](bug-reads-are-stale-behind-a-cache.md) A cache served old reads.
 - [`ready_node_takes_no_send`](bug-ready-node-takes-no-send.md) A ready node took no send.
 - [`reboot_behind_a_cut_link_waits`](bug-reboot-behind-a-cut-link-waits.md) Reboots behind one cut link stopped the cluster.
 - [`reboot_on_three_nodes`](bug-reboot-on-three-nodes.md) With one of three replicas down, a reboot of another stops the shard.
 - [`rebuild_is_begun_again_for_ever`](bug-rebuild-is-begun-again-for-ever.md) A rebuild that had room enough was begun again for ever.
+- [`rebuild_outgrows_its_leaders_room`](bug-rebuild-outgrows-its-leaders-room.md) A replica is not rebuilt while the writes during its copy outgrow the leader's room.
 - [`rebuild_waits_at_a_full_disk`](bug-rebuild-waits-at-a-full-disk.md) A rebuild waited at a full disk, though other nodes had room.
 - [`recover_fails_just_after_a_vouch`](bug-recover-fails-just-after-a-vouch.md) `recover --confirm` failed just after a vouch.
 - [`recover_tokens_above`](bug-recover-tokens-above.md) `recover --tokens-above` missed some shards, and outran a later restore.
@@ -611,6 +664,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`recovered_table_reuses_a_number`](bug-recovered-table-reuses-a-number.md) A recovered table gave out a shard number that a lost one had given.
 - [`recovery_counts_a_provisional_seat`](bug-recovery-counts-a-provisional-seat.md) A recovery waited for ever for a directory that had no lease.
 - [`recovery_drops_equal_call`](bug-recovery-drops-equal-call.md) After a forced recovery, two payments had one key.
+- [`recovery_during_a_restore`](bug-recovery-during-a-restore.md) A restore said "Restored" although a recovery had dropped its rows.
 - [`recovery_forgets_pending_split`](bug-recovery-forgets-pending-split.md) After a recovery of the directory, half of a sound shard never answered.
 - [`recovery_ignores_a_namesakes_disk`](bug-recovery-ignores-a-namesakes-disk.md) A recovery passed over the best disk in silence, if two nodes had one name.
 - [`recovery_keeps_a_copy`](bug-recovery-keeps-a-copy.md) A forced recovery restarted shards from a copy that had run elsewhere.
@@ -625,6 +679,8 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`recovery_repeats_mail_of_a_pool`](bug-recovery-repeats-mail-of-a-pool.md) After a forced recovery, mail by way of one of a pool of actors was applied twice.
 - [`recovery_repeats_mail_of_named_timer`](bug-recovery-repeats-mail-of-named-timer.md) After a forced recovery, the mail of a timer with a made-up name was applied twice.
 - [`recovery_repeats_mail_that_was_direct`](bug-recovery-repeats-mail-that-was-direct.md) After a forced recovery, mail that had come directly was applied again by way of another actor.
+- [`recovery_seats_an_older_node`](bug-recovery-seats-an-older-node.md) A recovery gave a seat to a node that was too old.
+- [`recovery_takes_an_older_rivals_replica`](bug-recovery-takes-an-older-rivals-replica.md) A recovery restarted a shard from an abandoned history.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
 - [`refused_question_is_not_listed`](bug-refused-question-is-not-listed.md) A refused question was not listed.
@@ -648,13 +704,18 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
 - [`repeating_timer_kills`](bug-repeating-timer-kills.md) One repeating timer killed nodes for ever.
 - [`replaced_machine_ousts_its_successor`](bug-replaced-machine-ousts-its-successor.md) A machine that had been replaced took the seat back when its successor restarted.
+- [`replaced_machine_outwaits_its_successor`](bug-replaced-machine-outwaits-its-successor.md) A machine that was replaced takes the seat if its successor stays away.
 - [`replaced_pods_are_slow_to_meet`](bug-replaced-pods-are-slow-to-meet.md) Replaced pods were slow to meet.
 - [`replay_drops_restored_rows`](bug-replay-drops-restored-rows.md) A recovery's replay dropped the rows of a restore.
 - [`restart_behind_one_cut_link_waits`](bug-restart-behind-one-cut-link-waits.md) A restart behind one cut link waited for the heal.
 - [`restart_during_init_needs_forced_recovery`](bug-restart-during-init-needs-forced-recovery.md) A new cluster never serves if most founders restart during `init`.
+- [`restart_forgets_large_flushes`](bug-restart-forgets-large-flushes.md) A restart forgot which flushes held large rows.
 - [`restart_on_a_bare_majority`](bug-restart-on-a-bare-majority.md) A restart on the larger side of a cut stopped that side.
 - [`restart_waits_for_a_distant_peer`](bug-restart-waits-for-a-distant-peer.md) A restart waited for a peer that was two nodes away.
+- [`restore_again_believes_an_empty_node`](bug-restore-again-believes-an-empty-node.md) A restore that was run again believed an empty node.
 - [`restore_again_ignores_tokens_above`](bug-restore-again-ignores-tokens-above.md) A restore that was run again dropped its flags.
+- [`restore_again_still_waits_for_its_first_url`](bug-restore-again-still-waits-for-its-first-url.md) A restore waited for its dead first node if the others came up late.
+- [`restore_again_waits_for_its_first_url`](bug-restore-again-waits-for-its-first-url.md) An interrupted restore could not go on while its first node was dead.
 - [`restore_changes_request`](bug-restore-changes-request.md) After a restore, a message that finds another state makes a second call.
 - [`restore_mismatches_calls`](bug-restore-mismatches-calls.md) After a restore, a beat or one of several like messages paid twice.
 - [`restore_mixes_two_backups_of_one_id`](bug-restore-mixes-two-backups-of-one-id.md) A restore mixed two backups that had one id.
@@ -679,9 +740,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`revoked_connections`](bug-revoked-connections.md) A revoked token kept all of a node's connections.
 - [`revoked_watcher`](bug-revoked-watcher.md) A revoked token saw turns for 22 s more.
 - [`rewritten_path_reaches_another_actor`](bug-rewritten-path-reaches-another-actor.md) A proxy that tidied paths led requests to another actor.
+- [`rival_answers_at_every_boot`](bug-rival-answers-at-every-boot.md) A rival of one node answered for a moment at every boot.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
 - [`rival_table_comes_by_a_node_with_two_seats`](bug-rival-table-comes-by-a-node-with-two-seats.md) One recovered side took the other's table, and deleted its own replicas.
 - [`rivals_that_seat_each_other_both_serve`](bug-rivals-that-seat-each-other-both-serve.md) Two recovered sides went on serving if each had left a seat to a node of the other.
+- [`rollback_of_an_array_of_pointers_waits`](bug-rollback-of-an-array-of-pointers-waits.md) The rollback of an array of pointers waits.
 - [`rollback_strands_new_actors`](bug-rollback-strands-new-actors.md) A rollback stops the actors that a release without its `Migrate` began.
 - [`rolling_update_outruns_a_rebuild`](bug-rolling-update-outruns-a-rebuild.md) A rolling update outran a rebuild.
 - [`runaway_mail_fills_disks`](bug-runaway-mail-fills-disks.md) Mail that multiplied filled the disks, and the nodes exited.
@@ -713,6 +776,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`sequel_runs_the_wrong_method`](bug-sequel-runs-the-wrong-method.md) A message that was its own sequel called a service without end.
 - [`serve_takes_the_programs_own_flag`](bug-serve-takes-the-programs-own-flag.md) `serve` took a program's own flag.
 - [`set_aside_disk_leaves_no_room_to_rebuild`](bug-set-aside-disk-leaves-no-room-to-rebuild.md) A disk that was set aside leaves no room for its rebuild.
+- [`set_reorders_a_list`](bug-set-reorders-a-list.md) A set that is written in any order reorders another release's list.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
 - [`shared_default_hides_a_stored_map`](bug-shared-default-hides-a-stored-map.md) A shared default hid a stored map.
 - [`shared_default_passes_for_a_map_of_its_size`](bug-shared-default-passes-for-a-map-of-its-size.md) A shared default passed for a map of its size.
@@ -773,6 +837,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`status_is_healthy_while_every_send_is_refused`](bug-status-is-healthy-while-every-send-is-refused.md) The status was healthy while every send was refused.
 - [`status_overcounts_unavailable`](bug-status-overcounts-unavailable.md) With many shards, the status counted too many as unavailable.
 - [`stored_field_passes_for_derived`](bug-stored-field-passes-for-derived.md) A stored field passed for a derived one.
+- [`stored_time_passes_for_the_clock`](bug-stored-time-passes-for-the-clock.md) A stored time passed for the clock.
 - [`stranded_mail_throttles_others`](bug-stranded-mail-throttles-others.md) Mail for a stranded shard slowed all other mail.
 - [`stranger_memory`](bug-stranger-memory.md) A stranger took a node to 1.7 GiB in a second.
 - [`strangers_keep_their_places`](bug-strangers-keep-their-places.md) Strangers, or one token, could lock every new client out.
@@ -801,14 +866,20 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`trusting_drops_an_added_authority`](bug-trusting-drops-an-added-authority.md) An authority that a program added was no longer trusted.
 - [`tunnel_drops_large_packets`](bug-tunnel-drops-large-packets.md) A tunnel crossed the very link that dropped large packets.
 - [`tunnelled_peer_is_never_caught_up`](bug-tunnelled-peer-is-never-caught-up.md) A node that could dial all never said that it had caught up.
+- [`twice_recovered_node_takes_the_cluster_back`](bug-twice-recovered-node-takes-the-cluster-back.md) A node that had been recovered twice took a cluster back to its own history.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.
 - [`two_hung_handlers_stall_sound_bodies`](bug-two-hung-handlers-stall-sound-bodies.md) After two handlers had hung, sound bodies waited for the sandbox again and again.
 - [`two_kills_bar_a_handler`](bug-two-kills-bar-a-handler.md) Two kills from outside fail a sound handler for an hour.
+- [`two_kills_convict_a_handler_with_scratch_memory`](bug-two-kills-convict-a-handler-with-scratch-memory.md) Two kills convict a handler that needs much memory for a moment.
 - [`two_nodes_count_no_shard_short`](bug-two-nodes-count-no-shard-short.md) A cluster of two nodes counted no shard as under-replicated.
 - [`two_nodes_pass_the_check`](bug-two-nodes-pass-the-check.md) A cluster that had shrunk to two nodes passed `status --check`.
 - [`two_nodes_share_a_folder`](bug-two-nodes-share-a-folder.md) Two nodes of one process could share a data folder.
 - [`two_nodes_that_cannot_call_out_stop_shards`](bug-two-nodes-that-cannot-call-out-stop-shards.md) Two nodes that cannot call out stop the shards that they share.
+- [`two_reads_are_blamed_for_a_crash`](bug-two-reads-are-blamed-for-a-crash.md) Two reads of one actor were blamed for another's crash.
+- [`two_recoveries_at_once`](bug-two-recoveries-at-once.md) Two recoveries at once restarted the directory on two nodes.
+- [`two_slow_leaders_take_all_fetches`](bug-two-slow-leaders-take-all-fetches.md) Two slow leaders could take all of a node's memory for fetches.
+- [`typed_read_zeroes_a_moved_field`](bug-typed-read-zeroes-a-moved-field.md) A typed read gives 0 for a field that has moved, or a renamed optional one.
 - [`typed_read_zeroes_binary_state`](bug-typed-read-zeroes-binary-state.md) A typed read gave a binary state as zero.
 - [`typescript_burst_jams_a_narrow_uplink`](bug-typescript-burst-jams-a-narrow-uplink.md) A burst from the TypeScript client jams a narrow uplink.
 - [`typescript_client_crashes_its_process`](bug-typescript-client-crashes-its-process.md) The TypeScript client ended its process.
@@ -854,6 +925,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`watch_takes_a_count_that_is_too_high`](bug-watch-takes-a-count-that-is-too-high.md) A watch went on from a count of recoveries that its shard had not reached.
 - [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.
+- [`widened_uint8_list_stops_its_actor`](bug-widened-uint8-list-stops-its-actor.md) A list of uint8 cannot be widened.
 - [`wire_struct_hides_a_retype`](bug-wire-struct-hides-a-retype.md) A marshaler's second struct hides a retyped field.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
