@@ -76,6 +76,11 @@ func TestBugRunningCopyOutrunsItsOriginalOnWholeNodes(t *testing.T) {
 			restore()
 		}
 		live(1, 1, "real-")
+		// Two followers may never have exchanged a stamp. A copy that only one original can tell is an open bug, with tests of its own.
+		c.Nodes[0].Kill()
+		time.Sleep(10 * time.Second)
+		c.Nodes[0].Start()
+		time.Sleep(10 * time.Second)
 		moved.Kill()
 		time.Sleep(10 * time.Second)
 		for i := range 150 {
