@@ -680,6 +680,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`recovery_repeats_mail_of_named_timer`](bug-recovery-repeats-mail-of-named-timer.md) After a forced recovery, the mail of a timer with a made-up name was applied twice.
 - [`recovery_repeats_mail_that_was_direct`](bug-recovery-repeats-mail-that-was-direct.md) After a forced recovery, mail that had come directly was applied again by way of another actor.
 - [`recovery_seats_an_older_node`](bug-recovery-seats-an-older-node.md) A recovery gave a seat to a node that was too old.
+- [`recovery_takes_a_damaged_rivals_replica`](bug-recovery-takes-a-damaged-rivals-replica.md) A recovery took the replica of a rival's damaged disk.
 - [`recovery_takes_an_older_rivals_replica`](bug-recovery-takes-an-older-rivals-replica.md) A recovery restarted a shard from an abandoned history.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.

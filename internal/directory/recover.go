@@ -151,6 +151,9 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 		} else if o.err == nil {
 			o.err = d.checkOlderTable(ctx, nodes[i], o.answer.Version)
 		}
+		if o.err == nil {
+			o.err = d.checkSetAsideTable(o.answer.Update)
+		}
 		if o.err == nil && o.answer.Update.GetVersion() > versionOf(found.table) {
 			found.table, o.err = patch(nil, o.answer.Update)
 			if doubted = ""; slices.ContainsFunc(o.answer.Holdings, (*pb.Holding).GetDoubted) {
@@ -194,6 +197,16 @@ func (d *Directory) checkOlderTable(ctx context.Context, peer ident.Node, versio
 		return api.Errorf(api.CodeConflict, "its table cannot be taken: %v", errRival)
 	}
 	return err
+}
+
+// checkSetAsideTable is the same for the table of a disk that was set aside, which comes with the survey's answer.
+func (d *Directory) checkSetAsideTable(u *pb.Update) error {
+	if own := d.Table(); u != nil && mayHaveRivals(own) {
+		if t, err := patch(nil, u); err == nil && areRivals(own, t) {
+			return api.Errorf(api.CodeConflict, "the table that it has set aside cannot be taken: %v", errRival)
+		}
+	}
+	return nil
 }
 
 // mayCoordinate leaves a recovery to a node that has its disk, for as long as there is one.

@@ -1,17 +1,26 @@
 package memcluster_test
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 
 // Two sides were recovered apart. The one that was abandoned has the lower version of the table, but the later epoch of the shard, which the other side did not have to restart.
 // It runs, without a quorum, when the other is recovered again.
-func TestBugRecoveryTakesAnOlderRivalsReplica(t *testing.T) {
+func TestBugRecoveryTakesAnOlderRivalsReplica(t *testing.T) { planBesideAnOlderRival(t, false) }
+
+func TestBugRecoveryTakesADamagedRivalsReplica(t *testing.T) { planBesideAnOlderRival(t, true) }
+
+func planBesideAnOlderRival(t *testing.T, damaged bool) {
 	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
 		c.Found(3, `"shards": 1`)
 		rival, survivor := c.Nodes[0], c.Nodes[1]
@@ -50,7 +59,16 @@ func TestBugRecoveryTakesAnOlderRivalsReplica(t *testing.T) {
 
 		startVouched(survivor)
 		rival.Config.Join = []string{survivor.Config.Listen}
-		startVouched(rival)
+		if damaged {
+			f, err := rival.FS.Create(memcluster.Data+"/store-v2/CONDEMNED", vfs.WriteCategoryUnspecified)
+			c.Must(err)
+			_, err = io.WriteString(f, disk.ErrCorrupt.Error())
+			c.Must(errors.Join(err, f.Close()))
+			rival.Start()
+			time.Sleep(15 * time.Second)
+		} else {
+			startVouched(rival)
+		}
 		status, body := lastCopyAsk(c, survivor, "POST", "/v1/cluster/recover", "", "{}")
 		if status == http.StatusOK || !strings.Contains(string(body), "another forced recovery") {
 			t.Errorf("a plan beside a rival: %d %s", status, body)
