@@ -57,6 +57,8 @@ A node syncs only what it writes, and the log that it replays. So a folder that 
 - No stamp from after the snapshots is in reach. The cluster has not reached version 6, or neither side made one in the 30 s that follow, or both have made 65,536 since, which takes three weeks at least.
   `TestBugRunningCopyOutrunsItsOriginalUnstamped` stands for these. A stamp on every sync, kept for ever, was [tried, and not kept](#tried-a-stamp-on-every-sync-kept-for-ever).
 - The only original in reach has been away since before the snapshots (`TestBugRunningCopyMeetsAnOriginalThatWasAway`). It and the copy have just what they would have if the copies were the cluster. **No fix is possible.**
+- Two followers may exchange no stamp after the snapshots, and then only the leader can tell the copy. Once that stops, the other original goes on with it (`TestBugRunningCopyIsKnownOnlyToTheLeader`). A test met this by chance, in one run of 200.
+  To have followers exchange stamps now and then should mend it, unless their link is cut. That has not been tried.
 - By reading: an original that was vouched for since it started refuses nobody, and gossip is not checked.
 - A copy whose marks are ahead of the originals [still convicts them](bug-copy-at-the-same-address.md), since that check comes first. It must: a machine that was reverted hears the same.
 
