@@ -470,6 +470,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`large_write_waits_behind_small_ones`](bug-large-write-waits-behind-small-ones.md) A large write waits for as long as small ones keep compaction behind.
 - [`last_sync_is_told_to_nobody`](bug-last-sync-is-told-to-nobody.md) A leader's last write could be lost unseen.
 - [`late_answers`](bug-late-answers.md) Under a crowd of handshakes, answers come after their time-out.
+- [`late_contact_drops_a_live_member`](bug-late-contact-drops-a-live-member.md) A live member left the view when news of it was late.
 - [`late_delivery_blocks_mail_after_recovery`](bug-late-delivery-blocks-mail-after-recovery.md) After a forced recovery, one late delivery stopped a sender's mail for ever.
 - [`late_migrate_runs_on_new_actors`](bug-late-migrate-runs-on-new-actors.md) A late migration runs on actors that are already in the new type.
 - [`late_migration_strands_new_actors`](bug-late-migration-strands-new-actors.md) A late migration stopped the actors that were begun without it.

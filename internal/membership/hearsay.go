@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"net/netip"
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/ident"
@@ -36,6 +37,26 @@ func (m *Membership) hearsay(now instant, reprieve time.Duration) []Member {
 		members = append(members, p.Member)
 	}
 	return members
+}
+
+// fading returns a few of the members that only a contact keeps in the view, and
+// not for much longer. Contacts spread by chance, so now and then a live member's is
+// late. It is asked directly, twice, before it is dropped. The caller holds mu.
+func (m *Membership) fading(now instant) (peers []netip.AddrPort) {
+	view := m.View()
+	late := reprieveTime(len(view.members), m.roundTrip) - 2*beatInterval - m.roundTrip
+	for i, s := range m.contacts.seats {
+		if now.since(m.contacts.last[i]) < late || s.ID == m.name.id || !view.Alive(s.ID) {
+			continue
+		}
+		if e, known := m.census.latest[s.ID]; known && e.gone == never {
+			continue // memberlist keeps it there
+		}
+		if addr, ok := m.addrOf(s.ID); ok && len(peers) < hurryFanout {
+			peers = append(peers, addr)
+		}
+	}
+	return peers
 }
 
 // member describes the node as far as the roster can. Its version is not known,

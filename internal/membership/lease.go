@@ -119,7 +119,7 @@ func (m *Membership) beat() {
 	now := m.clock.now()
 	m.renew(now)
 	m.distances.review(now)
-	peers := append(m.choosePeers(now), m.clocksToAsk(now)...)
+	peers := slices.Concat(m.choosePeers(now), m.clocksToAsk(now), m.fading(now))
 	question := m.newBeat()
 	m.mu.Unlock()
 
