@@ -10,7 +10,17 @@
 
 **The fix, of the wait's reason.** `/readyz` and `status` on that node now name both clusters and a node of the second, and say what to do. They had advised to check `--advertise`.
 
-**Not taken.** To go over to whichever cluster works. The newcomer sees the same if its own cluster has lost its majority for a while, and the other is the old one, or a staging cluster. It would then take that one's replicas for good. This was not built.
+**Tried, and not kept: to go over to the other cluster.** In a prototype, a newcomer changed sides if it had waited 10 s, saw no majority of its first cluster, and had met a second. Two stories ran on whole nodes in memory, 20 times each.
+
+| Story | As it is | Going over |
+| --- | --- | --- |
+| The first cluster was given up, and one of its three nodes runs | The newcomer waits, 20 times | It is admitted, 20 times |
+| The first is the real one, and two of its three nodes are down for 45 s. The second is for staging | It waits, and then joins the real one, 20 times | **It joins staging, 20 times** |
+
+In the last case the newcomer read 0 cents where 1 had been paid, and acknowledged a payment that the real cluster never got. So the change turns a wait into wrong answers and lost turns.
+
+**Why no other rule does better.** Until the two nodes return, the newcomer sees the same in both stories: a cluster with one node of three, and another that works. A longer wait only takes a longer outage.
+Nor does it help that a restored cluster names its ancestor, since a staging cluster that was restored from a backup names it too. Only the operator knows which was given up, and says so by stopping the old node or correcting `--join`.
 
 **Test.** `TestBugNewcomerHidesASecondCluster`, and `TestBugEmptyNodeSticksToTheOldCluster`, which is expected to fail.
 

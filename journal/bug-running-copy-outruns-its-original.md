@@ -58,11 +58,11 @@ A node syncs only what it writes, and the log that it replays. So a folder that 
   `TestBugRunningCopyOutrunsItsOriginalUnstamped` stands for these. A stamp on every sync, kept for ever, was [tried, and not kept](#tried-a-stamp-on-every-sync-kept-for-ever).
 - The only original in reach has been away since before the snapshots (`TestBugRunningCopyMeetsAnOriginalThatWasAway`). It and the copy have just what they would have if the copies were the cluster. **No fix is possible.**
 - Two followers may exchange no stamp after the snapshots, and then only the leader can tell the copy. Once that stops, the other original goes on with it (`TestBugRunningCopyIsKnownOnlyToTheLeader`). A test met this by chance, in one run of 200.
-  To have followers exchange stamps now and then should mend it, unless their link is cut. That has not been tried.
+  To have followers learn each other's stamps [only narrows it](#tried-followers-learn-each-others-stamps): there may be none to learn (`TestBugRunningCopyNeverMetTheFollower`).
 - By reading: an original that was vouched for since it started refuses nobody, and gossip is not checked.
 - A copy whose marks are ahead of the originals [still convicts them](bug-copy-at-the-same-address.md), since that check comes first. It must: a machine that was reverted hears the same.
 
-Both open tests failed 40 times of 40.
+Each of the four open tests failed 40 times of 40.
 
 ## Tried: a stamp on every sync, kept for ever
 
@@ -83,6 +83,37 @@ This was built by setting `stampEvery` to 0 and lifting `stampsKept`. Each figur
 The first two rows are from two disks, and not from whole nodes. So it closes those two windows, and neither open test. **It was not kept, since it is worse than the bug.** Nothing bounds it: at 1,000 syncs a second,
 those figures come to 1.5 GB of memory, as much disk, and 27 s more at each start, for every day that a node has run. Every busy node would die of that. And it breaks a fault test, as [a stamp every 20 ms did](#attacked),
 where a witness went on refusing a reverted node after its reboot. To search the stamps on the disk would spare the memory and the start, but not the disk or that test. That was not built.
+
+## Tried: followers learn each other's stamps
+
+Four ways were built, as prototypes with no regard for earlier versions. **None was kept.** Three only narrow the case, and the fourth stops an ordinary failover.
+
+1. *Greet.* The replicas of a shard send each other an empty message every second. This needs no new field.
+2. *Relay.* Heartbeats and appends carry the leader's latest stamp of every other node. A follower saves those apart from the ones that it heard itself, so that a leader which has accepted a copy cannot wipe out its evidence.
+3. *History.* As 2, and a leader also gives its followers all its own stamps. Votes name the sender's latest stamp of each third node, and are refused if that node's history lacks it.
+4. *Doubt.* A request for a vote names those stamps, and is refused if the voter's are not the same.
+
+Each story ran 40 times on three nodes of `test/rig`. In all of them the leader has stopped, and the table counts the runs in which the other two did **wrong**.
+
+| Story | As it is | Greet | Relay | History | Doubt |
+| --- | --- | --- | --- | --- | --- |
+| The followers could talk, but had no cause to | 40 | 0 | 0 | 0 | 0 |
+| Their link was cut (`...IsKnownOnlyToTheLeader`) | 40 | 40 | 0 | 0 | 0 |
+| Since the snapshots one ran only among the originals, and the other only among the copies (`...NeverMetTheFollower`) | 40 | 40 | 40 | 0 | 0 |
+| The same, but the copy led the copies, and has the later stamp of the third node | not run | not run | not run | 34 | not run |
+| No copy at all: a follower is down for 40 s, and returns as the leader dies. They must elect another | 0 | 0 | 0 | 0 | **40** |
+
+In the third and fourth stories the original leader does refuse the copy, if it runs (40 of 40). With each of the first three ways, the other tests of `internal/replication` passed once. None was run in the simulator, on real processes or in a mixed cluster.
+
+**Why no rule on the latest stamps can close it.** Let a be the leader that has stopped, b an original, and c the copy, and let neither b nor c have run beside the other since the snapshots. Then each has only stamps of the other from before, which are true.
+What differs is that b has a stamp of a, and c has one of a's copy, say with a higher number. Now take a cluster with no copy, in which b went down after a's first stamp, and c heard the second.
+There b and c hold the very same stamps, and must elect a leader, since they are a sound majority. So a rule either lets the copy in, or stops that failover, as *Doubt* does.
+
+Only a's whole history tells the two apart. The fourth story shows that it is not enough for a leader to give it: every node would have to, to all its peers, at up to 1 MiB a peer on each disk. That is a new protocol and format, and was not built.
+It would still leave the first two cases of [what is left](#what-is-left).
+
+*Greet* and *Relay* would help where all the originals ran on after the snapshots. But the first adds traffic between all followers, and the second a field to every heartbeat and a new kind of row.
+Every cluster would bear that, and the advice would stay the same: never move a running copy among the originals.
 
 ## Attacked
 
