@@ -195,11 +195,17 @@ func (d described) withoutFormerZeros(old, data []byte) []byte {
 	if now := namesOfNils(st.kinds); !slices.ContainsFunc(now, func(n nilInKind) bool { return !slices.Contains(listed, n) }) {
 		return data
 	}
-	before := d.kindsWithPlaces(old)
+	before, known := d.kindsWithPlaces(old), map[string]bool{}
+	for t := range before {
+		known[t.String()] = true
+	}
 	for t, k := range d.kindsWithPlaces(data) {
+		wasListed := func(f *slot) bool { // a kind that the old value is no longer read with may have been renamed to this one
+			return slices.ContainsFunc(listed, func(n nilInKind) bool { return n.field == f.name && (n.kind == t.String() || !known[n.kind]) })
+		}
 		nils := map[*slot]bool{}
 		for place, f := range k.placesOfNils {
-			nils[f] = nils[f] || before[t] == nil || before[t].placesOfNils[place] != f || slices.Contains(listed, nilInKind{t.String(), f.name})
+			nils[f] = nils[f] || before[t] == nil || before[t].placesOfNils[place] != f || wasListed(f)
 		}
 		for i, e := range entries {
 			if string(e.name) == t.String() && bytes.Equal(e.shape, k.stored) {
