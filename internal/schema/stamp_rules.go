@@ -36,9 +36,9 @@ import (
 //	3  [checkUnset]                            6  [described.checkRetypedStrings], [described.checkQuotes]
 type rules struct {
 	root        reflect.Type
-	formerZeros map[*slot]bool       // the writer's fields to which rule 3 does not apply
-	tuples      map[tupleLength]bool // those that have been judged
-	waits       error                // the first reason to
+	formerZeros map[*slot]bool        // the writer's fields to which rule 3 does not apply
+	tuples      map[tupleLength][]int // see [tupleLength.insertedElements]
+	waits       error                 // the first reason to
 }
 
 func checkRules(data, formerZeros []byte, writer, reader *shape) error {
