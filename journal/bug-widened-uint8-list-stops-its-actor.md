@@ -13,4 +13,4 @@ numbers to `[]int64`, with no `Migrate`, and it was read as one number for each 
 
 **To avoid it,** add a `Migrate` or a `Convert`.
 
-**Tests.** `TestBugWidenedUint8ListStopsItsActor` is expected to fail. `TestBugPackedBytesAreReadAsNumbers` guards against the other.
+**Tests.** `TestBugWidenedUint8ListStopsItsActor` is expected to fail. `TestBugPackedBytesAreReadAsNumbers` guards against the other, and fails if the attempt is put back.

@@ -1,0 +1,28 @@
+# A lock hid an omitted nil
+
+`lock_hides_a_nil`. Earlier releases have it too. A part is open, as a case of `marshaler_changes_a_meaning_unseen`.
+
+**Who found it.** One of our testers.
+
+**How it showed.** A state pointed to a struct with a mutex, whose JSON methods wrote its lines under another name, or as a bare list. A release took the pointer off a line's `*int`, and read an omitted nil as 0. Without the mutex it waited.
+
+**The cause.** Where methods choose the names, only the stamp's list of unset fields shows a nil. The walk that makes that list stopped at any pointer to a struct with a lock, since other goroutines may use what that leads to.
+
+**The fix.** That walk is over a fresh reading. A pointer in it that lies beneath no methods was made by `encoding/json`, and is nobody else's, so the walk now follows it (`walker.mayEnter`). No format has changed.
+
+**Tests.** `TestBugLockHidesANil` fails without it. `TestWalkBeneathALockLeavesATableAlone` and `TestFormerZeroBeneathALockIsRolledBack` have what must go on working.
+
+**Cost.** If such a struct has a map or an interface, a save writes and reads it once more, to find the tables that it shares. Not measured.
+If its methods choose the names, the rollback of an `int` that became a `*int` now [waits where a nil is stored](bug-old-host-turns-zero-into-nil.md), as it does without a lock.
+
+## What is left
+
+**Open.** `TestBugLockHidesWhatIsOmitted` is expected to fail.
+
+- The nil is still missed if the pointer lies within another type that has JSON methods, or if an earlier build last saved the value.
+- The lists of omitted enums and of a union's kinds are made from the handler's own value, and stop at any such pointer. So a renumbered enum is misread there.
+
+**The attempt.** We had every walk follow such a pointer, unless two readings were seen to share a map behind it. The test then passed. But an unmarshaler may attach a table with a lock and no map.
+With a goroutine that replaced a slice in one, under its lock, a save panicked within 10 ms. That program is sound and needs no deploy, so the attempt was not kept.
+
+**The way out.** Hold the struct by value, or leave the lock out: an actor's turns run one at a time.
