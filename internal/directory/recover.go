@@ -139,7 +139,8 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 	}
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
 	found := &findings{survivors: make(map[ident.Node][]placement.Holding), promises: make(map[ident.Node][]placement.Shard)}
-	var doubted string // whose disk found.table is from, if that was set aside as out of date
+	setAside := make([]*placement.Table, len(living)) // of those that have no other table
+	var doubted string                                // whose disk found.table is from, if that was set aside as out of date
 	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor), Reread: reread}
 	for i, o := range d.callAll(ctx, nodes, request) {
 		if _, answered := errors.AsType[*api.Error](o.err); o.err != nil && !answered && !errors.Is(o.err, context.DeadlineExceeded) {
@@ -151,11 +152,11 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 		} else if o.err == nil {
 			o.err = d.checkOlderTable(ctx, nodes[i], o.answer.Version)
 		}
-		if o.err == nil {
-			o.err = d.checkSetAsideTable(o.answer.Update)
+		if o.err == nil && o.answer.Update != nil {
+			setAside[i], o.err = patch(nil, o.answer.Update)
 		}
-		if o.err == nil && o.answer.Update.GetVersion() > versionOf(found.table) {
-			found.table, o.err = patch(nil, o.answer.Update)
+		if o.err == nil && versionOf(setAside[i]) > versionOf(found.table) {
+			found.table = setAside[i]
 			if doubted = ""; slices.ContainsFunc(o.answer.Holdings, (*pb.Holding).GetDoubted) {
 				doubted = living[i].Name
 			}
@@ -174,7 +175,11 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 			found.successors = append(found.successors, describedBy(placement.Member{}, living[i]))
 		}
 	}
-	if own := d.Table(); versionOf(own) >= versionOf(found.table) {
+	own := d.Table() // only now, since any pull may have changed it
+	if err := checkSetAsideTables(own, found.table, setAside, living); err != nil {
+		return nil, err
+	}
+	if versionOf(own) >= versionOf(found.table) {
 		found.table = own
 	} else if own != nil && doubted != "" {
 		return nil, api.Errorf(api.CodeConflict, "the newest table is on a disk that %s set aside as out of date, and no running node has it. %s", doubted, doubtedAdvice(doubted))
@@ -199,11 +204,18 @@ func (d *Directory) checkOlderTable(ctx context.Context, peer ident.Node, versio
 	return err
 }
 
-// checkSetAsideTable is the same for the table of a disk that was set aside, which comes with the survey's answer.
-func (d *Directory) checkSetAsideTable(u *pb.Update) error {
-	if own := d.Table(); u != nil && mayHaveRivals(own) {
-		if t, err := patch(nil, u); err == nil && areRivals(own, t) {
-			return api.Errorf(api.CodeConflict, "the table that it has set aside cannot be taken: %v", errRival)
+// checkSetAsideTables is the same for the tables that the living nodes have set aside. It also compares them with the
+// newest among them, since the coordinator may have no table, or one from before either recovery.
+func checkSetAsideTables(own, newest *placement.Table, setAside []*placement.Table, living []membership.Member) error {
+	for i, t := range setAside {
+		if t != nil && own != nil && areRivals(own, t) {
+			return api.Errorf(api.CodeConflict, "cannot plan without %s: the table that it has set aside cannot be taken: %v", living[i].Name, errRival)
+		}
+	}
+	for i, t := range setAside {
+		if t != nil && areRivals(newest, t) {
+			return api.Errorf(api.CodeConflict, "%s has set aside a disk of another forced recovery than %s has; stop every node of the side that is to be given up",
+				living[i].Name, living[slices.Index(setAside, newest)].Name)
 		}
 	}
 	return nil
@@ -285,6 +297,9 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, request 
 		}
 	}
 	if err := setAside.checkDescent(replicas); err != nil {
+		return err
+	}
+	if err := setAside.checkAbandoned(d.Table(), replicas); err != nil {
 		return err
 	}
 	for i, r := range slices.Concat(replicas, remnants) {

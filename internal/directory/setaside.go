@@ -34,6 +34,7 @@ type inventory struct {
 	done      chan struct{} // closed once the rest is set
 
 	table    *placement.Table // the newest copy; nil if none can be read
+	tables   []keptTable      // all that can be read, in the order in which their stores were in use
 	replicas []keptReplica
 	// unread says that a store may have more replicas than those, and damaged that anything at all could not be read.
 	unread, damaged bool
@@ -50,6 +51,11 @@ func (inv *inventory) stale() bool {
 
 func (inv *inventory) rested() bool {
 	return time.Since(inv.ended) > max(time.Second, 2*inv.ended.Sub(inv.began))
+}
+
+type keptTable struct {
+	*placement.Table
+	store disk.Condemned
 }
 
 type keptReplica struct {
@@ -104,7 +110,7 @@ func (d *Directory) inventory(ctx context.Context) (*inventory, error) {
 	s.mu.Lock()
 	inv := s.latest
 	same := func(a, b disk.Condemned) bool {
-		return a.Path == b.Path && a.Forked() == b.Forked() && a.Doubted() == b.Doubted()
+		return a.Path == b.Path && a.Forked() == b.Forked() && a.Doubted() == b.Doubted() && a.Excused == b.Excused
 	}
 	if inv == nil || inv.stale() || !slices.EqualFunc(inv.stores, stores, same) {
 		inv = &inventory{stores: stores, done: make(chan struct{}), began: time.Now()}
@@ -160,8 +166,11 @@ func (d *Directory) addToInventory(inv *inventory, store disk.Condemned) error {
 	}
 	if t, err := copied.read(remains.Rows()); err != nil && !disk.IsDamage(err) {
 		return err
-	} else if versionOf(t) > versionOf(inv.table) {
-		inv.table = t
+	} else if t != nil {
+		inv.tables = append(inv.tables, keptTable{t, store})
+		if t.Version > versionOf(inv.table) {
+			inv.table = t
+		}
 	}
 	replicas, err := replication.Survey(d.ctx, remains.Rows(), d.store.Actors)
 	for _, r := range replicas {
@@ -206,6 +215,27 @@ func (inv *inventory) checkDescent(live []replication.Status) error {
 		if alone := (inventory{replicas: []keptReplica{r}}); r.store.Forked() && len(alone.offered(live)) > 0 {
 			return api.Errorf(api.CodeConflict, "it has set aside a disk that may be a copy which has run elsewhere; move %s out of the data folder, "+
 				"or if shards may restart from that history, delete the file CONDEMNED in it", r.store.Path)
+		}
+	}
+	return nil
+}
+
+// checkAbandoned refuses to offer a store from a forced recovery that did not lead to this node's next disks, which
+// were admitted by another side. Its replicas may have the later epochs, and would be preferred to that side's.
+// own is the table of the disk in use. If there is none, the stores' tables are on offer too.
+func (inv *inventory) checkAbandoned(own *placement.Table, live []replication.Status) error {
+	for i, then := range inv.tables {
+		missedIt := func(t *placement.Table) bool {
+			return t != nil && (lineage(t.Version) < lineage(then.Version) || areRivals(t, then.Table))
+		}
+		abandoned := missedIt(own) || slices.ContainsFunc(inv.tables[i+1:], func(next keptTable) bool { return missedIt(next.Table) })
+		if !abandoned || then.store.Excused {
+			continue
+		}
+		alone := inventory{replicas: slices.DeleteFunc(slices.Clone(inv.replicas), func(r keptReplica) bool { return r.store.Path != then.store.Path })}
+		if own == nil || len(alone.offered(live)) > 0 {
+			return api.Errorf(api.CodeConflict, "it has set aside a disk of another forced recovery; move %s out of the data folder, "+
+				"or if shards may restart from that history, delete the file CONDEMNED in it", then.store.Path)
 		}
 	}
 	return nil

@@ -23,10 +23,11 @@ type Condemned struct {
 	Path, Reason string
 	// Superseded says that the cluster has since been seen whole, with all that this store could add.
 	Superseded bool
+	// Excused says that an operator has deleted its reason, to let its history count.
+	Excused bool
 
-	files   vfs.FS
-	excused bool // an operator has deleted its reason
-	number  int  // in the set-aside folder; zero if no start has moved it there yet
+	files  vfs.FS
+	number int // in the set-aside folder; zero if no start has moved it there yet
 }
 
 // ListCondemned lists the condemned stores of a data folder, oldest first. The node may be running.
@@ -58,7 +59,7 @@ func describeCondemned(files vfs.FS, path string, number int) Condemned {
 		reason, _ := io.ReadAll(f) // a reason that is lost counts as the worse one, in Stale
 		c.Reason = strings.TrimSpace(string(reason))
 	} else {
-		c.excused = errors.Is(err, fs.ErrNotExist)
+		c.Excused = errors.Is(err, fs.ErrNotExist)
 	}
 	return c
 }
@@ -68,7 +69,7 @@ func (c Condemned) Stale() bool { return !strings.Contains(c.Reason, ErrCorrupt.
 
 // Doubted reports whether the store is [Condemned.Stale], and no operator has said that its history may count.
 // An old copy may have run elsewhere since it was made, and nothing on it tells.
-func (c Condemned) Doubted() bool { return c.Stale() && !c.excused }
+func (c Condemned) Doubted() bool { return c.Stale() && !c.Excused }
 
 // Forked reports whether the store was condemned with [ErrForked].
 func (c Condemned) Forked() bool { return strings.Contains(c.Reason, ErrForked.Error()) }
