@@ -13,3 +13,5 @@
 **Test.** `TestBugRecoveryTakesADamagedRivalsReplica`.
 
 **Cost.** None.
+
+**Limits.** It left [two other ways](bug-recovery-takes-a-rivals-set-aside-disk.md), which are now closed.

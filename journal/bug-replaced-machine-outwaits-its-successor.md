@@ -9,4 +9,7 @@
 **Why it is open.** Until the successor is back, nothing tells this from one that has died for good. Then the old machine must get the seat with no operator, as any node with an empty disk does,
 and `TestBugReplacedMachineOustsItsSuccessor` asks for that. So any wait that ends is too short for some restart. `doctor` warns of the old machine for as long as it waits.
 
+**The attempt.** We let the old machine wait for ever, which is one condition less. This bug's test then passed, and that one failed: three minutes after the successor had died for good, all 32 shards still lacked a replica.
+So would they if a node came back to an earlier address of its name, and found its disk corrupt. That trades a rebuild, which loses nothing, for a cluster that stays one failure from a stop until an operator acts. It was not kept.
+
 **Test.** `TestBugReplacedMachineOutwaitsItsSuccessor` is expected to fail.
