@@ -51,6 +51,8 @@ func TestNewMessagesArePipelined(t *testing.T) {
 
 func TestAfterNamesOnlyAnUnansweredPredecessor(t *testing.T) {
 	inWorld(t, client.Config{}, func(w *world) {
+		// b may wait for a's connection, and then a little longer. On a near link, a would be answered by then.
+		w.Net.SetConditions(memnet.Conditions{Delay: 10 * time.Millisecond})
 		after := map[string]string{}
 		w.Play(standin.Script{Before: func(_ int, s *api.Send) *api.Error { after[s.ID] = s.After; return nil }})
 		w.chain("box", "a", "b")[1].want(nil)
