@@ -306,6 +306,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`deadly_only_in_a_node`](bug-deadly-only-in-a-node.md) A message that is deadly only in a node kills three times.
 - [`deep_nil_is_read_as_zero`](bug-deep-nil-is-read-as-zero.md) A nil beneath three marshalers was read as zero.
 - [`default_added_to_an_unmarshaler_replaces_a_zero`](bug-default-added-to-an-unmarshaler-replaces-a-zero.md) A default that was added to an unmarshaler replaced a stored zero.
+- [`departure_is_taken_for_a_false_death`](bug-departure-is-taken-for-a-false-death.md) A node that had left stayed in a peer's view.
 - [`derived_field_in_form_stops_actor`](bug-derived-field-in-form-stops-actor.md) A derived field stops its actor if the form is encrypted, or holds that field too.
 - [`derived_interface_stops_actor`](bug-derived-interface-stops-actor.md) A derived interface that had become nil stopped its binary state.
 - [`derived_member_marked_kept`](bug-derived-member-marked-kept.md) A derived member was marked as kept, and its actor stopped.

@@ -208,7 +208,9 @@ func (m *Membership) Leave() {
 	// memberlist does not tell its user a departure from a death, so the news
 	// goes out in the profile first. If either message is lost, the others'
 	// probes find out soon enough.
-	time.Sleep(2 * gossipInterval)
+	time.Sleep(gossipInterval)
+	m.showList()
+	time.Sleep(gossipInterval)
 	_ = m.list.Leave(2 * gossipInterval)
 }
 

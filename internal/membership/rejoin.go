@@ -59,6 +59,20 @@ func (m *Membership) compareLists(peer ident.Node, addr netip.AddrPort, digest u
 	}
 }
 
+// showList has every member of a small cluster compare its list with ours now, and so
+// fetch a rumour that has missed it. In a larger one, nobody would swap so soon.
+func (m *Membership) showList() {
+	m.mu.Lock()
+	var peers []netip.AddrPort
+	if patience(len(m.census.listed)) == 0 {
+		peers = slices.SortedFunc(maps.Values(m.census.addrs), netip.AddrPort.Compare)
+	}
+	question := m.newBeat()
+	question.Clock = uint64(m.clock.now())
+	m.mu.Unlock()
+	m.send(question, peers...)
+}
+
 // reconcileLists makes the swaps that compareLists asks for.
 func (m *Membership) reconcileLists(ctx context.Context) {
 	for {
