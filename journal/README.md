@@ -218,6 +218,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [179](179-the-attacks-at-version-10.md) The attacks at version 10.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
+- [`abandoned_recovery_takes_a_cluster_that_shrank_again`](bug-abandoned-recovery-takes-a-cluster-that-shrank-again.md) An abandoned recovery takes a cluster that has grown and shrunk again.
 - [`abandoned_recovery_takes_the_cluster_back`](bug-abandoned-recovery-takes-the-cluster-back.md) A recovery that was abandoned takes the cluster back.
 - [`actortest_clock_passes_what_nodes_fail`](bug-actortest-clock-passes-what-nodes-fail.md) actortest's clock passed handlers that fail on a node.
 - [`actortest_depends_on_its_machines_zone`](bug-actortest-depends-on-its-machines-zone.md) `actortest` depended on its machine's zone.
@@ -225,6 +226,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`added_field_makes_converted_items_unreadable`](bug-added-field-makes-converted-items-unreadable.md) Adding a field beside a kept `Convert` made items unreadable.
 - [`added_field_sends_values_to_old_convert`](bug-added-field-sends-values-to-old-convert.md) A new field sent stored values to an old `Convert`.
 - [`added_field_stops_values_beside_a_convert`](bug-added-field-stops-values-beside-a-convert.md) An added field stopped the values that were saved beside a `Convert`.
+- [`address_without_a_text_stops_its_actor`](bug-address-without-a-text-stops-its-actor.md) An address without a text stopped its actor.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
@@ -389,6 +391,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`given_up_disk_is_deleted`](bug-given-up-disk-is-deleted.md) A disk with the only copy of acknowledged turns was deleted as superseded.
 - [`given_up_nodes_revive_the_old_group`](bug-given-up-nodes-revive-the-old-group.md) Two groups served one shard after a forced recovery.
 - [`given_up_nodes_serve_after_meeting_the_recovery`](bug-given-up-nodes-serve-after-meeting-the-recovery.md) Nodes that were given up served again, after they had met the recovery.
+- [`given_up_nodes_that_wake_stop_a_sound_recovery`](bug-given-up-nodes-that-wake-stop-a-sound-recovery.md) Nodes that were given up stopped a sound recovery when they woke.
 - [`given_up_pair_serves_beside_the_cluster`](bug-given-up-pair-serves-beside-the-cluster.md) Two nodes that were given up served beside the recovered cluster.
 - [`given_up_table_returns_after_a_vouch`](bug-given-up-table-returns-after-a-vouch.md) After a vouch, a node that returned brought back the table that was given up.
 - [`go_between_is_found_by_chance`](bug-go-between-is-found-by-chance.md) A way round a cut was found only by chance.
@@ -484,9 +487,11 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`lenient_enum_passes_for_derived`](bug-lenient-enum-passes-for-derived.md) A lenient enum with unusual numbers may read a later name as its default.
 - [`lenient_unmarshaler_refuses_its_default`](bug-lenient-unmarshaler-refuses-its-default.md) A lenient unmarshaler's default was refused.
 - [`light_caller_refused`](bug-light-caller-refused.md) Beside a flood of large turns, a light caller got 429.
+- [`link_test_races_with_a_dial`](bug-link-test-races-with-a-dial.md) A test of the Go client's links raced with a dial.
 - [`link_that_drops_large_packets_starves_a_replica`](bug-link-that-drops-large-packets-starves-a-replica.md) A link that dropped large packets starved a replica.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
 - [`list_in_map_order_hides_new_field`](bug-list-in-map-order-hides-new-field.md) A list in a map's order hid a new field.
+- [`lock_hides_a_nil`](bug-lock-hides-a-nil.md) A lock hid an omitted nil.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
@@ -591,6 +596,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`one_body_outgrows_memory`](bug-one-body-outgrows-memory.md) One body can decode to more than a node's `--memory`.
 - [`one_crash_slows_sound_reads_for_good`](bug-one-crash-slows-sound-reads-for-good.md) One crash slowed sound reads for good.
 - [`one_cut_link_stops_a_repair`](bug-one-cut-link-stops-a-repair.md) One cut link stopped a repair, or a drain.
+- [`one_death_hands_the_cluster_to_an_abandoned_recovery`](bug-one-death-hands-the-cluster-to-an-abandoned-recovery.md) One death hands the cluster to an abandoned recovery.
 - [`one_failing_disk_fills_the_sound_ones`](bug-one-failing-disk-fills-the-sound-ones.md) One failing disk filled the sound ones.
 - [`one_hang_bars_message`](bug-one-hang-bars-message.md) One hang barred every other message with the same body.
 - [`one_kill_saves_a_turn_without_the_nodes_data`](bug-one-kill-saves-a-turn-without-the-nodes-data.md) After one kill, a sandbox accepted what every node refuses.
@@ -683,6 +689,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`recovery_repeats_mail_that_was_direct`](bug-recovery-repeats-mail-that-was-direct.md) After a forced recovery, mail that had come directly was applied again by way of another actor.
 - [`recovery_seats_an_older_node`](bug-recovery-seats-an-older-node.md) A recovery gave a seat to a node that was too old.
 - [`recovery_takes_a_damaged_rivals_replica`](bug-recovery-takes-a-damaged-rivals-replica.md) A recovery took the replica of a rival's damaged disk.
+- [`recovery_takes_a_rivals_set_aside_disk`](bug-recovery-takes-a-rivals-set-aside-disk.md) A recovery took a rival's set-aside disk by two other ways.
 - [`recovery_takes_an_older_rivals_replica`](bug-recovery-takes-an-older-rivals-replica.md) A recovery restarted a shard from an abandoned history.
 - [`recovery_with_unheard_split`](bug-recovery-with-unheard-split.md) Half of a shard never answered after a forced recovery.
 - [`redelivered_mail_pays_twice_after_recovery`](bug-redelivered-mail-pays-twice-after-recovery.md) After a forced recovery, mail that was delivered again made its calls under new keys.
@@ -702,6 +709,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`removed_replica_blocks_election`](bug-removed-replica-blocks-election.md) No leader was elected just after a replica's removal.
 - [`renamed_field_escapes_its_digests`](bug-renamed-field-escapes-its-digests.md) A renamed field of a binary state escaped its digests.
 - [`renamed_fields_are_refused`](bug-renamed-fields-are-refused.md) A nil was refused, since any of two fields might have had it.
+- [`renamed_kind_loses_its_nils`](bug-renamed-kind-loses-its-nils.md) A union's kind lost its nils when it was renamed.
 - [`renumbered_enum_changes_an_omitted_zero`](bug-renumbered-enum-changes-an-omitted-zero.md) A renumbered enum changed the meaning of an omitted zero.
 - [`reordered_list_loses_marks`](bug-reordered-list-loses-marks.md) A lenient enum in a list that is written in another order was read as its default.
 - [`repeat_behind_the_head_says_not_applied`](bug-repeat-behind-the-head-says-not-applied.md) A repeat of a message in doubt was told "not applied".
@@ -799,6 +807,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`slow_deaths_warn_nobody`](bug-slow-deaths-warn-nobody.md) A message that killed slowly took node after node.
 - [`slow_disk_gets_its_snapshot_again`](bug-slow-disk-gets-its-snapshot-again.md) A very slow disk got its snapshot again and again.
 - [`slow_disk_outlasts_a_failover`](bug-slow-disk-outlasts-a-failover.md) One slow disk made a failover take half a minute.
+- [`slow_failure_blocks_small_clients`](bug-slow-failure-blocks-small-clients.md) One slow failure stopped a Python or TypeScript client's sends to an actor.
 - [`slow_failure_is_never_told`](bug-slow-failure-is-never-told.md) A handler that failed slowly hung its sender.
 - [`slow_follower_fetches_for_ever`](bug-slow-follower-fetches-for-ever.md) An emptied node on a slow disk was never rebuilt under load.
 - [`slow_host_sheds_nothing`](bug-slow-host-sheds-nothing.md) Beside busy peers, a slow node shed no hosting.
@@ -869,6 +878,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`trusting_drops_an_added_authority`](bug-trusting-drops-an-added-authority.md) An authority that a program added was no longer trusted.
 - [`tunnel_drops_large_packets`](bug-tunnel-drops-large-packets.md) A tunnel crossed the very link that dropped large packets.
 - [`tunnelled_peer_is_never_caught_up`](bug-tunnelled-peer-is-never-caught-up.md) A node that could dial all never said that it had caught up.
+- [`tuple_that_ends_in_zero_is_refused`](bug-tuple-that-ends-in-zero-is-refused.md) A tuple that ended in zero was refused.
 - [`twice_recovered_node_takes_the_cluster_back`](bug-twice-recovered-node-takes-the-cluster-back.md) A node that had been recovered twice took a cluster back to its own history.
 - [`twins_share_a_cluster`](bug-twins-share-a-cluster.md) Clients were served by a staging copy of the cluster.
 - [`two_clocks_delay_timers`](bug-two-clocks-delay-timers.md) With only two clocks, one that was behind stopped all timers.

@@ -469,6 +469,17 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(attempts[0][0], attempts[1][0])
         self.assertLess(int(attempts[0][1]), int(attempts[1][1]))
 
+    def test_a_failure_that_ends_an_earlier_calls_doubt_is_not_retried(self) -> None:
+        def failed(settled: bool) -> Step:
+            return answer(500, json.dumps({"status": 500, "code": "handler_failed", "detail": "", "settled": settled}))
+
+        busy = problem(429, "overloaded", "60")
+        actor = self.serve(problem(503, "unavailable"), busy, failed(False), failed(True), OK, OK)
+        with self.assertRaises(keelhaul.Unknown):
+            actor.send("m", id="a")
+        actor.send("m", id="b")
+        self.assertEqual("".join(self.ids), "aaaab")
+
     def test_a_watch_outlives_its_token(self) -> None:
         revoked = 'event: problem\ndata: {"status": 401, "code": "unauthenticated", "detail": ""}\n\n'
         streams = [answer(200, event(position) + revoked) for position in (1, 2)]

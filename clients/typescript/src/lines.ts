@@ -95,6 +95,7 @@ export class Lines {
         request.uncertain = true; // the caller is settling it
         request.repeats = doubt.repeats ?? doubt.began;
       } else if (doubt) {
+        doubt.abandoned = true;
         await this.#settle(line, doubt, limit).catch((error) => {
           // With a bad token, this message would have got the same.
           if (!(error instanceof Problem) || error.code === "unauthenticated") throw error;

@@ -29,6 +29,8 @@ export interface ActorRequest extends Request {
   slice: number;
   /** If it is a send, that as a batch would hold it. */
   entry?: string;
+  /** Its caller has gone, so it is sent only to end the doubt. */
+  abandoned?: boolean;
 }
 
 /** When a call stops trying. The deadline is by `performance.now()`. */
@@ -204,6 +206,7 @@ export class Nodes {
           request.settle ||= request.uncertain;
         }
         if (!retryable(failure) || handlerFailures === maxHandlerFailures) throw failure;
+        if (request.abandoned && failure.settled) throw failure; // one more attempt could only put it in doubt again
       }
       signal?.throwIfAborted();
       if (failure instanceof Unavailable) throw failure; // which is no node's fault

@@ -353,6 +353,15 @@ test("a failure that bars the earlier attempts blocks nothing", async (t) => {
   assert.ok(Number(attempts[0]![1]) < Number(attempts[1]![1]));
 });
 
+test("a failure that ends an earlier call's doubt is not retried", async (t) => {
+  const failed = (settled: boolean) =>
+    answer(500, JSON.stringify({ status: 500, code: "handler_failed", detail: "", settled }));
+  const { actor, ids } = await serve(t, [lost, busy, failed(false), failed(true), ok, ok]);
+  await assert.rejects(actor.send("m", {}, { id: "a" }), Unknown);
+  await actor.send("m", {}, { id: "b" });
+  assert.equal(ids.join(""), "aaaab");
+});
+
 /** An actor that replies with the text of the body. */
 function echo() {
   const bodies: unknown[] = [];

@@ -72,6 +72,7 @@ class Request:
     uncertain: bool = False  # an attempt may have been applied, or may yet be
     undeniable: bool = False  # "not applied" may be untrue anyway, as when it repeats an id that is unsettled
     settle: bool = False  # it goes alone, and if its handler fails the cluster is to bar its earlier attempts
+    abandoned: bool = False  # its caller has gone, so it is sent only to end the doubt
     began: Moment | None = None  # the attempt that left it in doubt
     repeats: Moment | None = None  # since when an earlier call with its id may have been applied
     doubts: tuple[int, ...] = ()  # for how many seconds each of its sends has been in doubt, at the present attempt

@@ -89,6 +89,7 @@ class Lines:
                     request.uncertain = True  # the caller is settling it
                     request.repeats = doubt.repeats or doubt.began
                 else:
+                    doubt.abandoned = True
                     try:
                         self._settle(line, doubt, deadline)
                     except Problem as problem:

@@ -190,6 +190,8 @@ class Nodes:
                 request.settle = request.settle or failure.code == "handler_failed" and request.uncertain
                 if failure.code not in RETRYABLE or handler_failures == MAX_HANDLER_FAILURES:
                     raise failure
+                if request.abandoned and failure.settled:  # one more attempt could only put it in doubt again
+                    raise failure
             if not isinstance(failure, Problem) or failure.code == "minority":
                 self._routes.lost(call.node)
             call.tried.add(call.node)
