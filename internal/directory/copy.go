@@ -109,6 +109,11 @@ func (r *rumour) isRival(peer ident.Node, version uint64) bool {
 	return ok && rivalIn == lineage(version)
 }
 
+// IsRival reports whether a peer was found to have a rival's table. It never blocks.
+func (d *Directory) IsRival(peer ident.Node) bool {
+	return d.rumour.isRival(peer, versionOf(d.Table()))
+}
+
 // take returns a peer that has something newer than have, or zero, and forgets it.
 func (r *rumour) take(have uint64) ident.Node {
 	r.mu.Lock()

@@ -118,7 +118,7 @@ func begin(cfg Config) (*life, error) {
 	l.queue = admission.NewQueue(admission.Config{Env: e, Memory: waiting, Debt: d.Debt})
 	d.PaceBy(l.queue)
 	l.witness = witness.New(witness.Config{
-		Env: e, Disk: d, Send: l.members.Note, SendVia: l.noteVia, Table: l.directory.Table, Alive: l.alive,
+		Env: e, Disk: d, Send: l.members.Note, SendVia: l.noteVia, Table: l.directory.Table, Alive: l.alive, Rival: l.directory.IsRival,
 		Seeks: slices.ContainsFunc(cfg.Join, func(addr string) bool { return addr != cfg.Listen && addr != cfg.Advertise }),
 	})
 	l.backups = newBackups(l)

@@ -29,6 +29,7 @@ type peer struct {
 	said  *witnesspb.Testimony // its latest answer; nil if it gave none
 	asked int                  // in how many rounds
 	owes  bool                 // an answer to the latest round
+	rival bool                 // see [Config.Rival]
 }
 
 // against returns proof that the disk is out of date, if there is any. One
@@ -116,7 +117,12 @@ func (e *evidence) lacking(t *placement.Table, alive func(ident.Node) bool) stri
 			continue
 		}
 		if p.said.Table > t.Version {
-			return "it is fetching the current roster from " + p.name
+			if !p.rival {
+				return "it is fetching the current roster from " + p.name
+			} else if alive(id) { // its side may be the one that is wanted
+				return p.name + " has the table of another forced recovery; stop every node of the side that is to be given up"
+			}
+			continue // as if it had been stopped before this node started
 		}
 		if e.ofAnother(p) {
 			continue

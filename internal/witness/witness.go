@@ -59,6 +59,8 @@ type Config struct {
 	Table func() *placement.Table
 	// Alive names the nodes that gossip believes to be alive.
 	Alive func() map[ident.Node]string
+	// Rival, unless nil, reports whether a peer was found to have the table of another forced recovery, which this node never takes.
+	Rival func(ident.Node) bool
 	// Seeks says that the node was given the address of another.
 	Seeks bool
 }
@@ -159,6 +161,9 @@ func (w *Witness) weigh(t *placement.Table, alive map[ident.Node]string) error {
 	}
 	if proof := w.evidence.rolledBack(t); proof != nil {
 		return proof
+	}
+	for id, p := range w.evidence.peers {
+		p.rival = w.cfg.Rival != nil && w.cfg.Rival(id)
 	}
 	lacking := w.evidence.lacking(t, isAlive)
 	if lacking == "" {
