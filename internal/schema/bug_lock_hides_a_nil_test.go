@@ -50,6 +50,10 @@ func TestBugLockHidesANil(t *testing.T) {
 	wantFate(t, fits, plain{lockedListOf(lineWithLimit{})}, new(optional))
 }
 
+func TestBugLockHidesARetypedString(t *testing.T) {
+	wantFate(t, lost, of[*lockedList[[]byte]]{lockedListOf([]byte("label"))}, new(of[*lockedList[string]]))
+}
+
 func TestWalkBeneathALockLeavesATableAlone(t *testing.T) {
 	defer clear(lockedRates)
 	for i := range 20_000 {

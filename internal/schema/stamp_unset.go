@@ -37,7 +37,7 @@ func (d described) unsetIn(v reflect.Value, shared sharing) []byte {
 	if !slices.ContainsFunc(d.allFields, (*slot).mayBeUnsetUnseen) {
 		return nil
 	}
-	unset, w := map[*slot]bool{}, newUnsetWalker(shared)
+	unset, w := map[*slot]bool{}, newReadingWalker(shared, false)
 	w.visit = func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.isUnsetUnseen(v) {
 			unset[f] = true

@@ -35,9 +35,9 @@ func newWalker(shared sharing, elements bool) *walker {
 	return &walker{shared: shared, elements: elements, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
 }
 
-// newUnsetWalker is for a value that has just been read from its JSON. It visits only fields.
-func newUnsetWalker(shared sharing) *walker {
-	w := newWalker(sharing{}, false)
+// newReadingWalker is for a value that has just been read from its JSON.
+func newReadingWalker(shared sharing, elements bool) *walker {
+	w := newWalker(sharing{}, elements)
 	w.reading = true
 	maps.Copy(w.shared, shared)
 	return w
