@@ -154,15 +154,23 @@ func (d *dialer) plain(address string, to *node) (net.Conn, error) {
 	if took := time.Since(began); took > d.far {
 		to.latency.note(took)
 	}
-	return &link{Conn: conn}, nil
+	l := &link{Conn: conn, among: &to.links}
+	l.among.add(l)
+	return l, nil
 }
 
 // link is a connection of the Client's own transport. net/http calls one reused even if
 // it was only dialled for another request, so it cannot say whether connections are kept.
 type link struct {
 	net.Conn
+	among    *links
 	answered atomic.Bool
 	requests atomic.Int32 // that it has been given
+}
+
+func (l *link) Close() error {
+	l.among.remove(l)
+	return l.Conn.Close()
 }
 
 // discard closes a connection that has carried something else than a node's answer. The true one may

@@ -131,8 +131,12 @@ func (c *Client) roundTrip(n *node, req *http.Request) (*http.Response, error) {
 	if req.Context().Value(ownConnectionKey{}) != nil {
 		transport = c.unshared
 	}
-	resp, err := transport.RoundTrip(req.WithContext(context.WithValue(req.Context(), nodeKey{}, n)))
+	ctx, began := httptrace.WithClientTrace(context.WithValue(req.Context(), nodeKey{}, n), n.links.trace()), time.Now()
+	resp, err := transport.RoundTrip(req.WithContext(ctx))
 	if err != nil {
+		if context.Cause(ctx) == errSilent {
+			n.links.closeIdle(began)
+		}
 		return nil, lostError{fmt.Errorf("no answer from %s: %w", n.url, err)}
 	}
 	if api.Crossed(req, resp) {

@@ -443,6 +443,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`hung_reads_keep_the_shards`](bug-hung-reads-keep-the-shards.md) A node whose reads hung kept its shards.
 - [`hung_requests_stop_a_provider_for_good`](bug-hung-requests-stop-a-provider-for-good.md) Requests that hung in an outage stopped a provider for good.
 - [`id_forgotten_after_retention`](bug-id-forgotten-after-retention.md) A redelivery after seven days was applied again.
+- [`idle_connections_lead_to_a_hung_node`](bug-idle-connections-lead-to-a-hung-node.md) Clients tried each idle connection to a hung node.
 - [`idle_strangers_keep_a_node_out`](bug-idle-strangers-keep-a-node-out.md) Idle strangers kept a restarted node out.
 - [`indented_raw_json_overfills_a_turn`](bug-indented-raw-json-overfills-a-turn.md) Indented raw JSON overfilled a turn.
 - [`init_takes_any_retention`](bug-init-takes-any-retention.md) `init` took a retention of a millisecond, or one that overflowed.
@@ -723,6 +724,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`restart_forgets_large_flushes`](bug-restart-forgets-large-flushes.md) A restart forgot which flushes held large rows.
 - [`restart_on_a_bare_majority`](bug-restart-on-a-bare-majority.md) A restart on the larger side of a cut stopped that side.
 - [`restart_waits_for_a_distant_peer`](bug-restart-waits-for-a-distant-peer.md) A restart waited for a peer that was two nodes away.
+- [`restarted_node_waits_for_a_table_that_it_refuses`](bug-restarted-node-waits-for-a-table-that-it-refuses.md) A node that restarted waited for a table that it refused.
 - [`restore_again_believes_an_empty_node`](bug-restore-again-believes-an-empty-node.md) A restore that was run again believed an empty node.
 - [`restore_again_ignores_tokens_above`](bug-restore-again-ignores-tokens-above.md) A restore that was run again dropped its flags.
 - [`restore_again_still_waits_for_its_first_url`](bug-restore-again-still-waits-for-its-first-url.md) A restore waited for its dead first node if the others came up late.

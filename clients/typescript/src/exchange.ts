@@ -102,6 +102,9 @@ export interface Answer<T> {
   retryAfterMs: number;
 }
 
+/** Why an attempt is aborted, unless its caller has left. */
+export class Silence extends Error {}
+
 /** An answer other than 200, from a node or from a proxy before it. */
 export class Rejected {
   failure: Error;
@@ -166,7 +169,7 @@ export class Node {
     let silenceMs = withDistance();
 
     const attempt = new AbortController();
-    const abort = () => attempt.abort(new Error(`${this.url} stayed silent for too long`));
+    const abort = () => attempt.abort(new (signal?.aborted ? Error : Silence)(`${this.url} stayed silent for too long`));
     let watchdog: ReturnType<typeof setTimeout> | undefined;
     const heard = () => {
       if (watchdog === undefined) return;

@@ -2,7 +2,8 @@
 
 import type { ClientRequest, IncomingMessage } from "node:http";
 import { Agent, request, type RequestOptions } from "node:https";
-import type { Fetch } from "./exchange.js";
+import type { Duplex } from "node:stream";
+import { type Fetch, Silence } from "./exchange.js";
 
 const maxHandshakes = 8;
 const handshakeMs = 200; // after which one no longer counts: its node is far, or paused
@@ -42,10 +43,15 @@ export function trusting(ca: string | (() => string)): Fetch {
 class Pool {
   readonly #agent: Agent;
   readonly #waiting = new Set<() => void>();
+  readonly #freedAt = new WeakMap<Duplex, number>();
   #handshakes = 0;
 
   constructor(ca: () => string) {
-    const agent = (this.#agent = new Agent({ keepAlive: true }).on("free", () => this.#admit()));
+    const agent = (this.#agent = new Agent({ keepAlive: true }));
+    agent.on("free", (socket: Duplex) => {
+      this.#freedAt.set(socket, performance.now());
+      this.#admit();
+    });
     const connect = agent.createConnection.bind(agent);
     let latest = ca();
     agent.createConnection = (options, ...rest) => {
@@ -64,7 +70,11 @@ class Pool {
   ): void {
     const { signal } = options;
     signal.throwIfAborted();
-    const giveUp = () => this.#waiting.delete(start) && fail(signal.reason);
+    const began = performance.now();
+    const giveUp = () => {
+      if (signal.reason instanceof Silence) this.#closeIdle(began);
+      if (this.#waiting.delete(start)) fail(signal.reason);
+    };
     const start = () => {
       try {
         const sent = request(url, { ...options, agent: this.#agent }).on("error", fail);
@@ -81,6 +91,16 @@ class Pool {
     signal.addEventListener("abort", giveUp);
     this.#waiting.add(start);
     this.#admit();
+  }
+
+  /**
+   * Closes the connections that nothing has used after that time. A balancer or a firewall may lead new ones to a sound
+   * node while the old ones stay silent, and each attempt would wait on another of those.
+   */
+  #closeIdle(since: number): void {
+    for (const socket of Object.values(this.#agent.freeSockets).flatMap((sockets) => sockets ?? [])) {
+      if (this.#freedAt.get(socket)! <= since) socket.destroy();
+    }
   }
 
   #admit(): void {

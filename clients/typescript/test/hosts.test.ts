@@ -10,7 +10,9 @@ import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { Client, type Fetch, Unknown } from "keelhaul";
 import { trusting } from "keelhaul/node";
+import { Node } from "../dist/exchange.js";
 import { sliceOf } from "../dist/hash.js";
+import { Identity } from "../dist/identity.js";
 
 type Result = { status: number };
 const ack = (reply: unknown) => ({ position: 1, token: 1, duplicate: false, reply });
@@ -181,6 +183,33 @@ test("few connections are opened at a time, and those that hang keep no others o
   controller.abort();
   assert.equal(atFirst, 8);
   assert.ok((await requests).every(({ status }) => status === "rejected"));
+});
+
+test("after silence, the connections that were idle are not tried one by one", async (t) => {
+  let hung = false;
+  const sockets: Duplex[] = [];
+  t.mock.method(Agent.prototype as unknown as { createConnection(): unknown }, "createConnection", () => {
+    const socket: Duplex = new Duplex({
+      read() {},
+      write(chunk, _encoding, done) {
+        if (!hung && chunk.length > 0) setImmediate(() => socket.push("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}"));
+        done();
+      },
+    });
+    sockets.push(socket);
+    return Object.assign(socket, { setKeepAlive() {}, setTimeout() {}, setNoDelay() {}, ref() {}, unref() {} });
+  });
+  const node = new Node("https://node", () => undefined, trusting(""), new Identity(["https://node"]));
+  const ask = (ms: number, signal?: AbortSignal) => node.document({ path: "/" }, { ms, signal });
+  const open = () => sockets.filter((socket) => !socket.destroyed).length;
+  await Promise.all(Array.from({ length: 5 }, () => ask(60_000)));
+  await until(async () => sockets.every((socket) => socket.listenerCount("data") === 0));
+
+  hung = true;
+  await assert.rejects(ask(60_000, AbortSignal.timeout(10)));
+  assert.equal(open(), 4, "a caller who leaves says nothing of the node");
+  await assert.rejects(ask(10));
+  assert.equal(open(), 0);
 });
 
 test("an error of a socket that its request has let go ends no process", async (t) => {
