@@ -16,3 +16,7 @@ They still wait if Go has reported a crash, if a sandbox has crashed, or if one 
 **Cost.** While such a sandbox starts, a new message that calls `os.Exit` can kill a node, if none of its kind has been tried twice.
 
 **What is left.** A call that was itself running at a death, and comes again after that node is back, waits for the sandbox with its actor. If it did not, one message could kill more than a majority.
+
+**The test failed by luck,** in 3 runs of 5,000, and in 13 of 94 with yields put before every lock. Its sandbox got ready at 19 s, the very instant of a call.
+If that fell between the call's two looks at the sandbox, the call both put off the probation and was rehearsed, so 12 were counted. That does no harm.
+The sandbox now gets ready between two calls, and the count must be exactly 11, where 10 or 11 passed before.

@@ -26,12 +26,12 @@ func crashedIn(calls ...*Call) *pb.Death {
 	return d
 }
 
-// The program takes 19 s to start. Its busy handler was running at two kills.
+// The program takes 19.5 s to start, so that it gets ready between two calls. Its busy handler was running at two kills.
 func TestBugSlowSetupStallsAHandler(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := Open(Config{Env: env.System(slog.New(slog.DiscardHandler)), Program: program, Launch: func() (sandbox.Process, error) {
 			near, far := net.Pipe()
-			time.AfterFunc(19*time.Second, func() { sandbox.Serve(far, program, nil) })
+			time.AfterFunc(19500*time.Millisecond, func() { sandbox.Serve(far, program, nil) })
 			return piped{near}, nil
 		}})
 		defer q.Close()
@@ -47,7 +47,7 @@ func TestBugSlowSetupStallsAHandler(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		if rehearsed < 10 || rehearsed > 11 {
+		if rehearsed != 11 { // from 20 s to 30 s
 			t.Errorf("its probation lasted for %d calls, a second apart", rehearsed)
 		}
 	})
