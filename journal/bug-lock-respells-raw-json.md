@@ -2,7 +2,7 @@
 
 `lock_respells_raw_json`. **Open.** It breaks P67 and P132. Earlier releases have it too.
 
-**Who found it.** The generator of pairs, once we [gave its structs a mutex](bug-lock-hides-a-nil.md#the-generator).
+**Who found it.** The generator of pairs, once we [gave its structs a mutex](bug-lock-hides-a-nil.md#the-generator). We then showed it on three nodes.
 
 **How it shows.** A stored value points to a struct that has a lock and a `json.RawMessage`. That comes back compacted, with `<`, `>` and `&` escaped, so a signature over its bytes no longer holds. Its meaning as JSON is kept.
 If it is nil and is written as null, the save is refused.

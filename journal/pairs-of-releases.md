@@ -37,6 +37,7 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With the stamps of version 10 | 9,600 from 310,000 to 343,599 | 498,000 | 0 | 0 | 94,560 |
 | The same code, with `-version 8` | 320,000 to 321,499 | 78,000 | 0 | 0 | 14,781 |
 | With `-version 7` | 330,000 to 331,499 | 78,000 | 0 | 0 | 14,864 |
+| With the fixes for [locks](bug-lock-hides-a-nil.md) and tuples | 3,300 from 400,000 to 421,199 | 171,000 | 0 | 0 | 33,065 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 
@@ -66,6 +67,7 @@ Of the first 600, 55 had a silent loss, most through [fields without a digest](b
 | With the last fixes for gobs and interfaces | 1,700,000 to 1,704,499 | 221,000 | 0 | 0 |
 | With `-version 8` | 1,600,000 to 1,602,999 | 148,000 | 1 (1) | 0 |
 | With `-version 7` | 1,610,000 to 1,610,899 | 45,000 | 348 (81) | 0 |
+| With [an address that has no text](bug-address-without-a-text-stops-its-actor.md) served | 1,800,000 to 1,801,799 | 89,000 | 0 | 0 |
 
 Version 8 loses a value in each of those ten too. All that are left with the newest stamps have an expected failure. The loss with the stamps of version 8 is [a nil element](bug-nil-element-is-read-as-zero.md).
 Those with the stamps of version 7, which have no second digests, were not studied. The runs came before [one rule was narrowed](bug-empty-list-makes-an-added-version-wait.md). The generator gives no new field a default, so it cannot show that one is wrongly refused.
@@ -73,4 +75,4 @@ Those with the stamps of version 7, which have no second digests, were not studi
 **Cost.** CI plays 300 pairs, and some 50 that once failed, in about 50 s of CPU, most of it compiling: 19 s on four cores.
 
 **What it does not cover.** It runs handlers through the registry as a host does, and not on real nodes. Every value has a stamp.
-There are no arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.
+There are no [locks](bug-lock-hides-a-nil.md#the-generator), tuples, unions, arrays, map keys other than strings, clients' bodies, large values, or chains of three releases.
