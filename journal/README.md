@@ -493,6 +493,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
 - [`list_in_map_order_hides_new_field`](bug-list-in-map-order-hides-new-field.md) A list in a map's order hid a new field.
 - [`lock_hides_a_nil`](bug-lock-hides-a-nil.md) A lock hid an omitted nil.
+- [`lock_respells_raw_json`](bug-lock-respells-raw-json.md) Raw JSON behind a lock comes back in another spelling.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
 - [`log_outgrows_segments`](bug-log-outgrows-segments.md) With a replica down, the log grew far past its limit.
@@ -937,6 +938,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`watch_loses_its_advice`](bug-watch-loses-its-advice.md) A watch at a wrong address gave no advice.
 - [`watch_skips_turns_after_a_recovery`](bug-watch-skips-turns-after-a-recovery.md) A watch skipped new turns after a forced recovery.
 - [`watch_skips_turns_behind_a_paused_node`](bug-watch-skips-turns-behind-a-paused-node.md) A watch without a position began late, and skipped turns.
+- [`watch_stays_on_a_full_node`](bug-watch-stays-on-a-full-node.md) Behind a balancer, a watch kept asking a node that had no room.
 - [`watch_takes_a_count_that_is_too_high`](bug-watch-takes-a-count-that-is-too-high.md) A watch went on from a count of recoveries that its shard had not reached.
 - [`watch_without_a_token_skips_turns`](bug-watch-without-a-token-skips-turns.md) A watch from a position without a token skipped turns after a recovery.
 - [`watchers_take_all_connections`](bug-watchers-take-all-connections.md) Under a low limit on open files, watchers took all connections.

@@ -73,6 +73,7 @@ func (g *Gateway) watch(x *exchange) error {
 	defer end()
 	leave, ok := g.watchers.enter(x.caller.Token, g.Watchers, end)
 	if !ok {
+		x.w.Header().Set("Connection", "close") // for the reason of [exchange.sendElsewhere]
 		return api.Errorf(api.CodeOverloaded, "this node has too many watchers; try another, or give it more --memory")
 	}
 	defer leave()
