@@ -1,13 +1,18 @@
 """Finding hosts and batching, against servers that play a cluster."""
 
+import itertools
 import json
+import sys
 import threading
 import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from queue import SimpleQueue
+from types import FrameType
 from typing import Any
 from unittest import mock
 
@@ -122,6 +127,36 @@ class HostsTest(unittest.TestCase):
             finally:
                 node.gate.set()
         return sends
+
+    def test_a_send_that_is_interrupted_anywhere_stops_no_later_one(self) -> None:
+        class Interrupt(BaseException):
+            pass
+
+        left = 0  # of the points that the send may pass
+
+        def interrupt(frame: FrameType, event: str, _: object) -> None:
+            """A signal's handler runs as a function begins, or as one in C returns."""
+            nonlocal left
+            files = [Path(f.f_code.co_filename).name for f in (frame, frame.f_back) if f]
+            if event in ("call", "c_return") and {"_batcher.py", "_lines.py"} & set(files) and (left := left - 1) == 0:
+                raise Interrupt
+
+        def two_sends(actor: keelhaul.Actor) -> None:
+            with suppress(Interrupt):
+                sys.setprofile(interrupt)
+                actor.send("m")
+            sys.setprofile(None)
+            acks.put(actor.send("m"))
+
+        node, acks = self.node(), SimpleQueue[keelhaul.Ack]()
+        for point in itertools.count(1):
+            left = point
+            with keelhaul.Client(node.url) as client:
+                threading.Thread(target=two_sends, args=(client.actor("t", "k"),), daemon=True).start()
+                acks.get(timeout=60)
+            if left > 0:
+                break
+        self.assertGreater(point, 30)
 
     def test_the_hash_is_the_nodes(self) -> None:
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):

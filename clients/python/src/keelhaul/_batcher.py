@@ -6,6 +6,9 @@ The first sender of a batch posts it for all, so there is no thread of ours.
 
 A batch is answered only when its slowest send is. So the node gets little time for it, after which it answers
 the rest and gives that one a 503.
+
+A signal's handler may raise at any call. That could leave the lock of a Condition or an Event held, since
+they take it in Python code. So the bare lock is entered, and senders wait on a queue.
 """
 
 import math
@@ -14,6 +17,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.client import HTTPException
+from queue import Empty, SimpleQueue
 from typing import Any
 
 from ._errors import problem_of, verdict_of
@@ -25,15 +29,26 @@ LARGEST_ENTRY = 64 << 10  # bytes; a larger send gains nothing from company
 
 
 class _Batch:
-    def __init__(self) -> None:
+    def __init__(self, first: Request) -> None:
+        self.first = first
         self.entries: list[bytes] = []
         self.size = 0
         self.patience = math.inf  # the least of its senders'
         # It is numbered now, since it may leave after one of its sends has been given up and settled.
         headers = {"Content-Type": b"application/json", ATTEMPT: next_attempt()}
         self.request = Request("/v1/batch", headers=headers, members=("results",))
-        self.done = threading.Event()
+        self._ends = SimpleQueue[None]()
         self.outcome: Answer | Exception | None = None  # none if each send must go alone
+
+    def end(self) -> None:
+        for _ in self.entries:
+            self._ends.put(None)
+
+    def wait(self, deadline: float) -> None:
+        try:
+            self._ends.get(timeout=min(max(deadline - time.monotonic(), 0), threading.TIMEOUT_MAX))
+        except Empty:
+            raise TimeoutError("timed out") from None
 
 
 class Batcher:
@@ -42,7 +57,8 @@ class Batcher:
     def __init__(self, node: Node, least_time: float, most_time: float) -> None:
         """The times are the bounds of what the node is given for a batch."""
         self._node, self._least_time, self._most_time = node, least_time, most_time
-        self._changed = threading.Condition(threading.Lock())
+        self._lock = threading.Lock()
+        self._changed = threading.Condition(self._lock)
         self._gathering: _Batch | None = None
         self._under_way = 0
         self._left = 0.0  # when the latest request did
@@ -55,15 +71,19 @@ class Batcher:
             return self._node.fetch(request, patience)  # one in a hurry cannot wait for others
 
         was_uncertain, request.uncertain = request.uncertain, True  # once it joins, it cannot be taken back
-        batch, index = self._join(request, patience)
-        if index == 0:
-            with self._turn(batch):
-                if len(batch.entries) == 1:
-                    request.uncertain = was_uncertain
-                    return self._node.fetch(request, patience)
-                batch.outcome = self._post(batch, answer_within)
-        elif not batch.done.wait(min(deadline - time.monotonic(), threading.TIMEOUT_MAX)):
-            raise TimeoutError("timed out")
+        try:
+            batch, index = self._join(request, patience)
+            if index == 0:
+                with self._turn(batch):
+                    if len(batch.entries) == 1:
+                        request.uncertain = was_uncertain
+                        return self._node.fetch(request, patience)
+                    batch.outcome = self._post(batch, answer_within)
+        except BaseException:
+            self._disband(request)
+            raise
+        if index > 0:
+            batch.wait(deadline)
 
         if not isinstance(batch.outcome, Answer):
             request.uncertain = was_uncertain or batch.request.uncertain
@@ -79,8 +99,8 @@ class Batcher:
         raise rejected
 
     def _join(self, request: Request, patience: float) -> tuple[_Batch, int]:
-        with self._changed:
-            batch = self._gathering = self._gathering or _Batch()
+        with self._lock:
+            batch = self._gathering = self._gathering or _Batch(request)
             batch.entries.append(request.entry)
             batch.request.doubts += request.doubts
             batch.request.deadline = min(batch.request.deadline, request.deadline)
@@ -94,7 +114,7 @@ class Batcher:
     def _turn(self, batch: _Batch) -> Iterator[None]:
         """Wait until a batch is full or due, and count it as under way. However that ends, its senders wake."""
         try:
-            with self._changed:
+            with self._lock:
                 try:
                     while self._gathering is batch and (wait := self._due() - time.monotonic()) > 0:
                         self._changed.wait(wait)
@@ -104,10 +124,17 @@ class Batcher:
                     self._under_way, self._left = self._under_way + 1, time.monotonic()
             yield
         finally:
-            with self._changed:
+            with self._lock:
                 self._under_way -= 1
                 self._changed.notify_all()
-            batch.done.set()
+            batch.end()
+
+    def _disband(self, request: Request) -> None:
+        """Have the others go alone, if this send was to post them and has been interrupted."""
+        with self._lock:
+            if (batch := self._gathering) and batch.first is request:
+                self._gathering = None
+                batch.end()
 
     def _due(self) -> float:
         return self._left + GAP * self._under_way

@@ -151,8 +151,13 @@ class Lines:
                     turn.wait(min(left, threading.TIMEOUT_MAX))
             yield line
         finally:
-            with lock:
-                self._leave(actor, turn, id)
+            try:
+                with lock:
+                    self._leave(actor, turn, id)
+            except BaseException:  # from a signal's handler; the line would stay taken for good
+                with lock:
+                    self._leave(actor, turn, id)
+                raise
 
     def _leave(self, actor: str, turn: threading.Condition, id: str) -> None:
         line = self._lines.get(actor)
