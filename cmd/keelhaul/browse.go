@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -82,7 +81,7 @@ func (c *cli) watchCommand() *cobra.Command {
 			if from > 0 {
 				return c.withActor(ctx, args[0], show)
 			} else if lastToken > 0 {
-				return errors.New("--last-token needs --from")
+				return usagef("--last-token needs --from")
 			}
 			// Any wait before it asks where the actor is could skip turns. That question fails soon by itself.
 			of, err := parseActor(args[0])

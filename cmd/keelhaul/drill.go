@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,6 +36,11 @@ Scenarios: ` + strings.Join(drill.Scenarios(), ", ") + ".",
 		RunE: func(cmd *cobra.Command, names []string) (err error) {
 			if site.Nodes < 5 || site.Nodes > 1000 {
 				return usagef("--nodes must be from 5 to 1000")
+			}
+			for _, name := range names {
+				if !slices.Contains(drill.Scenarios(), name) {
+					return usagef("there is no scenario %q", name)
+				}
 			}
 			if site.Program, err = findParcelwise(site.Program); err != nil {
 				return err

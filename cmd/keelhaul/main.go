@@ -110,7 +110,13 @@ func (c *cli) run(ctx context.Context, args []string) int {
 	flags.BoolVar(&c.json, "json", false, "print JSON, for scripts")
 	flags.DurationVar(&c.timeout, "timeout", 15*time.Second, "how long to keep trying a request")
 	program.AddConfigFlag(flags)
-	root.AddCommand(c.commands()...)
+	for _, cmd := range c.commands() {
+		if !cmd.Runnable() { // cobra would answer a mistyped subcommand with the help, and no error
+			cmd.Args, cmd.Annotations = cobra.NoArgs, map[string]string{offline: "yes"}
+			cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+		}
+		root.AddCommand(cmd)
+	}
 	root.SetArgs(args)
 	root.SetOut(c.out)
 	root.SetErr(c.log)
