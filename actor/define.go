@@ -131,6 +131,7 @@ func handle[M, S any](name string, o options, sig signature, handler func(M, *Tu
 		}
 		h := &app.Handler{Open: o.flags&Internal == 0, ForgetID: o.flags&ForgetID != 0, Message: reflect.TypeFor[M](), Reply: sig.gives}
 		h.Decoded = func(body []byte) int { return o.conversions.decodedSize(h.Message, body) }
+		h.Alike = func(a, b []byte) bool { return schema.Alike(o.conversions.forms(h.Message), a, b) }
 		if forms := o.conversions.forms(h.Message); slices.ContainsFunc(forms, schema.HasUnmarshalers) {
 			h.ReadBody = func(body []byte) { _ = decodeRequest(body, new(M), o.conversions) }
 			if slices.ContainsFunc(forms, schema.HasBigNumbers) {

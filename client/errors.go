@@ -50,7 +50,7 @@ type Code = api.Code
 // the last thing that went wrong before a context ended.
 const (
 	CodeRefused         = api.CodeRefused       // the handler said no; the same id gets the same answer
-	CodeIDReused        = api.CodeIDReused      // the actor has had another message with this id
+	CodeIDReused        = api.CodeIDReused      // this id has had its turn, with another message or body. Under a new id, the same event would count twice
 	CodeHandlerFailed   = api.CodeHandlerFailed // the handler panicked or overran, several times running
 	CodeExpired         = api.CodeExpired       // a watch came too late; the Position is the oldest that it can have, or 0 after a forced recovery. Or a doubt has outlived its id
 	CodeWrongCluster    = api.CodeWrongCluster  // another cluster has taken the place of the Client's, as after a restore; make a new Client

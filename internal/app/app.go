@@ -54,6 +54,8 @@ type Handler struct {
 	ReadBody func(body []byte)
 	// Vast, if not nil, reports whether the numbers in a body may take far more memory to read than its length shows.
 	Vast func(body []byte) bool
+	// Alike, if not nil, reports whether two clients' bodies surely say the same. It runs none of the application's code.
+	Alike func(a, b []byte) bool
 	// Message and Reply are the Go types. Reply is nil if there is none.
 	Message, Reply reflect.Type
 }

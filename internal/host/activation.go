@@ -9,6 +9,7 @@ import (
 	"github.com/keelhaul/keelhaul/internal/app"
 	"github.com/keelhaul/keelhaul/internal/ident"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 
 // activation is an actor in memory. At most one worker has it at a time, and
@@ -44,6 +45,9 @@ type activation struct {
 // flight is a turn between its append and its commit.
 type flight struct {
 	then []func(error) // answers that depend on it
+	// Until it lands:
+	turn   *pb.Record // nil for an aside
+	before *flight
 }
 
 // review gives the activation a worker if it has work, or lets it rest if it has
@@ -78,12 +82,12 @@ func (a *activation) next() *job {
 	return j
 }
 
-// takeOff notes a turn that is about to be appended, which consumes id.
-func (a *activation) takeOff(id string) *flight {
-	f := new(flight)
+// takeOff notes a turn that is about to be appended, or with nil an aside.
+func (a *activation) takeOff(turn *pb.Record) *flight {
+	f, id := &flight{turn: turn}, turn.GetId()
 	a.shard.mu.Lock()
 	defer a.shard.mu.Unlock()
-	a.last = f
+	f.before, a.last = a.last, f
 	a.shard.appends.unsaved.Add(1)
 	a.unsaved++
 	a.recallCopies(id)
@@ -96,6 +100,7 @@ func (a *activation) land(f *flight, err error) {
 	a.shard.mu.Lock()
 	a.shard.appends.settle(err)
 	a.unsaved--
+	f.turn, f.before = nil, nil
 	a.lost = a.lost || err != nil
 	if a.last == f {
 		a.last = nil
@@ -105,6 +110,18 @@ func (a *activation) land(f *flight, err error) {
 	for _, then := range f.then {
 		then(err)
 	}
+}
+
+// unsavedTurn returns the turn that has consumed a client's id, if that has not landed.
+func (a *activation) unsavedTurn(id string) *pb.Record {
+	a.shard.mu.Lock()
+	defer a.shard.mu.Unlock()
+	for f := a.last; f != nil; f = f.before {
+		if f.turn.GetId() == id {
+			return f.turn
+		}
+	}
+	return nil
 }
 
 // whenSaved calls then once every turn so far is saved, or one is known not to be.

@@ -48,7 +48,7 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 	receipt, err := a.journal.Receipt(j.id)
 	repeats := false
 	if receipt != nil && err == nil {
-		repeats, err = a.journal.Repeats(j.fingerprint(), receipt)
+		repeats, err = a.repeats(j, receipt)
 	}
 	switch {
 	case err != nil:
@@ -59,7 +59,7 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 			return false, err
 		}
 		a.answerWhenSaved(j, api.Ack{}, api.Errorf(api.CodeIDReused,
-			"id %q was used for another message or body; give each message an id of its own", j.id))
+			"id %q has had its turn, with another message or body; if this is that event again, do not send it under a new id, and otherwise give each message an id of its own", j.id))
 		return false, nil
 	default:
 		if err := a.reserve(j, len(receipt.Reply)); err != nil {
@@ -87,6 +87,28 @@ func (a *activation) screenClient(j *job) (owed bool, err error) {
 		return err == nil, err
 	}
 	return false, a.postpone(&wait{job: j, id: missing, linked: linked})
+}
+
+// repeats reports whether a client's message is the one that got a receipt. Another release of
+// a typed client may write it in other bytes, which only the first body can show.
+func (a *activation) repeats(j *job, receipt *pb.Receipt) (bool, error) {
+	handler := a.typ.Handlers[j.message]
+	if same, err := a.journal.Repeats(j.fingerprint(), receipt); same || err != nil || handler == nil || handler.Alike == nil {
+		return same, err
+	}
+	first := a.unsavedTurn(j.id) // before the history, which it may reach meanwhile
+	if first == nil {
+		var err error
+		if first, err = a.journal.TurnOf(receipt); first == nil {
+			return false, err
+		}
+	}
+	if first.Message != j.message {
+		return false, nil
+	} else if err := a.reserve(j, len(j.body)+len(first.Body)); err != nil {
+		return false, err
+	}
+	return handler.Alike(first.Body, j.body), nil
 }
 
 // errBarred promises nothing, since a later request may have been applied, and so it needs no confirming.

@@ -181,7 +181,7 @@ func (a *activation) append(j *job, t *journal.Turn) error {
 	sh.charge(sh.session.Context(), j.class(), size-len(j.body))
 	bytes := int64(draft.Weight())
 	sh.noteUnsaved(j.client, bytes)
-	f := a.takeOff(j.id)
+	f := a.takeOff(t.Record)
 	draft.Append(func(err error) {
 		sh.noteUnsaved(j.client, -bytes)
 		if err != nil {
@@ -204,7 +204,7 @@ func (a *activation) aside(j *job, change journal.Aside, saved func()) error {
 	a.shard.workspace.settle(&j.work, &a.working, draft.Size()+len(a.journal.State().Data))
 	bytes := int64(draft.Weight())
 	a.shard.noteUnsaved(j.client, bytes)
-	f := a.takeOff("")
+	f := a.takeOff(nil)
 	draft.Append(func(err error) {
 		a.shard.noteUnsaved(j.client, -bytes)
 		if err != nil {

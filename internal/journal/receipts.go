@@ -74,14 +74,21 @@ func (a *Actor) Repeats(d Digest, r *pb.Receipt) (bool, error) {
 	if matches := d.Matches(r); !matches || r.FingerprintRest != 0 {
 		return matches, nil
 	}
+	turn, err := a.TurnOf(r)
+	return turn == nil || Fingerprint(turn.Message, turn.Body) == d, err
+}
+
+// TurnOf returns the turn that gave a client's receipt. It is nil unless the history has it, saved and with its body.
+func (a *Actor) TurnOf(r *pb.Receipt) (*pb.Record, error) {
 	for _, k := range historyRing.live(a.s.proposedEras().current) {
-		var turn pb.Record
-		if found, err := a.s.get(a.key(k, nil, be64(r.Position)), &turn); found || err != nil {
-			had := Fingerprint(turn.Message, turn.Body)
-			return had == d || had[0] != d[0], a.s.checked(err) // a body that was erased says nothing
+		turn := new(pb.Record)
+		if found, err := a.s.get(a.key(k, nil, be64(r.Position)), turn); err != nil {
+			return nil, a.s.checked(err)
+		} else if found && Fingerprint(turn.Message, turn.Body).Matches(r) { // a body that was erased does not
+			return turn, a.s.checked(nil)
 		}
 	}
-	return true, a.s.checked(nil)
+	return nil, a.s.checked(nil)
 }
 
 // The ways in which an [idIterator] can go.

@@ -493,13 +493,13 @@ var safeguards = []safeguard{
 	{
 		name: "mail after the commit",
 		file: "internal/host/turn.go",
-		find: "f := a.takeOff(j.id)",
+		find: "f := a.takeOff(t.Record)",
 		put: `defer func() {
 			for i := 0; BROKEN && i < len(t.Mail); i++ {
 				sh.relay.post(sh.outbox, t.Mail[i])
 			}
 		}()
-		f := a.takeOff(j.id)`,
+		f := a.takeOff(t.Record)`,
 		test: "TestNothingOfAnUnsavedTurnIsShown", seed: 1,
 	},
 	{
