@@ -493,7 +493,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`link_that_drops_large_packets_starves_a_replica`](bug-link-that-drops-large-packets-starves-a-replica.md) A link that dropped large packets starved a replica.
 - [`list_gives_up_at_once`](bug-list-gives-up-at-once.md) `keelhaul list` gave up at the first 503.
 - [`list_in_map_order_hides_new_field`](bug-list-in-map-order-hides-new-field.md) A list in a map's order hid a new field.
-- [`lock_hides_a_nil`](bug-lock-hides-a-nil.md) A lock hid an omitted nil.
+- [`lock_hides_a_nil`](bug-lock-hides-a-nil.md) A lock hides an omitted nil.
 - [`lock_respells_raw_json`](bug-lock-respells-raw-json.md) Raw JSON behind a lock comes back in another spelling.
 - [`log_beyond_a_gap_is_not_replayed`](bug-log-beyond-a-gap-is-not-replayed.md) A recovery drops the turns that lie beyond a gap in a damaged disk's log.
 - [`log_for_a_dead_node_fills_the_disks`](bug-log-for-a-dead-node-fills-the-disks.md) The log that was kept for a dead node filled the other disks.
@@ -774,6 +774,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`sandbox_lacks_service`](bug-sandbox-lacks-service.md) Two kills parked all calls of a sound service for good.
 - [`sandbox_refusal_is_final`](bug-sandbox-refusal-is-final.md) A refusal in a sandbox was saved as the message's turn.
 - [`sandbox_retries_hold_actor`](bug-sandbox-retries-hold-actor.md) Retries of mail that was too large held an actor in the sandbox.
+- [`save_enters_a_table_behind_a_lock`](bug-save-enters-a-table-behind-a-lock.md) A save entered a table behind a lock.
 - [`save_probe_hangs`](bug-save-probe-hangs.md) A save hangs if a marshaler loops on a value that the program never makes.
 - [`saved_floats_stop_their_actor`](bug-saved-floats-stop-their-actor.md) A state of tiny floats could be saved and never read.
 - [`scan_pays_between_many_items`](bug-scan-pays-between-many-items.md) A scan paid for deleted items between many that stayed.

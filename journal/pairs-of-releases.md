@@ -37,7 +37,7 @@ A **silent loss** is a value that is accepted and differs. A **false refusal** i
 | With the stamps of version 10 | 9,600 from 310,000 to 343,599 | 498,000 | 0 | 0 | 94,560 |
 | The same code, with `-version 8` | 320,000 to 321,499 | 78,000 | 0 | 0 | 14,781 |
 | With `-version 7` | 330,000 to 331,499 | 78,000 | 0 | 0 | 14,864 |
-| With the fixes for [locks](bug-lock-hides-a-nil.md) and tuples | 3,300 from 400,000 to 421,199 | 171,000 | 0 | 0 | 33,065 |
+| With the fix for tuples, and one for [locks](bug-lock-hides-a-nil.md) that was undone | 3,300 from 400,000 to 421,199 | 171,000 | 0 | 0 | 33,065 |
 
 The first two rows are from just before the generator stopped turning an `any` into a list, which the oracle took for a loss in a few pairs.
 

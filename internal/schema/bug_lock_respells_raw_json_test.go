@@ -4,8 +4,27 @@ package schema
 
 import (
 	"encoding/json"
+	"sync"
 	"testing"
 )
+
+// A lockedLines has methods that leave the names as they are.
+type lockedLines[T any] struct {
+	mu    sync.Mutex
+	Lines []T
+}
+
+func (l *lockedLines[T]) MarshalJSON() ([]byte, error) {
+	type plain lockedLines[T]
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return json.Marshal((*plain)(l))
+}
+
+func (l *lockedLines[T]) UnmarshalJSON(data []byte) error {
+	type plain lockedLines[T]
+	return json.Unmarshal(data, (*plain)(l))
+}
 
 func TestBugLockRespellsRawJSON(t *testing.T) {
 	const signed = `{"to": "a & b"}`

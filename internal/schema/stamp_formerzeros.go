@@ -75,7 +75,7 @@ func (d described) placesUnset(data []byte) (map[string]*slot, error) {
 		return nil, err
 	}
 	data, _ = cutStamp(data)
-	w := newReadingWalker(schemaOf(d.typ).sharedWith(value.Elem(), data, stored), false)
+	w := newWalker(schemaOf(d.typ).sharedWith(value.Elem(), data, stored), false)
 	w.at = []string{}
 	w.visit = func(f *slot, _ *shape, v reflect.Value) bool {
 		unset := f.isUnsetUnseen(v)

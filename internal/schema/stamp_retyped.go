@@ -24,8 +24,7 @@ func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Val
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
 		stored[unquote(data[start:end])] = true
 	}
-	w := newReadingWalker(shared, true)
-	w.visit = func(f *slot, s *shape, v reflect.Value) bool {
+	d.walk(v, shared, true, func(f *slot, s *shape, v reflect.Value) bool {
 		var text string
 		switch {
 		case !retyped[f] || !v.IsValid():
@@ -40,8 +39,7 @@ func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Val
 			err = fmt.Errorf(misreadsString, d.typ, f.name)
 		}
 		return err == nil && !f.cache
-	}
-	w.within(&slot{}, d.shape, v, maxSteps)
+	})
 	return err
 }
 

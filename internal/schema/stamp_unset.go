@@ -37,15 +37,14 @@ func (d described) unsetIn(v reflect.Value, shared sharing) []byte {
 	if !slices.ContainsFunc(d.allFields, (*slot).mayBeUnsetUnseen) {
 		return nil
 	}
-	unset, w := map[*slot]bool{}, newReadingWalker(shared, false)
-	w.visit = func(f *slot, _ *shape, v reflect.Value) bool {
+	unset := map[*slot]bool{}
+	d.walk(v, shared, false, func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.isUnsetUnseen(v) {
 			unset[f] = true
 			return false
 		}
 		return true
-	}
-	w.within(&slot{}, d.shape, v, maxSteps)
+	})
 	return d.list(unset)
 }
 

@@ -1,9 +1,7 @@
 package schema
 
 import (
-	"encoding/json"
 	"fmt"
-	"maps"
 	"reflect"
 	"unsafe"
 
@@ -25,7 +23,6 @@ type walker struct {
 	visit    visitor
 	shared   sharing
 	elements bool
-	reading  bool                    // the value is no handler's, or has no JSON methods: see [walker.mayEnter]
 	open     map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
 	budget   int
 	at       []string // unless it is nil, the names, indexes and keys that lead to the part that it is in
@@ -33,34 +30,6 @@ type walker struct {
 
 func newWalker(shared sharing, elements bool) *walker {
 	return &walker{shared: shared, elements: elements, open: map[unsafe.Pointer]bool{}, budget: limits.Output}
-}
-
-// newReadingWalker is for a value that has just been read from its JSON.
-func newReadingWalker(shared sharing, elements bool) *walker {
-	w := newWalker(sharing{}, elements)
-	w.reading = true
-	maps.Copy(w.shared, shared)
-	return w
-}
-
-// mayEnter reports whether the walk may follow a pointer. Other goroutines may use what a [guarded] one leads to, unless
-// encoding/json has just made that, as it has if the pointer lies beneath no methods. But an unmarshaler within may have
-// attached a table, and shared.go stops at a lock. So that part is read again, to find what it shares.
-func (w *walker) mayEnter(s *shape, pointer reflect.Value) bool {
-	if !guarded(pointer.Type()) {
-		return true
-	} else if !w.reading || s.code || !pointer.CanInterface() {
-		return false
-	} else if !mayAttachMaps(pointer.Type()) {
-		return true
-	}
-	twin := reflect.New(pointer.Type().Elem())
-	data, err := json.Marshal(pointer.Interface())
-	if err != nil || json.Unmarshal(data, twin.Interface()) != nil {
-		return false
-	}
-	maps.Copy(w.shared, sharedBy(pointer.Elem(), twin.Elem()))
-	return true
 }
 
 // enter and leave keep [walker.at].
@@ -84,7 +53,7 @@ func (w *walker) within(in *slot, s *shape, v reflect.Value, steps int) {
 	}
 	switch w.budget--; {
 	case w.budget < 0 || steps == 0 || w.shared.has(v) || !w.elements && s.elem != nil && s.elem.kind < kindPointer:
-	case s.kind == kindPointer && !v.IsNil() && !w.open[v.UnsafePointer()] && w.mayEnter(s, v):
+	case s.kind == kindPointer && !v.IsNil() && !guarded(v.Type()) && !w.open[v.UnsafePointer()]:
 		w.open[v.UnsafePointer()] = true
 		defer delete(w.open, v.UnsafePointer())
 		element(v.Elem())
