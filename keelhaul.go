@@ -152,8 +152,9 @@ func (n Node) Run(ctx context.Context) error {
 		sandbox.Main(sandbox.Program{Types: types, Services: services}, e.Rand, sandboxMemory(n.Memory))
 	}
 	var launch sandbox.Launch
+	var executable uint64
 	if n.Isolate {
-		launch, e.KeepCrash = sandbox.Self, env.KeepCrash
+		launch, executable, e.KeepCrash = sandbox.Self, sandbox.SelfDigest(), env.KeepCrash
 	}
 	page, release, err := cmp.Or(env.RunDir(n.RunDir), env.DefaultRunDir).Reserve(n.Data)
 	switch {
@@ -170,7 +171,7 @@ func (n Node) Run(ctx context.Context) error {
 		e.Log.Info("the hypervisor cannot tell this node if its machine is restored from a snapshot", "err", err)
 	}
 	return node.Run(ctx, node.Config{
-		Env: e, Types: types, Services: services, Sandbox: launch, Cores: runtime.GOMAXPROCS(0),
+		Env: e, Types: types, Services: services, Sandbox: launch, Executable: executable, Cores: runtime.GOMAXPROCS(0),
 		Name: n.Name, Data: n.Data, Page: page, Machine: n.Machine, Zone: n.Zone,
 		Listen: n.Listen, Advertise: n.Advertise, HTTP: n.HTTP, URL: n.URL, Join: n.Join,
 		Keys: n.Keys, APIHosts: n.APIHosts, Profiler: n.Profiler,

@@ -28,6 +28,8 @@ type Config struct {
 	Services app.Services
 	// Sandbox, if set, starts a child process that runs their code.
 	Sandbox sandbox.Launch
+	// Executable, unless zero, is a digest that tells this program from its other releases.
+	Executable uint64
 	// Cores, unless zero, is how many endless loops in that code it takes to end the node.
 	Cores int
 

@@ -136,6 +136,7 @@ func begin(cfg Config) (*life, error) {
 	l.tracer = tracing.New(tracing.Config{Env: e, Collector: cfg.OTLP, Sample: cfg.TraceSample, Node: cfg.Name, Version: cfg.Version})
 	l.quarantine = quarantine.Open(quarantine.Config{
 		Env: e, Program: sandbox.Program{Types: cfg.Types, Services: cfg.Services}, File: e.FS.PathJoin(cfg.Data, "quarantine"), Launch: cfg.Sandbox, Cores: cfg.Cores,
+		Executable: cfg.Executable,
 	})
 	l.quarantine.Listen(l.transport)
 	l.host = host.New(host.Config{

@@ -22,17 +22,17 @@ func (s *suspects) holds(id callID, now time.Time) *sandbox.Failure {
 	crashes := streak(blamedOn(s.unexplained(s.crashes[id.code]), callID{code: id.code}))
 	relapses := streak(s.relapses(id.code))
 	switch own := blamedOn(deaths, id); {
-	case len(own) > 0 && s.bears(own[0]): // one is enough, since the news of a second may come only after a third
+	case s.bearsAny(own): // one is enough, since the news of a second may come only after a third
 		f := sandbox.Failuref(sandbox.Crashed, "it has crashed a node, though it crashes no sandbox, and is not run again until this node has been restarted")
 		f.Stack = "Go's report of the crash is in the log of each node that died."
 		return f
-	case serving(deaths, refuseDeaths, now) && age(deaths[0], now) < longestDoubt && s.bears(deaths[0]):
+	case serving(deaths, refuseDeaths, now) && age(deaths[0], now) < longestDoubt && s.bearsAny(deaths):
 		return sandbox.Failuref(sandbox.Held, "it was running at %d deaths of a node, and is held for now", len(deaths))
-	case serving(crashes, refuseDeaths, now) && s.bears(crashes[0]):
+	case serving(crashes, refuseDeaths, now) && s.bearsAny(crashes):
 		return sandbox.Failuref(sandbox.Held, "its code has crashed %d nodes, though it crashes no sandbox, and is held for now", len(crashes))
 	case s.strayProof(id.code) != nil && s.onProbation(id.code):
 		return sandbox.Failuref(sandbox.Held, "its code crashes a sandbox by two calls at once, or by a goroutine that it leaves behind, and is held until that stops")
-	case serving(relapses, refuseDeaths, now) && s.bears(relapses[0]):
+	case serving(relapses, refuseDeaths, now) && s.bearsAny(relapses):
 		return sandbox.Failuref(sandbox.Held, "its code crashes a sandbox long after a call, has since crashed %d nodes, and is held for now", len(relapses))
 	case s.breakers[id.code].stops(id):
 		return sandbox.Failuref(sandbox.Held, "%d calls of its code have never returned, and it is held until one does", s.abandoned[id.code])
@@ -51,6 +51,15 @@ func (s *suspects) begin(now time.Time, died bool) {
 
 // bears reports whether a death, or a proof, may be of the code that this process has.
 func (s *suspects) bears(d *pb.Death) bool { return d.TimeMs >= s.sinceMs }
+
+// bearsAny reports whether a hold for some deaths falls on this process. It does not if all were of other
+// executables: this one may be the fix, or have never had the bug. If it has, one death of its own makes
+// all of them count. Each is looked at, or two bad releases would take turns to hide the other's.
+func (s *suspects) bearsAny(deaths []*pb.Death) bool {
+	return slices.ContainsFunc(deaths, func(d *pb.Death) bool {
+		return s.bears(d) && (d.Executable == s.executable || d.Executable == 0 || s.executable == 0)
+	})
+}
 
 // unexplained leaves out proofs, and the deaths whose culprit a rehearsal has found.
 func (s *suspects) unexplained(deaths []*pb.Death) (left []*pb.Death) {

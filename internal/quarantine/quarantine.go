@@ -107,6 +107,8 @@ type Config struct {
 	File string
 	// Launch starts a sandbox. If it is nil, calls run in the node until they are convicted.
 	Launch sandbox.Launch
+	// Executable, unless zero, is a digest of this program. No call is held for the deaths of others alone.
+	Executable uint64
 	// Cores, unless zero, is how many processors the node has: see [Quarantine.VetBody].
 	Cores int
 }
@@ -177,8 +179,10 @@ func Open(c Config) *Quarantine {
 	}
 	q.recorder = newRecorder(mapFile(c))
 	q.archive = archive{env: c.Env, file: c.File, busy: make(chan struct{}, 1)}
-	deaths := append(q.archive.load().Deaths, q.recorder.load().Deaths...)
+	last := q.recorder.load()
+	deaths := append(q.archive.load().Deaths, last.Deaths...)
 	d := q.recorder.running()
+	d.Executable, q.suspects.executable = last.Executable, c.Executable
 	report, stack := lastCrash(c)
 	if d.Crashed = stack != ""; d.Crashed && !inCall(stack) {
 		// A call may have started that goroutine and returned.

@@ -55,6 +55,8 @@ type suspects struct {
 	breakers  map[uint64]*breaker    // of code that has too many of those
 	hangs     hangs
 	sinceMs   int64 // no call is held for a death before this; see [suspects.begin]
+
+	executable uint64 // see [Config.Executable]
 }
 
 func newSuspects() *suspects {
@@ -81,7 +83,7 @@ func (s *suspects) learn(news []*pb.Death, now time.Time) {
 		}
 	}
 	slices.SortStableFunc(deaths, func(a, b *pb.Death) int { return cmp.Compare(b.TimeMs, a.TimeMs) })
-	s.history = &pb.History{Deaths: deaths[:min(len(deaths), maxDeaths)]}
+	s.history = &pb.History{Deaths: deaths[:min(len(deaths), maxDeaths)], Executable: s.executable}
 	for s.history.SizeVT() > historyBytes {
 		s.history.Deaths = s.history.Deaths[:len(s.history.Deaths)-1]
 	}

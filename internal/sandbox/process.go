@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/keelhaul/keelhaul/internal/limits"
 )
 
@@ -26,18 +28,37 @@ const variable = "KEELHAUL_SANDBOX"
 // IsChild reports whether this process was started by [Self].
 func IsChild() bool { return os.Getenv(variable) != "" }
 
+func selfPath() string {
+	if runtime.GOOS == "linux" {
+		return "/proc/self/exe" // which is still this program after an upgrade has replaced its file
+	}
+	path, _ := os.Executable() // if there is none, its first use fails
+	return path
+}
+
+// SelfDigest is a digest of this executable, or zero if that cannot be read.
+// Go's build id would be quicker to get, but some build systems give every program the same.
+func SelfDigest() uint64 {
+	f, err := os.Open(selfPath())
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	digest := xxhash.New()
+	if _, err := io.Copy(digest, f); err != nil {
+		return 0
+	}
+	return digest.Sum64()
+}
+
 // Self is the real [Launch]. It starts this executable again, with the same arguments.
 func Self() (Process, error) {
-	path := "/proc/self/exe" // which is still this program after an upgrade has replaced its file
-	if runtime.GOOS != "linux" {
-		path, _ = os.Executable() // if there is none, Start says so
-	}
 	childReads, requests, err1 := os.Pipe()
 	responses, childWrites, err2 := os.Pipe()
 	stderr, childPrints, err3 := os.Pipe()
 	defer closeAll(childReads, childWrites, childPrints)
 	cmd := &exec.Cmd{
-		Path: path, Args: os.Args, Env: append(os.Environ(), variable+"=1"),
+		Path: selfPath(), Args: os.Args, Env: append(os.Environ(), variable+"=1"),
 		Stdout: os.Stdout, Stderr: childPrints, ExtraFiles: []*os.File{childReads, childWrites},
 	}
 	err := errors.Join(err1, err2, err3)

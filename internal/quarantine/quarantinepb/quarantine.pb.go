@@ -27,7 +27,9 @@ type History struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Deaths []*Death               `protobuf:"bytes,1,rep,name=deaths,proto3" json:"deaths,omitempty"`
 	// The calls that have overrun in some processes, one list for each. It is never saved. Since cluster version 4.
-	Hangs         []*Death `protobuf:"bytes,2,rep,name=hangs,proto3" json:"hangs,omitempty"`
+	Hangs []*Death `protobuf:"bytes,2,rep,name=hangs,proto3" json:"hangs,omitempty"`
+	// The digest of the executable that wrote this, or zero. An earlier release drops it when it starts.
+	Executable    uint64 `protobuf:"fixed64,3,opt,name=executable,proto3" json:"executable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -76,6 +78,13 @@ func (x *History) GetHangs() []*Death {
 	return nil
 }
 
+func (x *History) GetExecutable() uint64 {
+	if x != nil {
+		return x.Executable
+	}
+	return 0
+}
+
 // Death is the end of a process while it ran the application's code.
 type Death struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -88,7 +97,10 @@ type Death struct {
 	Codes []uint64 `protobuf:"fixed64,4,rep,packed,name=codes,proto3" json:"codes,omitempty"`
 	Calls []uint64 `protobuf:"fixed64,5,rep,packed,name=calls,proto3" json:"calls,omitempty"`
 	// Go reported a crash, so it was no kill from outside.
-	Crashed       bool `protobuf:"varint,6,opt,name=crashed,proto3" json:"crashed,omitempty"`
+	Crashed bool `protobuf:"varint,6,opt,name=crashed,proto3" json:"crashed,omitempty"`
+	// The digest of the executable that a node died in, or zero if that is unknown, and so may be any.
+	// Earlier releases pass it on unread, so it need not wait for cluster version 10.
+	Executable    uint64 `protobuf:"fixed64,7,opt,name=executable,proto3" json:"executable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,21 +177,34 @@ func (x *Death) GetCrashed() bool {
 	return false
 }
 
+func (x *Death) GetExecutable() uint64 {
+	if x != nil {
+		return x.Executable
+	}
+	return 0
+}
+
 var File_internal_quarantine_quarantinepb_quarantine_proto protoreflect.FileDescriptor
 
 const file_internal_quarantine_quarantinepb_quarantine_proto_rawDesc = "" +
 	"\n" +
-	"1internal/quarantine/quarantinepb/quarantine.proto\x12\x13keelhaul.quarantine\"o\n" +
+	"1internal/quarantine/quarantinepb/quarantine.proto\x12\x13keelhaul.quarantine\"\x8f\x01\n" +
 	"\aHistory\x122\n" +
 	"\x06deaths\x18\x01 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x06deaths\x120\n" +
-	"\x05hangs\x18\x02 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x05hangs\"\x8e\x01\n" +
+	"\x05hangs\x18\x02 \x03(\v2\x1a.keelhaul.quarantine.DeathR\x05hangs\x12\x1e\n" +
+	"\n" +
+	"executable\x18\x03 \x01(\x06R\n" +
+	"executable\"\xae\x01\n" +
 	"\x05Death\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x16\n" +
 	"\x06proven\x18\x03 \x01(\bR\x06proven\x12\x14\n" +
 	"\x05codes\x18\x04 \x03(\x06R\x05codes\x12\x14\n" +
 	"\x05calls\x18\x05 \x03(\x06R\x05calls\x12\x18\n" +
-	"\acrashed\x18\x06 \x01(\bR\acrashedB?Z=github.com/keelhaul/keelhaul/internal/quarantine/quarantinepbb\x06proto3"
+	"\acrashed\x18\x06 \x01(\bR\acrashed\x12\x1e\n" +
+	"\n" +
+	"executable\x18\a \x01(\x06R\n" +
+	"executableB?Z=github.com/keelhaul/keelhaul/internal/quarantine/quarantinepbb\x06proto3"
 
 var (
 	file_internal_quarantine_quarantinepb_quarantine_proto_rawDescOnce sync.Once

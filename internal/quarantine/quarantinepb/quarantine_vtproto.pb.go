@@ -49,6 +49,12 @@ func (m *History) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Executable != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Executable))
+		i--
+		dAtA[i] = 0x19
+	}
 	if len(m.Hangs) > 0 {
 		for iNdEx := len(m.Hangs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Hangs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -105,6 +111,12 @@ func (m *Death) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Executable != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Executable))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.Crashed {
 		i--
@@ -176,6 +188,9 @@ func (m *History) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Executable != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -203,6 +218,9 @@ func (m *Death) SizeVT() (n int) {
 	}
 	if m.Crashed {
 		n += 2
+	}
+	if m.Executable != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -305,6 +323,16 @@ func (m *History) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Executable", wireType)
+			}
+			m.Executable = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Executable = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -529,6 +557,16 @@ func (m *Death) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Crashed = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Executable", wireType)
+			}
+			m.Executable = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Executable = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -648,6 +686,16 @@ func (m *History) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Executable", wireType)
+			}
+			m.Executable = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Executable = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -872,6 +920,16 @@ func (m *Death) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Crashed = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Executable", wireType)
+			}
+			m.Executable = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Executable = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
