@@ -13,3 +13,8 @@
 **Test.** `TestBugTwoSlowLeadersTakeAllFetches`. `TestBugOneLeaderGetsAThirdOfTheFetches` passes unchanged.
 
 **Cost.** A node that fetches from three leaders or more may hold one more large entry, or a fifteenth more of replication's memory. Three slow leaders still delay a fourth, as some number must if memory is bounded.
+
+**A test that failed by luck.** `TestFollowerWithAStuckDiskTakesNoMoreThanItsMemory` failed 7 runs of 563, with 41 entries where 40 are allowed.
+Its 40 KiB of memory keep logs so short that the follower may get new shards by snapshot, and in one run of 20 it still lacked some when its disk was stalled.
+It then had larger windows for fewer shards, and fetched two pieces of 8 KiB at once. That is within the bound in `memory.go`, since each counts as a third of a pool of 8 KiB. On a real node a third holds a whole piece of small entries.
+The test now stalls the disk only once the follower has every shard and has answered each leader. Its limit and load are unchanged. It took exactly 8 entries in each of 1,095 runs, and fails 30 of 30 with the window broken.

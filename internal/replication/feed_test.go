@@ -53,6 +53,9 @@ func TestFollowerWithAStuckDiskTakesNoMoreThanItsMemory(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			inWorld(t, rig.Config{Nodes: 3, Replicas: 3, Tune: func(c *replication.Config) { c.Memory = memory }}, func(t *testing.T, w *world) {
 				leads, slow := w.divide(8), w.Nodes[2]
+				// With logs so short it may get new shards by snapshot. It must have them all, and have told each leader its window.
+				w.Await("the follower to have every shard", func() bool { return logged(slow) == logged(w.Nodes[0]) })
+				w.load(leads, 1, 1)
 				before := logged(slow)
 				slow.DelaySyncs(4 * time.Second)
 				w.load(leads, 8<<10, size)
