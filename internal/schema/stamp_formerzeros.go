@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -85,6 +86,9 @@ func (d described) placesUnset(data []byte) (map[string]*slot, error) {
 		return !unset
 	}
 	w.within(&slot{}, d.shape, value.Elem(), maxSteps)
+	if w.cut {
+		return nil, errors.New("it has too many places")
+	}
 	return places, nil
 }
 

@@ -68,7 +68,9 @@ func (s *shape) isUnion() bool { return s.kind == kindAny && s.code }
 
 // kindsIn returns those of a value, at any depth.
 func (d described) kindsIn(v reflect.Value, shared sharing) map[reflect.Type]*kindNotes {
-	return d.walkKinds(v, newWalker(shared, true))
+	w := newWalker(shared, true)
+	w.followed = map[followed]bool{}
+	return d.walkKinds(v, w)
 }
 
 func (d described) walkKinds(v reflect.Value, w *walker) map[reflect.Type]*kindNotes {
@@ -233,7 +235,7 @@ func namesOfNils(list []byte) (names []nilInKind) {
 	return names
 }
 
-// kindsWithPlaces returns those of a stored value, or nil if it cannot be read. The turn has checked that value already.
+// kindsWithPlaces returns those of a stored value, or nil if it cannot be read or has too many places. The turn has checked that value already.
 func (d described) kindsWithPlaces(data []byte) map[reflect.Type]*kindNotes {
 	value := reflect.New(d.typ)
 	data, _ = cutStamp(data)
@@ -242,5 +244,8 @@ func (d described) kindsWithPlaces(data []byte) map[reflect.Type]*kindNotes {
 	}
 	w := newWalker(schemaOf(d.typ).sharedWith(value.Elem(), data, stored), true)
 	w.at = []string{}
-	return d.walkKinds(value.Elem(), w)
+	if kinds := d.walkKinds(value.Elem(), w); !w.cut {
+		return kinds
+	}
+	return nil
 }

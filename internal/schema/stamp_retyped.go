@@ -24,7 +24,7 @@ func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Val
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
 		stored[unquote(data[start:end])] = true
 	}
-	d.walk(v, shared, true, func(f *slot, s *shape, v reflect.Value) bool {
+	d.walk(v, shared, func(f *slot, s *shape, v reflect.Value) bool {
 		var text string
 		switch {
 		case !retyped[f] || !v.IsValid():
