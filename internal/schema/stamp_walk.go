@@ -102,11 +102,23 @@ func (w *walker) within(in *slot, s *shape, v reflect.Value, steps int) {
 		}
 	case s.kind == kindStruct:
 		for _, f := range s.fields {
-			if value, _ := v.FieldByIndexErr(f.index); w.visit(f, f.shape, value) && value.IsValid() {
+			if w.isEmbeddedInShared(f, v) {
+				continue
+			} else if value, _ := v.FieldByIndexErr(f.index); w.visit(f, f.shape, value) && value.IsValid() {
 				enter(w, f.name)
 				w.within(f, f.shape, value, steps-1)
 				leave(w)
 			}
 		}
 	}
+}
+
+// isEmbeddedInShared reports whether a field of a struct is reached through a shared pointer. A shape has no part for one that is embedded.
+func (w *walker) isEmbeddedInShared(f *slot, v reflect.Value) bool {
+	for n := 1; f.embedded && n < len(f.index); n++ {
+		if outer, _ := v.FieldByIndexErr(f.index[:n]); w.shared.has(outer) {
+			return true
+		}
+	}
+	return false
 }
