@@ -226,7 +226,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`added_field_makes_converted_items_unreadable`](bug-added-field-makes-converted-items-unreadable.md) Adding a field beside a kept `Convert` made items unreadable.
 - [`added_field_sends_values_to_old_convert`](bug-added-field-sends-values-to-old-convert.md) A new field sent stored values to an old `Convert`.
 - [`added_field_stops_values_beside_a_convert`](bug-added-field-stops-values-beside-a-convert.md) An added field stopped the values that were saved beside a `Convert`.
-- [`address_without_a_text_stops_its_actor`](bug-address-without-a-text-stops-its-actor.md) An address without a text stopped its actor.
+- [`address_without_a_text_stops_its_actor`](bug-address-without-a-text-stops-its-actor.md) An address without a text stops its actor.
 - [`advertised_name_is_resolved_once`](bug-advertised-name-is-resolved-once.md) A node looked up its own name only once.
 - [`after_expired_id`](bug-after-expired-id.md) A sender was told to send again what had been applied.
 - [`after_repeated_id`](bug-after-repeated-id.md) A message overtook an earlier one, if the one between them was a redelivery.
@@ -245,6 +245,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`backup_takes_an_empty_200_for_the_end`](bug-backup-takes-an-empty-200-for-the-end.md) A backup took a proxy's empty 200 for the end of a shard.
 - [`backup_trusts_a_cut_off_nodes_routes`](bug-backup-trusts-a-cut-off-nodes-routes.md) A backup kept asking a cut-off node for the routes.
 - [`backups_at_once_fail_each_other`](bug-backups-at-once-fail-each-other.md) Of two backups that began together, the slower failed.
+- [`bad_canary_holds_the_sound_nodes`](bug-bad-canary-holds-the-sound-nodes.md) A bad canary had its handler held on the sound nodes.
 - [`bad_certificate_blocks_revocation`](bug-bad-certificate-blocks-revocation.md) A bad certificate for the API held back every revocation.
 - [`bad_large_block_takes_minutes`](bug-bad-large-block-takes-minutes.md) A bad block under a large row took minutes to report.
 - [`bare_watch_skips_turns`](bug-bare-watch-skips-turns.md) A watch from a bare position skips turns after a recovery.
@@ -379,6 +380,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`field_inserted_in_a_tuple`](bug-field-inserted-in-a-tuple.md) A field that was inserted in a tuple read the next one's element.
 - [`first_digests_range_over_a_shared_map`](bug-first-digests-range-over-a-shared-map.md) The first digests ranged over a map that other goroutines write.
 - [`five_slow_disks_outlast_a_failover`](bug-five-slow-disks-outlast-a-failover.md) With five replicas on slow disks, a failover takes over 15 s.
+- [`fix_on_a_dead_node_keeps_its_hold`](bug-fix-on-a-dead-node-keeps-its-hold.md) A fix that was started on a dead node kept the hold of the bad release.
 - [`flawed_repeat_breaks_chain`](bug-flawed-repeat-breaks-chain.md) A repeat with an unknown field let its successor overtake.
 - [`flight_number_is_a_vast_number`](bug-flight-number-is-a-vast-number.md) A flight's number was refused as a vast number.
 - [`float_rounds_a_stored_integer`](bug-float-rounds-a-stored-integer.md) A float rounded a stored integer.
@@ -803,6 +805,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`settles_outlasts_its_caller`](bug-settles-outlasts-its-caller.md) A call that was given up went on waiting for a sandbox to settle.
 - [`shared_default_hides_a_stored_map`](bug-shared-default-hides-a-stored-map.md) A shared default hid a stored map.
 - [`shared_default_passes_for_a_map_of_its_size`](bug-shared-default-passes-for-a-map-of-its-size.md) A shared default passed for a map of its size.
+- [`shifted_reader_moves_an_address`](bug-shifted-reader-moves-an-address.md) A shifted reader moved an address without a text.
 - [`short_digests`](bug-short-digests.md) Two messages whose hashes began alike were taken for one.
 - [`short_number_stops_every_node`](bug-short-number-stops-every-node.md) A batch of 6 kB ended every node.
 - [`short_pause_on_slow_disks_starts_a_duel`](bug-short-pause-on-slow-disks-starts-a-duel.md) On slow disks, a short pause cost more than a kill.

@@ -37,7 +37,7 @@ A checksum at the end no longer hides the order of two fields: the one whose byt
 `TestGainedDefaultIsNotRefusedByChance`, `TestGainedFieldMayFollowANestedVersion` and `TestEncryptedStateMayGainACacheAndWidenANumber` have what must still be read. [The totals](pairs-of-releases.md) are with the generator.
 
 **Cost.** A state of another layout writes each changed nested form once more. Not measured. A release now needs a `Migrate` if it makes a field of a stored version or spare bit and also changes another field,
-or if it changes any field while an unexported one holds [some library values with a text, and some without](bug-address-without-a-text-stops-its-actor.md).
+or if it changes any field while an unexported one holds [a library value that has no text](bug-address-without-a-text-stops-its-actor.md).
 
 ## The third fix
 

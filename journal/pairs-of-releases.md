@@ -67,7 +67,7 @@ Of the first 600, 55 had a silent loss, most through [fields without a digest](b
 | With the last fixes for gobs and interfaces | 1,700,000 to 1,704,499 | 221,000 | 0 | 0 |
 | With `-version 8` | 1,600,000 to 1,602,999 | 148,000 | 1 (1) | 0 |
 | With `-version 7` | 1,610,000 to 1,610,899 | 45,000 | 348 (81) | 0 |
-| With [an address that has no text](bug-address-without-a-text-stops-its-actor.md) served | 1,800,000 to 1,801,799 | 89,000 | 0 | 0 |
+| With a fix for [an address that has no text](bug-address-without-a-text-stops-its-actor.md), since undone | 1,800,000 to 1,801,799 | 89,000 | 0 | 0 |
 
 Version 8 loses a value in each of those ten too. All that are left with the newest stamps have an expected failure. The loss with the stamps of version 8 is [a nil element](bug-nil-element-is-read-as-zero.md).
 Those with the stamps of version 7, which have no second digests, were not studied. The runs came before [one rule was narrowed](bug-empty-list-makes-an-added-version-wait.md). The generator gives no new field a default, so it cannot show that one is wrongly refused.

@@ -376,7 +376,7 @@ func (d *digester) walk(v reflect.Value, c *column, place uint64, depth int) {
 	if d.sight.program && digestedByText(v.Type()) {
 		if hasVastText(v) {
 			c.ignored = true
-		} else if d.add(c.child(textKey, "text"), place, digestOfText(v, d.sight.unwritable && !d.sight.textless[c.id])); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
+		} else if d.add(c.child(textKey, "text"), place, digestOfText(v, d.sight)); v.Kind() == reflect.Struct || v.Kind() == reflect.Array {
 			c.pointees += mix(place, notNil)
 		}
 		return

@@ -42,7 +42,7 @@ func checkProgramDigests(state Binary, form, first []byte, st stamp) error {
 	}
 	r := readTwice(t, form)
 	in, stored := programSight(t, r.shared), storedFields(part[len(own):], first, st.occupied, st.hidden)
-	in.unwritable, in.textless = true, textlessIn(part[len(own):], st.occupied)
+	in.unwritable = true
 	in.formerKeys = stored.formerKeys(r.state, in)
 	if err := checkDigests(state, in, form, part[len(own):]); err != nil {
 		return err
@@ -193,7 +193,7 @@ func hasVastText(v reflect.Value) bool {
 
 // digestOfText is that of an addressable value of such a type. It is 0 for one that is written as the zero value is.
 // Stray bytes are often read as a value that cannot be written, such as a net.IP of one byte. A reader must not take that for a zero.
-func digestOfText(v reflect.Value, tellUnwritable bool) uint64 {
+func digestOfText(v reflect.Value, in sight) uint64 {
 	of := func(pointer reflect.Value) (digest uint64, written bool) {
 		defer func() { _ = recover() }()                                        // not every type can write its zero value
 		text, err := pointer.Interface().(encoding.TextMarshaler).MarshalText() // nor need one that is not shown be fit to
@@ -202,31 +202,8 @@ func digestOfText(v reflect.Value, tellUnwritable bool) uint64 {
 	digest, written := of(v.Addr())
 	if zero, zeroWritten := of(reflect.New(v.Type())); digest != zero {
 		return digest
-	} else if tellUnwritable && !written && zeroWritten {
+	} else if in.unwritable && !written && zeroWritten {
 		return 1
 	}
 	return 0
-}
-
-// textlessIn returns the ids of the columns that were not empty, and yet had no text. Their writer had a value that cannot be written.
-func textlessIn(digests, occupied []byte) map[uint64]bool {
-	was, texts, textless := wordsByID(occupied), wordsByID(digests), map[uint64]bool{}
-	for id, word := range was {
-		if digest, stored := texts[mix(id, textKey)]; stored && digest == 0 && word&occupiedBit != 0 {
-			textless[id] = true
-		}
-	}
-	return textless
-}
-
-// wordsByID returns the last four bytes of each entry in a list, by the id of its [column].
-func wordsByID(list []byte) map[uint64]uint32 {
-	words, chain := map[uint64]uint32{}, []uint64{0}
-	for entry := range slices.Chunk(list[:len(list)-len(list)%digestEntry], digestEntry) {
-		if depth := int(entry[0]); depth < len(chain) {
-			id := mix(chain[depth], uint64(binary.BigEndian.Uint32(entry[1:])))
-			words[id], chain = binary.BigEndian.Uint32(entry[5:]), append(chain[:depth+1], id)
-		}
-	}
-	return words
 }

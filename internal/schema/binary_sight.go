@@ -22,7 +22,6 @@ type sight struct {
 	formerKeys  map[uint64]uint32 // see [storedField.formerKeys]
 	nilElements bool              // its digests are to say where there is one: see [heldNil]
 	unwritable  bool              // its digests are to tell a value that has no text from a zero: see [digestOfText]
-	textless    map[uint64]bool   // but not in the columns with these ids: see [textlessIn]
 	mayLack     bool              // [checkOccupied] is to excuse the unexported fields that it lacks
 
 	// These are for binary_copies.go.
