@@ -84,3 +84,13 @@ func TestWalkThatIsCutListsEveryFieldThatMayBeUnset(t *testing.T) {
 		t.Errorf("its own writer refuses it: %v", err)
 	}
 }
+
+type labelledVoyage[T any] struct {
+	Call  portOfCall
+	Label wired[int, *of[T]] // behind an unexported pointer, so that no string gets a mark
+}
+
+func TestBugConstantGraphHidesALaterRetype(t *testing.T) {
+	wantFate(t, lost, labelledVoyage[string]{portOfCall{seaports["mesh"]}, wired[int, *of[string]]{1, &of[string]{"HELD"}}}, new(labelledVoyage[[]byte]))
+	wantFate(t, fits, labelledVoyage[string]{portOfCall{seaports["mesh"]}, wired[int, *of[string]]{1, nil}}, new(labelledVoyage[[]byte]))
+}

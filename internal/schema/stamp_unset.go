@@ -38,7 +38,7 @@ func (d described) unsetIn(v reflect.Value, shared sharing) []byte {
 		return nil
 	}
 	unset := map[*slot]bool{}
-	whole := d.survey(v, shared, func(f *slot, _ *shape, v reflect.Value) bool {
+	whole := d.survey(v, shared, false, func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.isUnsetUnseen(v) {
 			unset[f] = true
 			return false

@@ -19,10 +19,10 @@ func (d described) walk(v reflect.Value, shared sharing, visit visitor) {
 	w.within(&slot{}, d.shape, v, maxSteps)
 }
 
-// survey is [described.walk] over the fields alone, for a visitor that learns nothing from meeting a part again.
+// survey is [described.walk] for a visitor that learns nothing from meeting a part again. Unless elements is set, it visits only fields.
 // It reports whether it has met them all.
-func (d described) survey(v reflect.Value, shared sharing, visit visitor) (whole bool) {
-	w := newWalker(shared, false)
+func (d described) survey(v reflect.Value, shared sharing, elements bool, visit visitor) (whole bool) {
+	w := newWalker(shared, elements)
 	w.visit, w.followed = visit, map[followed]bool{}
 	w.within(&slot{}, d.shape, v, maxSteps)
 	return !w.cut

@@ -107,7 +107,7 @@ func WithZeroNames(data []byte, value any) []byte {
 	}
 	data, st := cutStamp(data)
 	omitted := map[*slot]bool{}
-	whole := own.survey(v, schemaOf(v.Type()).sharedWith(v, data, stored), func(f *slot, _ *shape, v reflect.Value) bool {
+	whole := own.survey(v, schemaOf(v.Type()).sharedWith(v, data, stored), false, func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.omitsNamedZero() && v.IsValid() && v.IsZero() {
 			maps.Copy(omitted, f.zerosWithin())
 		}
