@@ -7,7 +7,7 @@
 **How it shows.** An unmarshaler points to a table of the package that has no map or interface in it, such as a list.
 
 - If a goroutine replaces that list, under its lock, 14 turns of 2,486 got 500 for an index out of range. Nothing was lost.
-- The table's nils are listed as stored, so a release that takes a pointer off one of its fields gets 503. The same goes for a cache that is tagged `json:"-"` beneath JSON methods.
+- The table's nils are listed as stored, so a release that takes a pointer off one of its fields gets 503. The same goes for [a cache](bug-unstored-nil-stops-a-deploy.md) that is tagged `json:"-"` beneath JSON methods.
 - If the table is a graph, the search for raw JSON and the count of quoted texts [still take every path](bug-constant-graph-hides-later-nils.md), and so does the list of kinds where interfaces link the graph.
   With a `json.Number` in each of twelve ports, a save and a load took 7 s. By the code, those three then miss what comes later: a text's option `string`, a union, or the spelling of raw JSON.
 
