@@ -208,17 +208,21 @@ func (d *Directory) checkOlderTable(ctx context.Context, peer ident.Node, versio
 // newest among them, since the coordinator may have no table, or one from before either recovery.
 func checkSetAsideTables(own, newest *placement.Table, setAside []*placement.Table, living []membership.Member) error {
 	for i, t := range setAside {
-		if t != nil && own != nil && areRivals(own, t) {
+		if t != nil && own != nil && isOfAnotherRecovery(t, own) {
 			return api.Errorf(api.CodeConflict, "cannot plan without %s: the table that it has set aside cannot be taken: %v", living[i].Name, errRival)
 		}
 	}
 	for i, t := range setAside {
-		if t != nil && areRivals(newest, t) {
+		if t != nil && isOfAnotherRecovery(t, newest) {
 			return api.Errorf(api.CodeConflict, "%s has set aside a disk of another forced recovery than %s has; stop every node of the side that is to be given up",
 				living[i].Name, living[slices.Index(setAside, newest)].Name)
 		}
 	}
 	return nil
+}
+
+func isOfAnotherRecovery(setAside, t *placement.Table) bool {
+	return areRivals(t, setAside) || t.Version > setAside.Version && missedRestart(t, setAside)
 }
 
 // mayCoordinate leaves a recovery to a node that has its disk, for as long as there is one.

@@ -47,6 +47,22 @@ func areRivals(a, b *placement.Table) bool {
 	return false
 }
 
+// missedRestart reports whether a recovery had restarted a shard in the table then, and the later table does not descend from that.
+// One that leaves the directory alone does not raise the lineage, so [areRivals] cannot show it.
+//
+// It is never true of one history, in which a slice's epoch only rises, and a retired row stays as it is until its node is admitted
+// again. Equal epochs may be of two recoveries, and those differ in the nodes that they gave up.
+func missedRestart(later, then *placement.Table) bool {
+	missedRetirement := slices.ContainsFunc(then.Retired, func(m placement.Member) bool {
+		now := later.Member(m.ID)
+		return now != nil && now.Admitted == m.Admitted && (now.State != placement.Retired || now.Stamp != m.Stamp)
+	})
+	return slices.ContainsFunc(then.Shards, func(s placement.Shard) bool {
+		epoch := later.Locate(s.Range.Start).Epoch
+		return s.Epoch > epoch || s.Epoch == epoch && epoch > 0 && missedRetirement
+	})
+}
+
 // mayHaveRivals reports whether a peer's table must be seen whole before it replaces this one. A difference in rows would
 // not show a rival. That the peer has a seat proves nothing: a plan leaves theirs to silent members that had nothing of a lost shard.
 func mayHaveRivals(t *placement.Table) bool { return lineage(versionOf(t)) > 0 }

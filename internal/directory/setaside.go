@@ -226,7 +226,7 @@ func (inv *inventory) checkDescent(live []replication.Status) error {
 func (inv *inventory) checkAbandoned(own *placement.Table, live []replication.Status) error {
 	for i, then := range inv.tables {
 		missedIt := func(t *placement.Table) bool {
-			return t != nil && (lineage(t.Version) < lineage(then.Version) || areRivals(t, then.Table))
+			return t != nil && (lineage(t.Version) < lineage(then.Version) || areRivals(t, then.Table) || missedRestart(t, then.Table))
 		}
 		abandoned := missedIt(own) || slices.ContainsFunc(inv.tables[i+1:], func(next keptTable) bool { return missedIt(next.Table) })
 		if !abandoned || then.store.Excused {
