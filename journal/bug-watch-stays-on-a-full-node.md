@@ -8,8 +8,8 @@
 
 **The cause.** The answer said to try another node, and left the connection open, so each retry took it again. The other answers that say so already end theirs.
 
-**The fix.** This one does too. The tester's script now sees the turn, in Go and in Python.
+**The fix.** This one does too, [up to twice a second](bug-refused-watches-stop-a-clients-sends.md). The tester's script now sees the turn, in Go and in Python.
 
 **Test.** `TestBugWatchStaysOnAFullNode`.
 
-**Cost.** Each retry of a watch that finds no room takes a handshake.
+**Cost.** Up to two more handshakes a second at a node that is full.

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"time"
 )
 
 // watchers shares a node's places for watchers among tokens. One token may use them all, but
@@ -12,6 +13,22 @@ type watchers struct {
 	mu      sync.Mutex
 	taken   int
 	byToken map[string]*list.List // of context.CancelFunc, oldest first
+	hungUp  time.Time
+}
+
+// hangUpGap spaces the refusals that end their connections. A client's sends share those,
+// and would wait behind the handshakes of a crowd of watches that keep trying.
+const hangUpGap = 500 * time.Millisecond
+
+// mayHangUp reports whether a refusal may end its connection now, and if so counts it.
+func (ws *watchers) mayHangUp(now time.Time) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if now.Sub(ws.hungUp) < hangUpGap {
+		return false
+	}
+	ws.hungUp = now
+	return true
 }
 
 // enter takes one of so many places, unless there is none. end is called if it is taken away again.
