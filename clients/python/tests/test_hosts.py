@@ -8,7 +8,6 @@ import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from queue import SimpleQueue
@@ -129,22 +128,26 @@ class HostsTest(unittest.TestCase):
         return sends
 
     def test_a_send_that_is_interrupted_anywhere_stops_no_later_one(self) -> None:
-        class Interrupt(BaseException):
+        class Interrupt(Exception):
             pass
 
+        watched = {"_actor.py", "_batcher.py", "_lines.py"}
         left = 0  # of the points that the send may pass
+        errors = dict[str, Exception]()  # which keep their frames alive
 
         def interrupt(frame: FrameType, event: str, _: object) -> None:
             """A signal's handler runs as a function begins, or as one in C returns."""
             nonlocal left
             files = [Path(f.f_code.co_filename).name for f in (frame, frame.f_back) if f]
-            if event in ("call", "c_return") and {"_batcher.py", "_lines.py"} & set(files) and (left := left - 1) == 0:
+            if event in ("call", "c_return") and watched & set(files) and (left := left - 1) == 0:
                 raise Interrupt
 
-        def two_sends(actor: keelhaul.Actor) -> None:
-            with suppress(Interrupt):
+        def two_sends(actor: keelhaul.Actor, id: str) -> None:
+            try:
                 sys.setprofile(interrupt)
-                actor.send("m")
+                actor.send("m", id=id)
+            except Exception as error:
+                errors[id] = error
             sys.setprofile(None)
             acks.put(actor.send("m"))
 
@@ -152,11 +155,13 @@ class HostsTest(unittest.TestCase):
         for point in itertools.count(1):
             left = point
             with keelhaul.Client(node.url) as client:
-                threading.Thread(target=two_sends, args=(client.actor("t", "k"),), daemon=True).start()
+                threading.Thread(target=two_sends, args=(client.actor("t", "k"), str(point)), daemon=True).start()
                 acks.get(timeout=60)
             if left > 0:
                 break
         self.assertGreater(point, 30)
+        applied = {id for ids, _ in node.requests for id in ids}
+        self.assertEqual([id for id, e in errors.items() if id in applied and not isinstance(e, keelhaul.Unknown)], [])
 
     def test_the_hash_is_the_nodes(self) -> None:
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):

@@ -63,12 +63,11 @@ class Actor:
             entry=b'%b, "body": %b}' % (envelope[:-1], encoded),
         )
         try:
-            ack = self._process.get().lines.send(self._path, request, self._deadline(timeout))
+            return decode(Ack, self._process.get().lines.send(self._path, request, self._deadline(timeout)))
         except Exception as error:  # the token's function, or a signal's handler, may raise anything
             if request.uncertain or request.undeniable:
                 raise Unknown(id) from error
             raise
-        return decode(Ack, ack)
 
     def forget(self, id: str, *, timeout: float | None = None) -> None:
         """Give up a message whose send raised Unknown, and let the actor's later messages go.

@@ -71,16 +71,18 @@ class Batcher:
             return self._node.fetch(request, patience)  # one in a hurry cannot wait for others
 
         was_uncertain, request.uncertain = request.uncertain, True  # once it joins, it cannot be taken back
+        led: _Batch | None = None
         try:
             batch, index = self._join(request, patience)
             if index == 0:
+                led = batch
                 with self._turn(batch):
                     if len(batch.entries) == 1:
                         request.uncertain = was_uncertain
                         return self._node.fetch(request, patience)
                     batch.outcome = self._post(batch, answer_within)
         except BaseException:
-            self._disband(request)
+            self._disband(request, led)
             raise
         if index > 0:
             batch.wait(deadline)
@@ -129,12 +131,13 @@ class Batcher:
                 self._changed.notify_all()
             batch.end()
 
-    def _disband(self, request: Request) -> None:
-        """Have the others go alone, if this send was to post them and has been interrupted."""
+    def _disband(self, request: Request, led: _Batch | None) -> None:
+        """Wake the others, if this send was to post them and has been interrupted. It may not know that yet."""
         with self._lock:
-            if (batch := self._gathering) and batch.first is request:
-                self._gathering = None
-                batch.end()
+            if self._gathering and self._gathering.first is request:
+                led, self._gathering = self._gathering, None
+        if led:
+            led.end()
 
     def _due(self) -> float:
         return self._left + GAP * self._under_way

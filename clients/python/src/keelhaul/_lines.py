@@ -14,8 +14,7 @@ to the id: a call that repeats it takes the age over, even once the first call i
 import threading
 import time
 from collections import Counter, OrderedDict, deque
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -83,7 +82,8 @@ class Lines:
 
     def send(self, actor: str, request: Request, deadline: float) -> Any:
         """Send in turn. After an error it may be applied all the same, if it is `uncertain` or `undeniable`."""
-        with self._line(actor, deadline, request) as line:
+
+        def send(line: _Line) -> Any:
             if doubt := line.doubt:
                 if (doubt.path, doubt.headers, doubt.body) == (request.path, request.headers, request.body):
                     request.uncertain = True  # the caller is settling it
@@ -109,12 +109,17 @@ class Lines:
             self._starts.end(actor, request)
             return ack
 
+        return self._in_turn(actor, deadline, send, request)
+
     def forget(self, actor: str, id: str, deadline: float) -> None:
         """Drop the message in doubt, if it has this id."""
-        with self._line(actor, deadline) as line:
+
+        def forget(line: _Line) -> None:
             if line.doubt and line.doubt.id == id:
                 line.doubt = None
             self._starts.free(actor, id)
+
+        self._in_turn(actor, deadline, forget)
 
     def _settle(self, line: _Line, request: Request, deadline: float) -> Any:
         expired = False
@@ -131,8 +136,8 @@ class Lines:
         finally:  # on KeyboardInterrupt too
             line.doubt = request if request.uncertain and not expired else None
 
-    @contextmanager
-    def _line(self, actor: str, deadline: float, request: Request | None = None) -> Iterator[_Line]:
+    def _in_turn(self, actor: str, deadline: float, use: Callable[[_Line], Any], request: Request | None = None) -> Any:
+        """Run `use` with the line to itself. A context manager could be interrupted before its exit had begun."""
         lock = self._locks[hash(actor) % len(self._locks)]
         turn, id = threading.Condition(lock), request.id if request else ""
         try:
@@ -149,7 +154,7 @@ class Lines:
                     if (left := deadline - time.monotonic()) <= 0:
                         raise Unavailable("the time ran out behind earlier messages to this actor")
                     turn.wait(min(left, threading.TIMEOUT_MAX))
-            yield line
+            return use(line)
         finally:
             try:
                 with lock:
