@@ -103,12 +103,11 @@ func (a *activation) repeats(j *job, receipt *pb.Receipt) (bool, error) {
 			return false, err
 		}
 	}
-	if first.Message != j.message {
-		return false, nil
-	} else if err := a.reserve(j, len(j.body)+len(first.Body)); err != nil {
+	if err := a.reserve(j, len(j.body)+len(first.Body)); err != nil {
 		return false, err
 	}
-	return handler.Alike(first.Body, j.body), nil
+	a.shard.charge(a.shard.session.Context(), j.class(), len(first.Body))
+	return first.Message == j.message && handler.Alike(first.Body, j.body), nil
 }
 
 // errBarred promises nothing, since a later request may have been applied, and so it needs no confirming.
