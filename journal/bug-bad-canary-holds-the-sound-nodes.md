@@ -12,4 +12,4 @@
 
 **Test.** `TestBugBadCanaryHoldsTheSoundNodes`. The tester's script now holds.
 
-**What is as before.** A sandbox's proofs name no executable. So the sound nodes still rehearse the handler, and by the code they hold it for 10 s after the canary's sandbox has shown a crash that is no one call's.
+**What is as before.** A sandbox's proofs name no executable. So the sound nodes still rehearse the handler, and by the code they hold it for 10 s after the canary's sandbox has shown a crash that is no one call's. That is renewed for as long as the canary runs, and [is open](bug-bad-release-holds-sound-nodes-by-its-sandbox.md).
