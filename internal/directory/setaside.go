@@ -234,11 +234,25 @@ func (inv *inventory) checkAbandoned(own *placement.Table, live []replication.St
 		}
 		alone := inventory{replicas: slices.DeleteFunc(slices.Clone(inv.replicas), func(r keptReplica) bool { return r.store.Path != then.store.Path })}
 		if own == nil || len(alone.offered(live)) > 0 {
-			return api.Errorf(api.CodeConflict, "it has set aside a disk of another forced recovery; move %s out of the data folder, "+
-				"or if shards may restart from that history, delete the file CONDEMNED in it", then.store.Path)
+			return errAbandoned(then.store)
+		}
+	}
+	if own == nil {
+		return nil
+	}
+	// A store's table may be unreadable. But own admitted this node after the store was in use, so within one history it has no earlier epoch.
+	for _, r := range inv.replicas {
+		missedIt := func(s placement.Shard) bool { return s.Range.Overlaps(r.Range) && s.Epoch < r.Epoch }
+		if alone := (inventory{replicas: []keptReplica{r}}); !r.store.Excused && slices.ContainsFunc(own.Shards, missedIt) && len(alone.offered(live)) > 0 {
+			return errAbandoned(r.store)
 		}
 	}
 	return nil
+}
+
+func errAbandoned(store disk.Condemned) error {
+	return api.Errorf(api.CodeConflict, "it has set aside a disk of another forced recovery; move %s out of the data folder, "+
+		"or if shards may restart from that history, delete the file CONDEMNED in it", store.Path)
 }
 
 // checkRivals refuses a plan that prefers a disk which was set aside as out of date to a replica that runs, or that is under no such doubt.
