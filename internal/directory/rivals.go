@@ -47,6 +47,11 @@ func areRivals(a, b *placement.Table) bool {
 	return false
 }
 
+// missedRecovery reports whether the table then had seen a recovery which did not lead to the later one.
+func missedRecovery(later, then *placement.Table) bool {
+	return lineage(later.Version) < lineage(then.Version) || areRivals(later, then) || missedRestart(later, then)
+}
+
 // missedRestart reports whether a recovery had restarted a shard in the table then, and the later table does not descend from that.
 // One that leaves the directory alone does not raise the lineage, so [areRivals] cannot show it.
 //

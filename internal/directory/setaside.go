@@ -225,9 +225,7 @@ func (inv *inventory) checkDescent(live []replication.Status) error {
 // own is the table of the disk in use. If there is none, the stores' tables are on offer too.
 func (inv *inventory) checkAbandoned(own *placement.Table, live []replication.Status) error {
 	for i, then := range inv.tables {
-		missedIt := func(t *placement.Table) bool {
-			return t != nil && (lineage(t.Version) < lineage(then.Version) || areRivals(t, then.Table) || missedRestart(t, then.Table))
-		}
+		missedIt := func(t *placement.Table) bool { return t != nil && missedRecovery(t, then.Table) }
 		abandoned := missedIt(own) || slices.ContainsFunc(inv.tables[i+1:], func(next keptTable) bool { return missedIt(next.Table) })
 		if !abandoned || then.store.Excused {
 			continue

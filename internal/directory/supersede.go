@@ -123,6 +123,9 @@ func descendsFrom(t *placement.Table, store *oldStore) bool {
 	if store.GivenUp() || leapt(then.Version, t) {
 		return false
 	}
+	if missedRecovery(t, then) { // two recoveries may give the same epochs
+		return false
+	}
 	return then.Cluster == t.Cluster && !slices.ContainsFunc(store.replicas, missedOne) &&
 		!slices.ContainsFunc(t.Shards, func(s placement.Shard) bool { return s.Epoch != then.Locate(s.Range.Start).Epoch })
 }
