@@ -9,4 +9,11 @@ and the two answer without any of the 30. [Both sides should refuse](bug-recover
 
 **The cause.** The three have the directory's majority, so their plan restarts only shards and leaves the lineage as it is. A table of lineage zero has no rivals, so they take the pair's for a later one.
 
+**The attempt.** We had every plan that gives up a node restart the directory too, and so raise the lineage. On real processes all five nodes then refused after the heal, and the three served once the two were stopped.
+But it harms a sound recovery of a few shards, since for a moment the directory has the coordinator as its only replica. On seven simulated nodes we cut the coordinator's power 50 ms after such a recovery.
+Without the change a newcomer was admitted afterwards in five runs of five, and with it in none. Three tests failed too, which expect such a plan to leave the directory alone. It was not kept.
+
+`recover` cannot refuse instead: each side sees just what it would see if the other were gone for good.
+Running nodes could take [a missed restart](bug-unforced-recovery-escapes-the-set-aside-check.md) for a rival. That was not built: rules like it [stopped sound recoveries](bug-abandoned-recovery-takes-the-cluster-back.md).
+
 **Test.** `TestBugMajoritySideRecoveryIsNoRival` is expected to fail.

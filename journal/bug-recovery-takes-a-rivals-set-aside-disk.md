@@ -21,4 +21,4 @@ Within one history nothing was refused: not in three recoveries on real processe
 
 **Cost.** A forgotten disk of an abandoned recovery holds up a plan until it is moved, even if it would not have been chosen. No format changes.
 
-**Limits.** A node of an earlier release does not check its own disks. A disk whose table cannot be read is compared with nothing; we did not try that. Empty the folders of the side that you give up.
+**Limits.** A node of an earlier release does not check its own disks. A disk whose table cannot be read [may still count](bug-unreadable-table-lets-a-rivals-disk-count.md). Empty the folders of the side that you give up.

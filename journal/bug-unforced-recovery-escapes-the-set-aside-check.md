@@ -11,7 +11,7 @@ The third came back with a corrupt log, set its disk aside, and was admitted aga
 
 **The fix.** Such a recovery does leave two marks in the table: the shard's epoch, and the rows of the nodes that it gave up. Within one history neither goes back.
 So there is no plan if a table that was set aside has a later epoch than a later table, or the same one above zero and a retirement which the later table has missed (`missedRestart`).
-That is checked whether or not the node has been admitted again. The error says which node to stop or which folder to move. Only `recover` asks, so running nodes do as before.
+That is checked whether or not the node has been admitted again. The error says which node to stop or which folder to move.
 
 **Tests.** `TestBugUnforcedRecoveryEscapesTheSetAsideCheck` gets a plan without the fix. `TestDiskOfAnUnforcedRecoveryIsSalvaged` takes the same disk within its own history.
 The tester's script now gets the refusal, and with an emptied folder a plan that keeps all three payments.
@@ -20,5 +20,5 @@ Within one history nothing was refused: not in three recoveries on real processe
 
 **Cost.** A forgotten disk of such a recovery holds up a plan until it is moved, even if it would not have been chosen. So may a sound one, if the survivors of a recovery had missed a removal, and some shard had been restarted before. No format changes.
 
-**Limits,** by reading. A disk whose table cannot be read, or lacks the recovery, is not noticed. Nor are two recoveries of one shard that gave up the same nodes at the same version of the table, or nobody.
+**Limits,** by reading. A disk whose table cannot be read, or lacks the recovery, [is not always noticed](bug-unreadable-table-lets-a-rivals-disk-count.md). Nor are two recoveries of one shard that gave up the same nodes at the same version of the table, or nobody.
 Running nodes [still do not see such a recovery as a rival](bug-majority-side-recovery-is-no-rival.md). Empty the folders of the side that you give up.
