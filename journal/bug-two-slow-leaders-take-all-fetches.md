@@ -18,3 +18,4 @@
 Its 40 KiB of memory keep logs so short that the follower may get new shards by snapshot, and in one run of 20 it still lacked some when its disk was stalled.
 It then had larger windows for fewer shards, and fetched two pieces of 8 KiB at once. That is within the bound in `memory.go`, since each counts as a third of a pool of 8 KiB. On a real node a third holds a whole piece of small entries.
 The test now stalls the disk only once the follower has every shard and has answered each leader. Its limit and load are unchanged. It took exactly 8 entries in each of 1,095 runs, and fails 30 of 30 with the window broken.
+The person who checked that change found that a missing shard is not the whole cause: in 46 of 104 failures the follower had them all. It takes both the spare third above and pieces that are larger than this test's pools. Without either, 400 runs passed.

@@ -128,25 +128,27 @@ class HostsTest(unittest.TestCase):
         return sends
 
     def test_a_send_that_is_interrupted_anywhere_stops_no_later_one(self) -> None:
-        class Interrupt(Exception):
-            pass
+        for kind in (RuntimeError, KeyboardInterrupt):
+            with self.subTest(kind.__name__):
+                self.interrupt_everywhere(kind)
 
+    def interrupt_everywhere(self, kind: type[BaseException]) -> None:
         watched = {"_actor.py", "_batcher.py", "_lines.py"}
         left = 0  # of the points that the send may pass
-        errors = dict[str, Exception]()  # which keep their frames alive
+        errors = dict[str, BaseException]()  # which keep their frames alive
 
         def interrupt(frame: FrameType, event: str, _: object) -> None:
             """A signal's handler runs as a function begins, or as one in C returns."""
             nonlocal left
             files = [Path(f.f_code.co_filename).name for f in (frame, frame.f_back) if f]
             if event in ("call", "c_return") and watched & set(files) and (left := left - 1) == 0:
-                raise Interrupt
+                raise kind
 
         def two_sends(actor: keelhaul.Actor, id: str) -> None:
             try:
                 sys.setprofile(interrupt)
                 actor.send("m", id=id)
-            except Exception as error:
+            except BaseException as error:
                 errors[id] = error
             sys.setprofile(None)
             acks.put(actor.send("m"))
@@ -161,7 +163,8 @@ class HostsTest(unittest.TestCase):
                 break
         self.assertGreater(point, 30)
         applied = {id for ids, _ in node.requests for id in ids}
-        self.assertEqual([id for id, e in errors.items() if id in applied and not isinstance(e, keelhaul.Unknown)], [])
+        in_doubt = (keelhaul.Unknown, KeyboardInterrupt)
+        self.assertEqual([id for id, e in errors.items() if id in applied and not isinstance(e, in_doubt)], [])
 
     def test_the_hash_is_the_nodes(self) -> None:
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):
