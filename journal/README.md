@@ -660,6 +660,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`python_error_hides_unknown`](bug-python-error-hides-unknown.md) A Python send raised a plain exception, and was applied later.
 - [`python_fork_crosses_answers`](bug-python-fork-crosses-answers.md) After a fork, one Python process got the other's answers.
 - [`python_keeps_to_a_slow_node`](bug-python-keeps-to-a-slow-node.md) A Python client kept to a node that was slow to reach.
+- [`python_sends_freeze_under_gevent`](bug-python-sends-freeze-under-gevent.md) Python sends froze a process under gevent.
 - [`python_sends_on_a_closed_connection`](bug-python-sends-on-a-closed-connection.md) Python sent on connections that had been closed.
 - [`python_threads_overtake`](bug-python-threads-overtake.md) Python threads overtook each other on the way to one actor.
 - [`queued_watch_ignores_its_signal`](bug-queued-watch-ignores-its-signal.md) A TypeScript watch in a crowd was slow to end at its signal.

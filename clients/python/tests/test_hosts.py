@@ -166,6 +166,15 @@ class HostsTest(unittest.TestCase):
         in_doubt = (keelhaul.Unknown, KeyboardInterrupt)
         self.assertEqual([id for id, e in errors.items() if id in applied and not isinstance(e, in_doubt)], [])
 
+    def test_callers_wait_on_the_queue_that_gevent_has_put_in_place(self) -> None:
+        actor = keelhaul.Client(self.node().url).actor("t", "k")
+        with mock.patch("queue.SimpleQueue", wraps=SimpleQueue) as patched:
+            actor.send("m")
+            self.assertEqual(patched.call_count, 1)
+            with self.assertRaises(keelhaul.Error), mock.patch("keelhaul._nodes.Stream", side_effect=OSError):
+                next(actor.watch())
+            self.assertEqual(patched.call_count, 2)
+
     def test_the_hash_is_the_nodes(self) -> None:
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):
             self.assertEqual(slice_of(vector["type"], vector["key"]), vector["slice"], vector)

@@ -12,12 +12,12 @@ they take it in Python code. So the bare lock is entered, and senders wait on a 
 """
 
 import math
+import queue
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.client import HTTPException
-from queue import Empty, SimpleQueue
 from typing import Any
 
 from ._errors import problem_of, verdict_of
@@ -37,7 +37,7 @@ class _Batch:
         # It is numbered now, since it may leave after one of its sends has been given up and settled.
         headers = {"Content-Type": b"application/json", ATTEMPT: next_attempt()}
         self.request = Request("/v1/batch", headers=headers, members=("results",))
-        self._ends = SimpleQueue[None]()
+        self._ends: queue.SimpleQueue[None] = queue.SimpleQueue()  # looked up only now, since gevent replaces it
         self.outcome: Answer | Exception | None = None  # none if each send must go alone
 
     def end(self) -> None:
@@ -47,7 +47,7 @@ class _Batch:
     def wait(self, deadline: float) -> None:
         try:
             self._ends.get(timeout=min(max(deadline - time.monotonic(), 0), threading.TIMEOUT_MAX))
-        except Empty:
+        except queue.Empty:
             raise TimeoutError("timed out") from None
 
 

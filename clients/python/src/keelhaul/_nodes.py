@@ -1,12 +1,12 @@
 """Gets a request answered by one node or another."""
 
 import math
+import queue
 import random
 import threading
 import time
 from collections.abc import Callable
 from contextlib import closing, suppress
-from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from ._batcher import Batcher
@@ -121,7 +121,7 @@ class Nodes:
 
         Any turn before the answer is left out, and nothing shows it. So this is not retried at leisure.
         """
-        answers: SimpleQueue[tuple[Place | Exception, bool]] = SimpleQueue()  # each with whether it is final
+        answers: queue.SimpleQueue[tuple[Place | Exception, bool]] = queue.SimpleQueue()  # each with whether it is final
         over = threading.Event()
 
         def ask(node: Node) -> tuple[Place | Exception, bool]:
