@@ -140,7 +140,8 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 	nodes := mapped(living, func(m membership.Member) ident.Node { return m.ID })
 	found := &findings{survivors: make(map[ident.Node][]placement.Holding), promises: make(map[ident.Node][]placement.Shard)}
 	setAside := make([]*placement.Table, len(living)) // of those that have no other table
-	var doubted string                                // whose disk found.table is from, if that was set aside as out of date
+	excused := make([]bool, len(living))
+	var doubted string // whose disk found.table is from, if that was set aside as out of date
 	request := &pb.Request{Kind: &pb.Request_Survey{Survey: true}, Page: new(pb.Cursor), Reread: reread}
 	for i, o := range d.callAll(ctx, nodes, request) {
 		if _, answered := errors.AsType[*api.Error](o.err); o.err != nil && !answered && !errors.Is(o.err, context.DeadlineExceeded) {
@@ -154,6 +155,7 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 		}
 		if o.err == nil && o.answer.Update != nil {
 			setAside[i], o.err = patch(nil, o.answer.Update)
+			excused[i] = o.answer.Excused
 		}
 		if o.err == nil && versionOf(setAside[i]) > versionOf(found.table) {
 			found.table = setAside[i]
@@ -176,7 +178,7 @@ func (d *Directory) survey(ctx context.Context, reread bool) (*findings, error) 
 		}
 	}
 	own := d.Table() // only now, since any pull may have changed it
-	if err := checkSetAsideTables(own, found.table, setAside, living); err != nil {
+	if err := checkSetAsideTables(own, found.table, setAside, excused, living); err != nil {
 		return nil, err
 	}
 	if versionOf(own) >= versionOf(found.table) {
@@ -206,23 +208,27 @@ func (d *Directory) checkOlderTable(ctx context.Context, peer ident.Node, versio
 
 // checkSetAsideTables is the same for the tables that the living nodes have set aside. It also compares them with the
 // newest among them, since the coordinator may have no table, or one from before either recovery.
-func checkSetAsideTables(own, newest *placement.Table, setAside []*placement.Table, living []membership.Member) error {
+func checkSetAsideTables(own, newest *placement.Table, setAside []*placement.Table, excused []bool, living []membership.Member) error {
 	for i, t := range setAside {
-		if t != nil && own != nil && isOfAnotherRecovery(t, own) {
+		if t != nil && own != nil && areRivals(own, t) {
 			return api.Errorf(api.CodeConflict, "cannot plan without %s: the table that it has set aside cannot be taken: %v", living[i].Name, errRival)
 		}
 	}
 	for i, t := range setAside {
-		if t != nil && isOfAnotherRecovery(t, newest) {
+		if t != nil && areRivals(newest, t) {
 			return api.Errorf(api.CodeConflict, "%s has set aside a disk of another forced recovery than %s has; stop every node of the side that is to be given up",
 				living[i].Name, living[slices.Index(setAside, newest)].Name)
 		}
 	}
+	// A sound disk can look like this too, if the survivors of a recovery had missed a removal. Only an operator can tell.
+	for i, t := range setAside {
+		missedIt := func(later *placement.Table) bool { return versionOf(later) > t.Version && missedRestart(later, t) }
+		if t != nil && !excused[i] && (missedIt(own) || missedIt(newest)) {
+			return api.Errorf(api.CodeConflict, "%s has set aside a disk that may be of another forced recovery. If one was abandoned, stop that node. "+
+				"If there was none, the disk may have the last copy of a shard: delete the file CONDEMNED in its folder under set-aside, and ask again", living[i].Name)
+		}
+	}
 	return nil
-}
-
-func isOfAnotherRecovery(setAside, t *placement.Table) bool {
-	return areRivals(t, setAside) || t.Version > setAside.Version && missedRestart(t, setAside)
 }
 
 // mayCoordinate leaves a recovery to a node that has its disk, for as long as there is one.
@@ -314,6 +320,7 @@ func (d *Directory) describeHoldings(ctx context.Context, a *pb.Answer, request 
 	a.Holdings = append(a.Holdings, mapped(setAside.offered(replicas), encodeHolding)...)
 	if setAside.table != nil && d.Table() == nil { // one that is ahead of the table which admitted this node again is of another history
 		a.Update, a.NextPage = page(0, setAside.table, request.Page)
+		a.Excused = slices.ContainsFunc(setAside.tables, func(t keptTable) bool { return t.Table == setAside.table && t.store.Excused })
 	}
 	return nil
 }

@@ -1,6 +1,8 @@
 package memcluster_test
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,26 +11,9 @@ import (
 
 // A recovery that restarted only the shard is abandoned, and its keeper comes back to the other side with a corrupt disk.
 func TestBugUnforcedRecoveryEscapesTheSetAsideCheck(t *testing.T) {
-	// abandon has the two nodes that the recovery gave up go on without it, and take a second cent.
-	abandon := func(t *testing.T, c *memcluster.Cluster) (rival *memcluster.Node, side []*memcluster.Node) {
-		rival, side, others := restartOnlyTheShard(t, c)
-		rival.Kill()
-		for _, n := range others {
-			n.Kill()
-		}
-		for _, n := range side {
-			n.Config.Join = []string{side[0].Config.Listen, side[1].Config.Listen}
-			startAndVouch(c, n)
-		}
-		recoverSide(t, c, side[0])
-		twinsPay(t, c, side[0], 1, "after")
-		time.Sleep(10 * time.Second)
-		rival.Config.Join = side[0].Config.Join
-		return rival, side
-	}
 	t.Run("the node was admitted again", func(t *testing.T) {
 		memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-			rival, side := abandon(t, c)
+			rival, side := abandonTheShardsRecovery(t, c)
 			third := c.Add() // takes the last replica, so that the rival's node gets none
 			third.Config.Join = rival.Config.Join
 			third.Start()
@@ -43,11 +28,27 @@ func TestBugUnforcedRecoveryEscapesTheSetAsideCheck(t *testing.T) {
 	})
 	t.Run("the node has no table", func(t *testing.T) {
 		memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
-			rival, side := abandon(t, c)
+			rival, side := abandonTheShardsRecovery(t, c)
 			side[1].Kill()
 			startCorrupt(c, rival)
 			recoverWithoutRival(t, c, side[0], rival.Kill)
 		})
+	})
+}
+
+// A disk that only missed a removal looks the same, and may have the last copy. So an operator can let it count.
+func TestBugMissedRemovalPassesForAnotherRecovery(t *testing.T) {
+	memcluster.Run(t, shipping, func(t *testing.T, c *memcluster.Cluster) {
+		rival, side := abandonTheShardsRecovery(t, c)
+		side[1].Kill()
+		startCorrupt(c, rival)
+		if _, body := lastCopyAsk(c, side[0], "POST", "/v1/cluster/recover", "", "{}"); !strings.Contains(string(body), "delete the file CONDEMNED") {
+			t.Errorf("no way is told to let the disk count: %s", body)
+		}
+		c.Must(rival.FS.Remove(memcluster.Data + "/set-aside/1/CONDEMNED"))
+		if status, body := lastCopyAsk(c, side[0], "POST", "/v1/cluster/recover", "", "{}"); status != http.StatusOK {
+			t.Errorf("the disk cannot be let count: %d %s", status, body)
+		}
 	})
 }
 
@@ -83,4 +84,22 @@ func restartOnlyTheShard(t *testing.T, c *memcluster.Cluster) (keeper *memcluste
 	time.Sleep(10 * time.Second)
 	recoverSide(t, c, keeper)
 	return keeper, givenUp, others
+}
+
+// abandonTheShardsRecovery has the two nodes that the recovery gave up go on without it, and take a second cent.
+func abandonTheShardsRecovery(t *testing.T, c *memcluster.Cluster) (rival *memcluster.Node, side []*memcluster.Node) {
+	rival, side, others := restartOnlyTheShard(t, c)
+	rival.Kill()
+	for _, n := range others {
+		n.Kill()
+	}
+	for _, n := range side {
+		n.Config.Join = []string{side[0].Config.Listen, side[1].Config.Listen}
+		startAndVouch(c, n)
+	}
+	recoverSide(t, c, side[0])
+	twinsPay(t, c, side[0], 1, "after")
+	time.Sleep(10 * time.Second)
+	rival.Config.Join = side[0].Config.Join
+	return rival, side
 }

@@ -1278,6 +1278,7 @@ type Answer struct {
 	Kept          []uint32               `protobuf:"varint,20,rep,packed,name=kept,proto3" json:"kept,omitempty"`                              // for keeps: the shards
 	Sums          []uint64               `protobuf:"fixed64,21,rep,packed,name=sums,proto3" json:"sums,omitempty"`                             // for sum: zero for an entry that it lacks
 	Unread        bool                   `protobuf:"varint,28,opt,name=unread,proto3" json:"unread,omitempty"`                                 // for survey: it has set aside a store that may have more replicas than could be listed
+	Excused       bool                   `protobuf:"varint,41,opt,name=excused,proto3" json:"excused,omitempty"`                               // for survey: an operator has let the store count that update is from. An earlier release never says so
 	Promises      *Update                `protobuf:"bytes,27,opt,name=promises,proto3" json:"promises,omitempty"`                              // for survey: the rows that promise has had it save; absent if it does not know that request
 	NextPage      *Cursor                `protobuf:"bytes,30,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`              // if set, update has only some members' rows, and the rest begin here
 	MostReplicas  uint32                 `protobuf:"varint,40,opt,name=most_replicas,json=mostReplicas,proto3" json:"most_replicas,omitempty"` // for reserve: how many its memory is enough for; zero before version 7
@@ -1374,6 +1375,13 @@ func (x *Answer) GetSums() []uint64 {
 func (x *Answer) GetUnread() bool {
 	if x != nil {
 		return x.Unread
+	}
+	return false
+}
+
+func (x *Answer) GetExcused() bool {
+	if x != nil {
+		return x.Excused
 	}
 	return false
 }
@@ -1955,7 +1963,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\rR\x05state\"\xcb\x03\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\"\xe5\x03\n" +
 	"\x06Answer\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\x12\x18\n" +
@@ -1965,7 +1973,8 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bcounters\x18\x06 \x01(\v2\x1c.keelhaul.directory.CountersR\bcounters\x12\x12\n" +
 	"\x04kept\x18\x14 \x03(\rR\x04kept\x12\x12\n" +
 	"\x04sums\x18\x15 \x03(\x06R\x04sums\x12\x16\n" +
-	"\x06unread\x18\x1c \x01(\bR\x06unread\x126\n" +
+	"\x06unread\x18\x1c \x01(\bR\x06unread\x12\x18\n" +
+	"\aexcused\x18) \x01(\bR\aexcused\x126\n" +
 	"\bpromises\x18\x1b \x01(\v2\x1a.keelhaul.directory.UpdateR\bpromises\x127\n" +
 	"\tnext_page\x18\x1e \x01(\v2\x1a.keelhaul.directory.CursorR\bnextPage\x12#\n" +
 	"\rmost_replicas\x18( \x01(\rR\fmostReplicas\"\xe9\x01\n" +
