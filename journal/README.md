@@ -539,6 +539,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`marshaler_with_clock`](bug-marshaler-with-clock.md) A marshaler that showed a figure from the clock stopped its actor for good.
 - [`mended_disk_stays_unreadable`](bug-mended-disk-stays-unreadable.md) A disk that was mended stayed unreadable.
 - [`message_of_two_types`](bug-message-of-two-types.md) A Go type that two actor types registered was sent under the wrong name.
+- [`missed_removal_passes_for_another_recovery`](bug-missed-removal-passes-for-another-recovery.md) A missed removal passed for another recovery.
 - [`missed_split_is_not_replayed`](bug-missed-split-is-not-replayed.md) A recovery dropped the turns of a shard whose split the sound replica had missed.
 - [`missing_half_counts_as_whole`](bug-missing-half-counts-as-whole.md) A voter with no replica counted as whole.
 - [`misspelt_field_is_applied`](bug-misspelt-field-is-applied.md) A misspelt field got 200, and was applied as zero.
@@ -774,6 +775,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`rival_answers_at_every_boot`](bug-rival-answers-at-every-boot.md) A rival of one node answered for a moment at every boot.
 - [`rival_life_passes_by_chance`](bug-rival-life-passes-by-chance.md) Chance decided whether an old copy was caught.
 - [`rival_table_comes_by_a_node_with_two_seats`](bug-rival-table-comes-by-a-node-with-two-seats.md) One recovered side took the other's table, and deleted its own replicas.
+- [`rivals_set_aside_disk_is_superseded`](bug-rivals-set-aside-disk-is-superseded.md) A rival's set-aside disk was called no longer needed, and deleted.
 - [`rivals_that_seat_each_other_both_serve`](bug-rivals-that-seat-each-other-both-serve.md) Two recovered sides went on serving if each had left a seat to a node of the other.
 - [`rollback_of_an_array_of_pointers_waits`](bug-rollback-of-an-array-of-pointers-waits.md) The rollback of an array of pointers waits.
 - [`rollback_strands_new_actors`](bug-rollback-strands-new-actors.md) A rollback stops the actors that a release without its `Migrate` began.
@@ -940,6 +942,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`unreachable_replica_counts_as_whole`](bug-unreachable-replica-counts-as-whole.md) A replica that got no entries counted as whole.
 - [`unread_answers`](bug-unread-answers.md) The weakest token could have all others refused.
 - [`unread_metrics`](bug-unread-metrics.md) Unread scrapes took a node past its --memory.
+- [`unreadable_table_lets_a_rivals_disk_count`](bug-unreadable-table-lets-a-rivals-disk-count.md) A bad block in its table lets an abandoned recovery's disk count.
 - [`unsaved_field_stops_its_actor`](bug-unsaved-field-stops-its-actor.md) A change to a field that is never stored stopped its actor.
 - [`unstamped_value_is_misread`](bug-unstamped-value-is-misread.md) A value without a stamp can still be misread.
 - [`unstored_nil_stops_a_deploy`](bug-unstored-nil-stops-a-deploy.md) A nil that is not stored stops a deploy.

@@ -26,7 +26,7 @@ The digest is not in a slot of the recorder, where an earlier release would leav
 
 **Cost.**
 
-- What crashes only a node kills once more for each further build that has the bug. With three builds on three nodes, one message killed all three.
+- What crashes only a node kills up to a majority more for each further build that has the bug. With three builds on three nodes, one message killed all three.
 - A start reads the executable: 11 ms for 50 MB, and 170 ms from a cold disk.
 - `History` and `Death` each gain a field, so the schema of version 10, which was not yet released, is sealed anew. They are written at any cluster version, since a node reads its recorder before it knows that.
   Earlier releases pass a death's field on unread, and act as they always did.

@@ -10,6 +10,6 @@
 
 **The fix.** The refusal now says that the disk may be sound, and that deleting its `CONDEMNED` lets it count. A survey's answer says whether that was done.
 
-**Test.** `TestBugMissedRemovalPassesForAnotherRecovery`. It has a true rival, which looks the same.
+**Test.** `TestBugMissedRemovalPassesForAnotherRecovery`. It has a true rival, which looks the same. The tester's script still gets a refusal at first, and keeps its payment once it does as that says.
 
 **Cost.** The operator must know whether a recovery was abandoned. The answer has one more field, at cluster version 10. A node of an earlier release never sets it, and must be upgraded before its disk can count.

@@ -18,7 +18,7 @@ The tester's script now gets the refusal, and with an emptied folder a plan that
 
 Within one history nothing was refused: not in three recoveries on real processes, two of shards alone, with disks set aside between them, nor in 223 at random on simulated nodes, 52 of shards alone, where those that were given up came back with damaged disks.
 
-**Cost.** A forgotten disk of such a recovery holds up a plan until it is moved, even if it would not have been chosen. So may a sound one, if the survivors of a recovery had missed a removal, and some shard had been restarted before. No format changes.
+**Cost.** A forgotten disk of such a recovery holds up a plan until it is moved, even if it would not have been chosen. So may a sound one, [until it is let count](bug-missed-removal-passes-for-another-recovery.md), if the survivors of a recovery had missed a removal, and some shard had been restarted before. No format changes.
 
 **Limits,** by reading. A disk whose table cannot be read, or lacks the recovery, [is not always noticed](bug-unreadable-table-lets-a-rivals-disk-count.md). Nor are two recoveries of one shard that gave up the same nodes at the same version of the table, or nobody.
 Running nodes [still do not see such a recovery as a rival](bug-majority-side-recovery-is-no-rival.md). Empty the folders of the side that you give up.
