@@ -288,7 +288,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`compaction_beside_a_stalled_copy_fills_a_disk`](bug-compaction-beside-a-stalled-copy-fills-a-disk.md) A compaction filled a disk while a copy waited for its next chunk.
 - [`compaction_debt_outgrows_memory`](bug-compaction-debt-outgrows-memory.md) A follower whose compaction was slow went far past its memory.
 - [`confirmed_plan_keeps_less`](bug-confirmed-plan-keeps-less.md) A recovery could keep less than the plan that was confirmed.
-- [`constant_graph_hides_later_nils`](bug-constant-graph-hides-later-nils.md) A constant graph hid the nils that came after it.
+- [`constant_graph_hides_later_nils`](bug-constant-graph-hides-later-nils.md) A constant graph hides the nils that come after it.
 - [`convert_fails_for_list_in_map_order`](bug-convert-fails-for-list-in-map-order.md) A `Convert` could not run on a list in a map's order.
 - [`convert_misses_client_body`](bug-convert-misses-client-body.md) A client's fee under an old name, inside a marshaler, was applied as zero.
 - [`convert_refuses_values_from_before_its_field`](bug-convert-refuses-values-from-before-its-field.md) A `Convert` refused values from before its field.
@@ -337,6 +337,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`dropped_zero_struct_beside_a_table_waits`](bug-dropped-zero-struct-beside-a-table-waits.md) A gob could not drop a zero struct and lose a table at once.
 - [`each_message_kills_one_node`](bug-each-message-kills-one-node.md) A deadly handler is not contained while each message kills only one node.
 - [`each_provider_starts_a_sandbox_after_a_kill`](bug-each-provider-starts-a-sandbox-after-a-kill.md) After one kill, each busy provider started a sandbox.
+- [`embedded_interned_terms_lose_their_nils`](bug-embedded-interned-terms-lose-their-nils.md) An embedded struct that is interned loses its nils.
 - [`empty_disk_behind_a_cut_halts_the_upgrade`](bug-empty-disk-behind-a-cut-halts-the-upgrade.md) An empty disk behind a cut link halted the upgrade.
 - [`empty_disk_behind_a_cut_is_never_admitted`](bug-empty-disk-behind-a-cut-is-never-admitted.md) A node that is cut from the directory's leader is not admitted.
 - [`empty_disk_ousts_a_running_node_by_host_name`](bug-empty-disk-ousts-a-running-node-by-host-name.md) An empty disk ousted a running node by its host name.
@@ -345,7 +346,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`empty_id_flag_sends_twice`](bug-empty-id-flag-sends-twice.md) `--id ""` drew a random id.
 - [`empty_list_makes_an_added_version_wait`](bug-empty-list-makes-an-added-version-wait.md) An empty list made an added version wait.
 - [`empty_node_sticks_to_the_old_cluster`](bug-empty-node-sticks-to-the-old-cluster.md) After a restore, a new node waits for the old cluster.
-- [`empty_number_stops_a_binary_state`](bug-empty-number-stops-a-binary-state.md) An empty number stopped a binary state.
+- [`empty_number_stops_a_binary_state`](bug-empty-number-stops-a-binary-state.md) An empty number stops a binary state.
 - [`empty_shape_panics`](bug-empty-shape-panics.md) An empty shape made its check panic.
 - [`empty_type_grants_all`](bug-empty-type-grants-all.md) An empty --type granted every type.
 - [`encrypted_part_hides_new_field`](bug-encrypted-part-hides-new-field.md) An encrypted part hid a new field.
@@ -456,6 +457,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`indented_raw_json_overfills_a_turn`](bug-indented-raw-json-overfills-a-turn.md) Indented raw JSON overfilled a turn.
 - [`init_takes_any_retention`](bug-init-takes-any-retention.md) `init` took a retention of a millisecond, or one that overflowed.
 - [`inserted_field_reads_other_bytes`](bug-inserted-field-reads-other-bytes.md) A field in the middle of a handwritten form may read the bytes of others.
+- [`inserted_raw_field_takes_anothers_original`](bug-inserted-raw-field-takes-anothers-original.md) An inserted raw field takes another's value.
 - [`interrupted_python_send_hangs`](bug-interrupted-python-send-hangs.md) An interrupted Python send made later ones hang.
 - [`interrupted_python_send_passes_for_not_applied`](bug-interrupted-python-send-passes-for-not-applied.md) An interrupted Python send passed for not applied.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
@@ -960,6 +962,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`waiting_callers_fill_a_go_client`](bug-waiting-callers-fill-a-go-client.md) Callers who wait for stuck actors fill a Go client.
 - [`waiting_copy_is_overtaken`](bug-waiting-copy-is-overtaken.md) A copy that was waiting when its id was applied went on waiting, and was overtaken.
 - [`waiting_repeat_outlives_its_id`](bug-waiting-repeat-outlives-its-id.md) A repeat that waited outlived its id.
+- [`waiting_repeats_starve_other_tokens`](bug-waiting-repeats-starve-other-tokens.md) Waiting repeats of a large body starve other tokens.
 - [`watch_asks_only_its_stopped_seed`](bug-watch-asks-only-its-stopped-seed.md) A watch asked only its stopped seed.
 - [`watch_from_a_lost_position_still_skips`](bug-watch-from-a-lost-position-still-skips.md) A watch whose last turn had outlived the retention skipped turns after a recovery.
 - [`watch_keeps_an_old_pause_as_distance`](bug-watch-keeps-an-old-pause-as-distance.md) A watch kept an old pause as distance.

@@ -1,6 +1,6 @@
-# A constant graph hid the nils that came after it
+# A constant graph hides the nils that come after it
 
-`constant_graph_hides_later_nils`. It broke P68 and P128.
+`constant_graph_hides_later_nils`. **Open,** as a case of [`table_without_a_map_is_walked`](bug-table-without-a-map-is-walked.md). It breaks P68 and P128.
 
 **Who found it.** One of our testers, as the older half of [a bug behind a lock](bug-save-enters-a-table-behind-a-lock.md). We then showed it on three nodes, with no lock.
 
@@ -8,13 +8,16 @@
 
 **The cause.** The walk that lists unset fields ended cycles, but took every path through the graph. When its budget was gone it returned what it had, as if the rest had no nils.
 
-**The fix.** The walks for nils, omitted enums, a union's kinds and retyped strings follow each pointer once (`survey`). A walk also notes that it was cut, by its budget or by its depth.
-The stamp then lists every field that may be unset, and every enum that may be omitted. No nil passes for a former zero, and a retyped string is refused. Those turns now take 4 to 9 ms, and that release waits.
+**The attempt.** The walks followed each pointer once, and one that was still cut, by its budget or its depth, listed every field that may be unset. Those turns then took 4 to 9 ms, and the release waited.
+One of our testers then showed four new bugs on real nodes, so it was undone:
 
-**Test.** `TestBugConstantGraphHidesLaterNils`, `TestBugConstantGraphHidesALaterRetype` and `TestWalkThatIsCutListsEveryFieldThatMayBeUnset`.
-On three nodes, such states that e3d55416 and e99b7de had saved were still read, also after a field was added.
+- `graph_and_union_stop_an_unchanged_program`: with a union beside the graph, every save got 500, since a walk that still takes every path was now reached.
+- `long_stored_list_refuses_sound_changes`: a stored linked list of 600 cut the walk, and sound changes to other fields got 503 or 500.
+- `cut_walk_strands_a_rollback`: so did the rollback of an `int` that had become a `*int`.
+- `cut_walk_hides_a_unions_nil`: a union's nil beyond the cut was read as zero.
 
-**Cost.** One entry in a map for each pointer that is followed beneath JSON methods, not measured. If a table is so large or deep that a walk is still cut, a release that takes off a pointer waits though no nil is stored. No format has changed.
-A value that was saved before keeps its short list until it is saved again.
+Saves that walk a large table of pointers also took two to four times as long. These four have no tests of their own.
 
-**What is left.** The walk should not enter the table at all. [That is open](bug-table-without-a-map-is-walked.md), with the walks that still take every path.
+**Test.** `TestBugConstantGraphHidesLaterNils`, which is expected to fail.
+
+**The way out.** Store the code alone, and look the table up in the handler.

@@ -1,6 +1,6 @@
 # A table without a map is walked
 
-`table_without_a_map_is_walked`. **Open.** It breaks P129.
+`table_without_a_map_is_walked`. **Open.** It breaks P68, P128 and P129.
 
 **Who found it.** One of our testers, [behind a lock](bug-save-enters-a-table-behind-a-lock.md). We then showed the first case on three nodes, in a struct that is held by value.
 
@@ -8,8 +8,8 @@
 
 - If a goroutine replaces that list, under its lock, 14 turns of 2,486 got 500 for an index out of range. Nothing was lost.
 - The table's nils are listed as stored, so a release that takes a pointer off one of its fields gets 503. The same goes for [a cache](bug-unstored-nil-stops-a-deploy.md) that is tagged `json:"-"` beneath JSON methods.
-- If the table is a graph, the search for raw JSON and the count of quoted texts [still take every path](bug-constant-graph-hides-later-nils.md), and so does the list of kinds where interfaces link the graph.
-  With a `json.Number` in each of twelve ports, a save and a load took 7 s. By the code, those three then miss what comes later: a text's option `string`, a union, or the spelling of raw JSON.
+- If the table is a graph, the walks [take every path, and then miss later nils](bug-constant-graph-hides-later-nils.md).
+  With a `json.Number` in each of twelve ports, a save and a load took 7 s. By the code, they also miss what comes later: a text's option `string`, a union, or the spelling of raw JSON.
 
 **The cause.** A table is known by a map that two readings share.
 

@@ -24,9 +24,9 @@ import (
 //
 // Where a field is written shows in the bytes that change with it. UnmarshalBinary is never given anything but the stored form.
 
-// checkGained takes a reading that is the caller's own, and the layout, the fields and the originals of its writer.
-func checkGained(state reflect.Value, in sight, form, layout []byte, root *storedField, originals []byte) error {
-	w := gainWalk{in: in, form: form, originals: originals, budget: limits.Output, open: map[reflect.Type]*storedField{},
+// checkGained takes a reading that is the caller's own, and the layout and the fields of its writer.
+func checkGained(state reflect.Value, in sight, form, layout []byte, root *storedField) error {
+	w := gainWalk{in: in, form: form, budget: limits.Output, open: map[reflect.Type]*storedField{},
 		judged: map[gainBeside]bool{}, undigested: map[gainBeside]bool{}, unlisted: map[typeField]bool{}, met: map[reflect.Type]bool{}, reshaped: reshapedForms{}, vacant: map[reflect.Type][]byte{}}
 	w.sameSize = sync.OnceValue(func() bool {
 		again, err := marshalBinary(state.Addr().Interface())
@@ -50,7 +50,6 @@ func checkGained(state reflect.Value, in sight, form, layout []byte, root *store
 type gainWalk struct {
 	in         sight
 	form       []byte
-	originals  []byte
 	head       leadingSum
 	budget     int
 	open       map[reflect.Type]*storedField // as in [digester]
@@ -199,7 +198,7 @@ func (w *gainWalk) hasValue(p part, in *storedField) bool {
 	}
 	d := digester{sight: w.in}
 	c := d.of(p, 0)
-	if c.loose || d.unsure || hasOriginal(w.originals, p.value, scope{true, w.in.shared}) {
+	if c.loose || d.unsure {
 		w.undigested[gainBeside{gained: p.name, in: in}] = true
 	}
 	return c.total() != 0

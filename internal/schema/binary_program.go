@@ -47,7 +47,7 @@ func checkProgramDigests(state Binary, form, first []byte, st stamp) error {
 	if err := checkDigests(state, in, form, part[len(own):]); err != nil {
 		return err
 	}
-	return checkGained(r.state, in, form, part[:len(own)], stored, st.originals)
+	return checkGained(r.state, in, form, part[:len(own)], stored)
 }
 
 // renamedPart returns the index of a state's only new field, if it also lacks just one, and otherwise -1. That is taken

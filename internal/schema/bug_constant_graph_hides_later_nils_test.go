@@ -1,8 +1,9 @@
+//go:build openbugs
+
 package schema
 
 import (
 	"encoding/json"
-	"reflect"
 	"testing"
 )
 
@@ -25,7 +26,7 @@ type (
 	}
 )
 
-var seaports = map[string]*seaport{"mesh": meshOfPorts(12), "chain": chainOfPorts(maxSteps)}
+var seaports = map[string]*seaport{"mesh": meshOfPorts(12)}
 
 // meshOfPorts returns one of some ports that all lead to each other.
 func meshOfPorts(n int) *seaport {
@@ -34,13 +35,6 @@ func meshOfPorts(n int) *seaport {
 		all[i] = &seaport{Code: "mesh", Next: all}
 	}
 	return all[0]
-}
-
-func chainOfPorts(n int) (first *seaport) {
-	for range n {
-		first = &seaport{Code: "chain", Next: []*seaport{first}}
-	}
-	return first
 }
 
 func (p portOfCall) MarshalJSON() ([]byte, error) { return json.Marshal(p.at.Code) }
@@ -68,29 +62,4 @@ func TestBugConstantGraphHidesLaterNils(t *testing.T) {
 	if got, _ := fate(t, voyageTo("mesh", nil), new(voyageWith[lineWithPlainLimit])); got == fits {
 		t.Error("after a graph, an omitted nil is read as zero")
 	}
-	if got, err := fate(t, voyageTo("mesh", new(1)), new(voyageWith[lineWithPlainLimit])); got != fits {
-		t.Errorf("after a graph, a value without a nil is refused: %v", err)
-	}
-}
-
-func TestWalkThatIsCutListsEveryFieldThatMayBeUnset(t *testing.T) {
-	voyage := voyageTo("chain", new(1))
-	own := shapeOf(reflect.TypeOf(voyage))
-	listed, _ := listedIn(own.unsetIn(reflect.ValueOf(voyage), nil), own.shape)
-	if len(listed) != 2 {
-		t.Errorf("it lists %d fields, and not the port and the limit", len(listed))
-	}
-	if got, err := fate(t, voyage, new(voyageWith[lineWithOptionalLimit])); got != fits {
-		t.Errorf("its own writer refuses it: %v", err)
-	}
-}
-
-type labelledVoyage[T any] struct {
-	Call  portOfCall
-	Label wired[int, *of[T]] // behind an unexported pointer, so that no string gets a mark
-}
-
-func TestBugConstantGraphHidesALaterRetype(t *testing.T) {
-	wantFate(t, lost, labelledVoyage[string]{portOfCall{seaports["mesh"]}, wired[int, *of[string]]{1, &of[string]{"HELD"}}}, new(labelledVoyage[[]byte]))
-	wantFate(t, fits, labelledVoyage[string]{portOfCall{seaports["mesh"]}, wired[int, *of[string]]{1, nil}}, new(labelledVoyage[[]byte]))
 }

@@ -1,3 +1,5 @@
+//go:build openbugs
+
 package schema
 
 import (

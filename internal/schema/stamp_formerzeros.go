@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -86,9 +85,6 @@ func (d described) placesUnset(data []byte) (map[string]*slot, error) {
 		return !unset
 	}
 	w.within(&slot{}, d.shape, value.Elem(), maxSteps)
-	if w.cut {
-		return nil, errors.New("it has too many places")
-	}
 	return places, nil
 }
 

@@ -68,9 +68,7 @@ func (s *shape) isUnion() bool { return s.kind == kindAny && s.code }
 
 // kindsIn returns those of a value, at any depth.
 func (d described) kindsIn(v reflect.Value, shared sharing) map[reflect.Type]*kindNotes {
-	w := newWalker(shared, true)
-	w.followed = map[followed]bool{}
-	return d.walkKinds(v, w)
+	return d.walkKinds(v, newWalker(shared, true))
 }
 
 func (d described) walkKinds(v reflect.Value, w *walker) map[reflect.Type]*kindNotes {
@@ -235,7 +233,7 @@ func namesOfNils(list []byte) (names []nilInKind) {
 	return names
 }
 
-// kindsWithPlaces returns those of a stored value, or nil if it cannot be read or has too many places. The turn has checked that value already.
+// kindsWithPlaces returns those of a stored value, or nil if it cannot be read. The turn has checked that value already.
 func (d described) kindsWithPlaces(data []byte) map[reflect.Type]*kindNotes {
 	value := reflect.New(d.typ)
 	data, _ = cutStamp(data)
@@ -244,8 +242,5 @@ func (d described) kindsWithPlaces(data []byte) map[reflect.Type]*kindNotes {
 	}
 	w := newWalker(schemaOf(d.typ).sharedWith(value.Elem(), data, stored), true)
 	w.at = []string{}
-	if kinds := d.walkKinds(value.Elem(), w); !w.cut {
-		return kinds
-	}
-	return nil
+	return d.walkKinds(value.Elem(), w)
 }

@@ -131,21 +131,6 @@ func restoreOriginals(stored []byte, whole reflect.Value, in scope) error {
 	return err
 }
 
-// hasOriginal reports whether a value that has been read has a part whose original is stored. Its writer gave that no digest, since it came back as another.
-func hasOriginal(stored []byte, v reflect.Value, in scope) (has bool) {
-	if len(stored) == 0 {
-		return false
-	}
-	entries, _ := unpackEntries(stored) // [restoreOriginals] reports damage
-	eachAltered(v, in, func(v reflect.Value, _ uint64) bool {
-		read, written := textAndJSON(v)
-		_, found := entries[keyOf(v, written)]
-		has = has || found && len(read) > 0
-		return false
-	})
-	return has
-}
-
 // textAndJSON returns what a value that [isAltered] holds, and what that is written as.
 func textAndJSON(v reflect.Value) (text, written []byte) {
 	switch value := v.Addr().Interface().(type) {

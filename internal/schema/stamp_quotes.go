@@ -34,7 +34,7 @@ func (d described) quotesIn(data []byte, v reflect.Value, shared sharing) (count
 		return nil
 	}
 	held := map[string]uint64{}
-	d.walk(v, shared, func(f *slot, s *shape, v reflect.Value) bool {
+	d.walk(v, shared, true, func(f *slot, s *shape, v reflect.Value) bool {
 		if s.kind == kindText && v.IsValid() {
 			held[v.String()]++
 		}

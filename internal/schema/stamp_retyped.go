@@ -24,7 +24,7 @@ func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Val
 	for start, end := nextString(data, 0); start >= 0; start, end = nextString(data, end) {
 		stored[unquote(data[start:end])] = true
 	}
-	whole := d.survey(v, shared, true, func(f *slot, s *shape, v reflect.Value) bool {
+	d.walk(v, shared, true, func(f *slot, s *shape, v reflect.Value) bool {
 		var text string
 		switch {
 		case !retyped[f] || !v.IsValid():
@@ -40,11 +40,6 @@ func (d described) checkRetypedStrings(writer *shape, data []byte, v reflect.Val
 		}
 		return err == nil && !f.cache
 	})
-	for _, f := range d.allFields {
-		if err == nil && !whole && retyped[f] { // it may be in what the walk has not met
-			err = fmt.Errorf(misreadsString, d.typ, f.name)
-		}
-	}
 	return err
 }
 

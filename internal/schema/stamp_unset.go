@@ -38,18 +38,13 @@ func (d described) unsetIn(v reflect.Value, shared sharing) []byte {
 		return nil
 	}
 	unset := map[*slot]bool{}
-	whole := d.survey(v, shared, false, func(f *slot, _ *shape, v reflect.Value) bool {
+	d.walk(v, shared, false, func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.isUnsetUnseen(v) {
 			unset[f] = true
 			return false
 		}
 		return true
 	})
-	if !whole { // any may be unset in what it has not met
-		for _, f := range d.allFields {
-			unset[f] = f.mayBeUnsetUnseen()
-		}
-	}
 	return d.list(unset)
 }
 

@@ -12,20 +12,11 @@ import (
 // A field that is embedded through a nil pointer is the zero Value. It reports whether to go on into the part.
 type visitor func(*slot, *shape, reflect.Value) bool
 
-// walk visits the fields of a value at every depth, and what pointers, lists and maps hold.
-func (d described) walk(v reflect.Value, shared sharing, visit visitor) {
-	w := newWalker(shared, true)
+// walk visits the fields of a value at every depth. If elements is set, it also visits what pointers, lists and maps hold.
+func (d described) walk(v reflect.Value, shared sharing, elements bool, visit visitor) {
+	w := newWalker(shared, elements)
 	w.visit = visit
 	w.within(&slot{}, d.shape, v, maxSteps)
-}
-
-// survey is [described.walk] for a visitor that learns nothing from meeting a part again. Unless elements is set, it visits only fields.
-// It reports whether it has met them all.
-func (d described) survey(v reflect.Value, shared sharing, elements bool, visit visitor) (whole bool) {
-	w := newWalker(shared, elements)
-	w.visit, w.followed = visit, map[followed]bool{}
-	w.within(&slot{}, d.shape, v, maxSteps)
-	return !w.cut
 }
 
 type walker struct {
@@ -33,28 +24,8 @@ type walker struct {
 	shared   sharing
 	elements bool
 	open     map[unsafe.Pointer]bool // the pointers that it is following, so that a cycle ends
-	followed map[followed]bool       // unless it is nil, those that it need not follow again: a graph has far more paths than parts
 	budget   int
-	cut      bool     // it has left something out, for want of budget or of steps
 	at       []string // unless it is nil, the names, indexes and keys that lead to the part that it is in
-}
-
-// followed is a pointer, with all that a visitor is told of it.
-type followed struct {
-	pointer unsafe.Pointer
-	in      *slot
-	shape   *shape
-}
-
-// firstTime notes only a pointer to other parts beneath methods. What encoding/json reads or writes by itself is as large as its paths are many.
-func (w *walker) firstTime(in *slot, s *shape, v reflect.Value) bool {
-	if w.followed == nil || !s.code || s.elem.kind < kindPointer {
-		return true
-	}
-	key := followed{v.UnsafePointer(), in, s}
-	first := !w.followed[key]
-	w.followed[key] = true
-	return first
 }
 
 func newWalker(shared sharing, elements bool) *walker {
@@ -81,10 +52,8 @@ func (w *walker) within(in *slot, s *shape, v reflect.Value, steps int) {
 		}
 	}
 	switch w.budget--; {
-	case w.budget < 0 || steps == 0:
-		w.cut = true
-	case w.shared.has(v) || !w.elements && s.elem != nil && s.elem.kind < kindPointer:
-	case s.kind == kindPointer && !v.IsNil() && !guarded(v.Type()) && !w.open[v.UnsafePointer()] && w.firstTime(in, s, v):
+	case w.budget < 0 || steps == 0 || w.shared.has(v) || !w.elements && s.elem != nil && s.elem.kind < kindPointer:
+	case s.kind == kindPointer && !v.IsNil() && !guarded(v.Type()) && !w.open[v.UnsafePointer()]:
 		w.open[v.UnsafePointer()] = true
 		defer delete(w.open, v.UnsafePointer())
 		element(v.Elem())

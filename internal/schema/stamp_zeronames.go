@@ -107,19 +107,12 @@ func WithZeroNames(data []byte, value any) []byte {
 	}
 	data, st := cutStamp(data)
 	omitted := map[*slot]bool{}
-	whole := own.survey(v, schemaOf(v.Type()).sharedWith(v, data, stored), false, func(f *slot, _ *shape, v reflect.Value) bool {
+	own.walk(v, schemaOf(v.Type()).sharedWith(v, data, stored), false, func(f *slot, _ *shape, v reflect.Value) bool {
 		if f.omitsNamedZero() && v.IsValid() && v.IsZero() {
 			maps.Copy(omitted, f.zerosWithin())
 		}
 		return !f.cache // which other goroutines may use
 	})
-	if !whole { // any may be omitted in what it has not met
-		for _, f := range own.allFields {
-			if f.omitsNamedZero() {
-				maps.Copy(omitted, f.zerosWithin())
-			}
-		}
-	}
 	st.zeroNames = own.zeroNamesOf(omitted)
 	return st.on(data)
 }

@@ -1,0 +1,11 @@
+//go:build ignore
+
+package main
+
+import "fmt"
+
+type Line struct {
+	Limit int `json:",omitempty"`
+}
+
+func (t Line) limit() string { return fmt.Sprint(t.Limit) }
