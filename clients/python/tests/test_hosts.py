@@ -6,6 +6,7 @@ import sys
 import threading
 import time
 import unittest
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -174,6 +175,22 @@ class HostsTest(unittest.TestCase):
             with self.assertRaises(keelhaul.Error), mock.patch("keelhaul._nodes.Stream", side_effect=OSError):
                 next(actor.watch())
             self.assertEqual(patched.call_count, 2)
+
+    def test_a_send_that_is_interrupted_as_it_leaves_wakes_the_next(self) -> None:
+        lines = keelhaul.Client(self.node().url).actor("t", "k")._process.get().lines
+        successor = mock.Mock()
+
+        class Interrupted(deque[Any]):
+            def remove(self, turn: Any) -> None:
+                super().remove(turn)
+                raise KeyboardInterrupt
+
+        def queue_up(line: Any) -> None:
+            line.queue = Interrupted([*line.queue, successor])
+
+        with self.assertRaises(KeyboardInterrupt):
+            lines._in_turn("t/k", time.monotonic() + 60, queue_up)
+        successor.notify.assert_called_once()
 
     def test_the_hash_is_the_nodes(self) -> None:
         for vector in json.loads((Path(__file__).parents[2] / "testdata/slices.json").read_bytes()):

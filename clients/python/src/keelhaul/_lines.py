@@ -166,12 +166,13 @@ class Lines:
 
     def _leave(self, actor: str, turn: threading.Condition, id: str) -> None:
         line = self._lines.get(actor)
-        if line is None or turn not in line.queue:  # it was interrupted on its way in
+        if line is None:
             return
-        line.queue.remove(turn)
-        line.ids[id] -= 1
-        if line.ids[id] <= 0:
-            del line.ids[id]
+        if turn in line.queue:  # unless it was interrupted on its way in, or on its first way out
+            line.queue.remove(turn)
+            line.ids[id] -= 1
+            if line.ids[id] <= 0:
+                del line.ids[id]
         if line.queue:
             line.queue[0].notify()
         elif line.doubt is None:
