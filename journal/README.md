@@ -302,6 +302,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`crash_of_two_calls`](bug-crash-of-two-calls.md) A handler that crashed only beside itself killed nodes for ever.
 - [`crashes_keep_sound_handlers_in_the_sandbox`](bug-crashes-keep-sound-handlers-in-the-sandbox.md) Crashes kept sound handlers in the sandbox for days.
 - [`cross_site`](bug-cross-site.md) Any web page could operate a cluster without keys.
+- [`crowd_keeps_a_watch_on_a_full_node`](bug-crowd-keeps-a-watch-on-a-full-node.md) A crowd keeps a watch on a full node.
 - [`crowd_of_watches_fails_on_a_sound_cluster`](bug-crowd-of-watches-fails-on-a-sound-cluster.md) A crowd of watches failed on a sound cluster.
 - [`cut_link_starves_a_replica`](bug-cut-link-starves-a-replica.md) A replica behind a cut link got no entries.
 - [`cut_loses_news_of_a_hang`](bug-cut-loses-news-of-a-hang.md) A node that was out of reach when a call overran never told of it.
@@ -462,6 +463,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`interrupted_python_send_passes_for_not_applied`](bug-interrupted-python-send-passes-for-not-applied.md) An interrupted Python send passed for not applied.
 - [`interrupted_python_send_wakes_no_successor`](bug-interrupted-python-send-wakes-no-successor.md) An interrupted Python send woke no successor.
 - [`interrupted_send_exits_as_refused`](bug-interrupted-send-exits-as-refused.md) An interrupted `send` exited as if refused.
+- [`interruptions_slow_a_python_client`](bug-interruptions-slow-a-python-client.md) Interruptions slow a Python client.
 - [`json_state_ranges_over_a_shared_map`](bug-json-state-ranges-over-a-shared-map.md) The checks of a JSON value range over a map that other goroutines write.
 - [`json_union_escapes_its_stamp`](bug-json-union-escapes-its-stamp.md) A union in JSON escaped its stamp.
 - [`keys_check_asks_one_node_for_all`](bug-keys-check-asks-one-node-for-all.md) `keys check` took one node's word for all.
@@ -979,6 +981,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [`witness_forgets_in_a_power_cut`](bug-witness-forgets-in-a-power-cut.md) A power cut took the number that would have convicted an old disk.
 - [`workspace_stall`](bug-workspace-stall.md) One failed send stopped every turn over 1 KiB on its host.
 - [`wrong_clock_beside_dead_node`](bug-wrong-clock-beside-dead-node.md) With one node of three down, one wrong clock still silenced timers for a day.
+- [`zero_field_in_a_long_list_gets_409`](bug-zero-field-in-a-long-list-gets-409.md) A zero field in a long list got 409.
 - [`zero_struct_is_refused`](bug-zero-struct-is-refused.md) A struct that reads as zero is refused beneath JSON methods.
 - [`zero_under_replicated_stops_the_cluster`](bug-zero-under-replicated-stops-the-cluster.md) With no shard under-replicated, stopping a node stopped the cluster.
 - [`zone_lost_during_move`](bug-zone-lost-during-move.md) The loss of one zone stopped the shards that were being moved.

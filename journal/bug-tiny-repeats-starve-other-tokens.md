@@ -8,8 +8,10 @@
 
 **The cause.** Each was admitted as a small send, and then had the first body read, hashed, and scanned at every level.
 
-**The fix.** Bodies of very different lengths are not compared, and the reading is charged to the queue. A 409 now takes 1 ms in that case, and the other token's median wait is 4 to 9 ms.
+**The fix.** A first body that is far longer than the repeat is not compared with it, and the reading is charged to the queue. A 409 now takes 1 ms in that case, and the other token's median wait is 4 to 9 ms.
 
 **Test.** `TestBugTinyRepeatsStarveOtherTokens`. Only the tester's scripts show the charge.
 
-**Cost.** A redelivery whose length has changed fourfold gets 409, as it always did.
+**Cost.** A redelivery that has shrunk to a quarter gets 409, as it always did.
+
+**What is left.** [Thousands that wait](bug-waiting-repeats-starve-other-tokens.md) still slow other tokens.

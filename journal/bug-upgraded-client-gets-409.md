@@ -26,7 +26,7 @@ Two bodies of 1 MiB with 80,000 elements that all differ took 0.2 to 0.3 s to co
 - A field was renamed, retyped or removed, also by a rollback. Or the message has a `Convert`, and the bodies' outermost members do not show which form they have.
 - The change is within a type that has its own unmarshaler, or the new field is of such a type and no pointer. Only the program's code knows what those bytes mean.
 - The change lies over 16 levels deep, or in a struct that is embedded through a pointer. Or the release has removed the message.
-- The new field is a `json.Number`. Or one body is [over four times as long as the other](bug-tiny-repeats-starve-other-tokens.md), by more than 4 KiB.
+- The new field is a `json.Number`. Or the first body is [over four times as long as the repeat](bug-tiny-repeats-starve-other-tokens.md), by more than 4 KiB.
 
 One of our testers has shown the `Convert`, the embedded pointer, the `json.Number` and the new field with an unmarshaler on real nodes, as `added_zero_field_still_gets_409`. The first two could be mended, and we have not tried.
 

@@ -20,7 +20,7 @@ const maxAlikeDepth = 16
 // Alike reports whether two bodies, which are valid JSON, surely say the same to a message that is read as
 // one of some forms. What a body leaves out can decide its form, so no more than one may be possible.
 func Alike(forms []reflect.Type, a, b []byte) bool {
-	if max(len(a), len(b)) > 4*min(len(a), len(b))+4<<10 { // a request is admitted by its own size, so that must bound the work
+	if len(a) > 4*len(b)+4<<10 { // b is the request's, which was admitted by its size, so that must bound the work
 		return false
 	}
 	var possible []*node
