@@ -216,6 +216,7 @@ The [known issues](../README.md#known-issues) say which are open.
 - [177](177-the-attacks-at-version-8.md) The attacks at version 8.
 - [178](178-the-attacks-at-version-9.md) The attacks at version 9.
 - [179](179-the-attacks-at-version-10.md) The attacks at version 10.
+- [180](180-the-second-attacks-at-version-10.md) The second attacks at version 10.
 
 - [`abandoned_disk_agrees_with_page`](bug-abandoned-disk-agrees-with-page.md) The page cleared a disk that had been given up for an old copy.
 - [`abandoned_recovery_takes_a_cluster_that_shrank_again`](bug-abandoned-recovery-takes-a-cluster-that-shrank-again.md) An abandoned recovery takes a cluster that has grown and shrunk again.

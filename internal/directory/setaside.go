@@ -249,8 +249,8 @@ func (inv *inventory) checkAbandoned(own *placement.Table, live []replication.St
 }
 
 func errAbandoned(store disk.Condemned) error {
-	return api.Errorf(api.CodeConflict, "it has set aside a disk of another forced recovery; move %s out of the data folder, "+
-		"or if shards may restart from that history, delete the file CONDEMNED in it", store.Path)
+	return api.Errorf(api.CodeConflict, "it has set aside a disk that may be of another forced recovery. If one was abandoned, move %s out of the data folder. "+
+		"If there was none, or shards may restart from that history, delete the file CONDEMNED in it", store.Path)
 }
 
 // checkRivals refuses a plan that prefers a disk which was set aside as out of date to a replica that runs, or that is under no such doubt.
