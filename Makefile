@@ -26,7 +26,7 @@ SLOWEST = ./internal/host ./internal/replication
 .PHONY: race-1 race-2 race-3 race-4
 race: race-1 race-2 race-3 race-4 ## Run the tests of the core under the race detector, which needs a C compiler
 race-1:
-	$(RACE) -skip '$(BULKY)' ./client $(addprefix ./internal/,express gateway journal membership node router transport)
+	$(RACE) -skip '$(BULKY)' ./client $(addprefix ./internal/,gateway/express gateway journal cluster/membership node gateway/router transport)
 race-2:
 	$(RACE) -skip '$(BULKY)' -run '^Test[A-E]' $(SLOWEST)
 race-3:

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/dev"
-	"github.com/keelhaul/keelhaul/internal/program"
+	"github.com/keelhaul/keelhaul/internal/node/program"
+	"github.com/keelhaul/keelhaul/internal/ops/dev"
 )
 
 // App is a program that has flags of its own, or services for its actors to call.

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/dev"
+	"github.com/keelhaul/keelhaul/internal/ops/dev"
 )
 
 func (a App) devCommand() *cobra.Command {

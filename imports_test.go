@@ -18,26 +18,26 @@ const module = "github.com/keelhaul/keelhaul"
 var layers = [][]string{
 	{"examples", "cmd"},
 	{"test", "bench"},
-	{"internal/bench"},
+	{"internal/ops/bench"},
 	{"."},
-	{"internal/node", "internal/program", "internal/dev", "internal/backup", "client", "actortest"},
+	{"internal/node", "internal/node/program", "internal/ops/dev", "internal/ops/backup", "client", "actortest"},
 	{"actor"},
 	{"internal/gateway"},
-	{"internal/router", "internal/vitals"},
+	{"internal/gateway/router", "internal/ops/vitals"},
 	{"internal/host"},
-	{"internal/journal", "internal/quarantine"},
-	{"internal/directory", "internal/witness"},
+	{"internal/journal", "internal/host/quarantine"},
+	{"internal/cluster/directory", "internal/cluster/witness"},
 	{"internal/replication"},
-	{"internal/disk"},
-	{"internal/membership"},
-	{"internal/placement"},
+	{"internal/storage"},
+	{"internal/cluster/membership"},
+	{"internal/cluster/placement"},
 	{"internal/transport"},
-	{"internal/express", "internal/sandbox", "internal/sealed", "internal/tracing"},
-	{"internal/keys", "internal/admission"},
-	{"internal/schema"},
-	{"internal/api", "internal/app", "internal/env"},
-	{"internal/disk/files", "internal/ident", "internal/window", "internal/codec", "internal/delta", "internal/wake"},
-	{"internal/limits"},
+	{"internal/gateway/express", "internal/host/sandbox", "internal/transport/sealed", "internal/ops/tracing"},
+	{"internal/transport/keys", "internal/admission"},
+	{"internal/values/schema"},
+	{"internal/base/api", "internal/base/app", "internal/base/env"},
+	{"internal/base/files", "internal/base/ident", "internal/admission/window", "internal/base/codec", "internal/values/delta", "internal/base/wake"},
+	{"internal/base/limits"},
 }
 
 // layerOf finds the entry of layers that covers a folder, and its row.
@@ -50,10 +50,10 @@ func layerOf(dir string) (entry string, row int) {
 	}
 }
 
-// mayKnowPebble keeps the store behind package disk. Its subpackage, and the rigs that
+// mayKnowPebble keeps the store behind package disk. Package files, and the rigs that
 // give a node a faulty disk, may use Pebble's file systems and nothing else of it.
 func mayKnowPebble(entry, imported string) bool {
-	return entry == "internal/disk" || (entry == "internal/disk/files" || entry == "test") && strings.Contains(imported, "/vfs")
+	return entry == "internal/storage" || (entry == "internal/base/files" || entry == "test") && strings.Contains(imported, "/vfs")
 }
 
 func TestImportsPointDown(t *testing.T) {
@@ -73,7 +73,7 @@ func TestImportsPointDown(t *testing.T) {
 		for _, spec := range source.Imports {
 			imported := strings.Trim(spec.Path.Value, `"`)
 			if strings.HasPrefix(imported, "github.com/cockroachdb/pebble") && !mayKnowPebble(from, imported) {
-				t.Errorf("%s imports %s; use the types of internal/disk", file, imported)
+				t.Errorf("%s imports %s; use the types of internal/storage/disk", file, imported)
 			}
 			rest, ours := strings.CutPrefix(imported, module)
 			if !ours {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/keelhaul/keelhaul/internal/dev"
-	"github.com/keelhaul/keelhaul/internal/directory"
-	"github.com/keelhaul/keelhaul/internal/env"
-	"github.com/keelhaul/keelhaul/internal/program"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/cluster/directory"
+	"github.com/keelhaul/keelhaul/internal/node/program"
+	"github.com/keelhaul/keelhaul/internal/ops/dev"
 )
 
 func (a App) serveCommand() *cobra.Command {

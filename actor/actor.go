@@ -51,7 +51,7 @@
 // an actor whose work is done frees its space with [Turn.End].
 package actor
 
-import "github.com/keelhaul/keelhaul/internal/ident"
+import "github.com/keelhaul/keelhaul/internal/base/ident"
 
 // Key names one actor of the type whose state is S.
 type Key[S any] string

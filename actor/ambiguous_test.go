@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // Both forms of a permit leave their flag out when it is false, and there it means the opposite.

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // Sequel is what an actor whose state is S does once it has the reply, R, to an

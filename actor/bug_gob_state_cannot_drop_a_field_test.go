@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 type inGob[T any] struct{ V T }

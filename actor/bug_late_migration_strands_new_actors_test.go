@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 func TestBugLateMigrationStrandsNewActors(t *testing.T) {

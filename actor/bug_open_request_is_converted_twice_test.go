@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 func TestBugOpenRequestIsConvertedTwice(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // A release has renamed a field without a Migrate, and begun an actor. Then the program before it comes back.

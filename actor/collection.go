@@ -8,10 +8,10 @@ import (
 	"reflect"
 	"strconv"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/limits"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // Limits on collections.

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // Dropped is the type of a field that is being removed, along with its values. It reads

@@ -9,7 +9,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/actor"
 	"github.com/keelhaul/keelhaul/actortest"
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // Coins is a message, a request and a reply. A big.Int has MarshalJSON only on its pointer.

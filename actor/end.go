@@ -3,7 +3,7 @@ package actor
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // End frees the actor's state, collections and timers as this turn is saved,

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // To replace or delete an item counts as reading it. It may hold what a later release has added, and this handler knows nothing of.

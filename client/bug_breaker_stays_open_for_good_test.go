@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/standin"
 )
 

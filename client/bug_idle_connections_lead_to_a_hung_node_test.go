@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/test/standin"
 )
 

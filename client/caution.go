@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // caution decides whether a line sends one call at a time after a rejection.

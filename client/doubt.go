@@ -5,8 +5,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A message is in doubt once an attempt has ended in silence or a 503: a paused node

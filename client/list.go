@@ -8,9 +8,9 @@ import (
 	"iter"
 	"net/url"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // Listed is an actor's Key, and the Position of its latest turn.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/window"
+	"github.com/keelhaul/keelhaul/internal/admission/window"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 func argument[T any](t *testing.T, d *datadriven.TestData, name string, value T) T {

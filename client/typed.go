@@ -8,8 +8,8 @@ import (
 	"reflect"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/schema"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/values/schema"
 )
 
 // ErrBadReply means that a question was applied and saved, but that its reply

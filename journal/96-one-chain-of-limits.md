@@ -37,7 +37,7 @@ Ids, keys, traces and nodes' names were bounded already.
 | Judge only the encoded turn. | `actortest` has no journal, so a turn could pass a program's tests and fail in its cluster. |
 | **Judge the encoded turn, behind a count that is never less.** | Two numbers, 8 and 12 MiB. The compiler keeps them apart. |
 
-**Choice.** [`internal/limits`](../internal/limits/limits.go) has every size, and does not compile unless each fits in what carries it.
+**Choice.** [`internal/limits`](../internal/base/limits/limits.go) has every size, and does not compile unless each fits in what carries it.
 A turn or an aside is first a `journal.Draft`, which is measured as it will be encoded and has changed nothing yet. If it is too large the
 handler has failed, and the actor and the shard go on. Nothing that we know of gets that far; the check is for the field that someone adds next.
 

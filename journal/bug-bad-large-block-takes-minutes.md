@@ -8,7 +8,7 @@
 
 **The cause.** On a wrong checksum Pebble looks for a flipped bit, by up to 327,680 checksums of the whole block. A large row is one block.
 
-**The fix.** Reads of 16 KiB or more from a table are [checked beneath Pebble](../internal/disk/blocks.go). One is failed only if the table's index shows it to be a block, so no sound disk can be condemned by this. Both scripts now end within a second.
+**The fix.** Reads of 16 KiB or more from a table are [checked beneath Pebble](../internal/storage/disk/blocks.go). One is failed only if the table's index shows it to be a block, so no sound disk can be condemned by this. Both scripts now end within a second.
 
 **Test.** `TestBugBadLargeBlockTakesMinutes`.
 

@@ -8,7 +8,7 @@
 
 **The cause.** The status knew only of the paths of connections. The lease goes by UDP, and its contacts go round a bad link unseen.
 
-**The fix.** A node [notes which peers miss its questions](../internal/membership/links.go) while others hear them, and `doctor` names those. A shard counts as under-replicated unless, after the loss of any other node, machine or zone, each node would still hear over half of the rest directly.
+**The fix.** A node [notes which peers miss its questions](../internal/cluster/membership/links.go) while others hear them, and `doctor` names those. A shard counts as under-replicated unless, after the loss of any other node, machine or zone, each node would still hear over half of the rest directly.
 A node that has started has not caught up until two peers have answered it directly, if two are in touch.
 We did not send beats over TCP: that would change what the lease rests on.
 

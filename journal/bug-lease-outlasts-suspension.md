@@ -7,7 +7,7 @@
 **Fix.** The lease's clock adds the time asleep, which on Linux is the difference between `CLOCK_BOOTTIME` and `CLOCK_MONOTONIC` (`internal/env/suspend.go`). That is read again whenever
 the wall clock has jumped, as it does on waking. A node that has slept for 2 s also says that it is behind.
 
-Our first version took any jump of the wall clock for sleep. But [wrong clocks are outvoted](../internal/membership/clocks.go) by comparing them with this one, which must not follow them.
+Our first version took any jump of the wall clock for sleep. But [wrong clocks are outvoted](../internal/cluster/membership/clocks.go) by comparing them with this one, which must not follow them.
 
 **Test.** `TestBugLeaseOutlastsSuspension` and `TestSleepIsCountedAndAStepOfTheWallClockIsNot`. Neither suspends a real machine.
 

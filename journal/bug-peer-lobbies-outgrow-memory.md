@@ -8,7 +8,7 @@ so a small node that was full already went past it.
 **Cause.** A [rationed](bug-stranger-memory.md) handshake still takes about 33 KiB, and these lobbies are sized by the limit on open files alone.
 
 **Fix.** A port begins only 16 handshakes on trust. Any further caller is sent a random challenge, and gets TLS only once it has answered that with the cluster's key
-([`challenge.go`](../internal/sealed/challenge.go)). What it sends before is thrown away, and a node sends it again. At most 128 goroutines a port wait for the answers, and in a crowd they go round.
+([`challenge.go`](../internal/transport/sealed/challenge.go)). What it sends before is thrown away, and a node sends it again. At most 128 goroutines a port wait for the answers, and in a crowd they go round.
 The lobbies keep their size. The same crowd now holds under 4 MiB, with the simulated network's own part in that.
 
 **Tests.** `TestBugPeerLobbiesOutgrowMemory`, and `TestInACrowdOnlyANodeGetsAHandshake` for sound hellos, false and overheard proofs, and a far node.

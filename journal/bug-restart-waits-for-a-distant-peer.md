@@ -8,7 +8,7 @@
 
 **The cause.** Gossip keeps a peer alive through a chain of any length, and the check of a disk awaits every living peer that shares a shard. But its question went through one node at most.
 
-**The fix.** Each of the lease's contacts now records which peer brought it. The question is also [forwarded along that chain](../internal/membership/note.go), node by node, and the answer likewise.
+**The fix.** Each of the lease's contacts now records which peer brought it. The question is also [forwarded along that chain](../internal/cluster/membership/note.go), node by node, and the answer likewise.
 So it has a way whenever the lease has news of the peer. What counts as evidence is unchanged.
 
 **Test.** `TestBugRestartWaitsForADistantPeer`.

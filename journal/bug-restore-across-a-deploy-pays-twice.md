@@ -18,7 +18,7 @@ The service got 20 keys, and took 18,000 cents for 9,000 booked.
 **No release can mend it for a cluster that exists.** Take one backup, and two histories after it: a message is taken before the deploy, or after. Released builds gave the service one key in the first, and another in the second.
 The restored cluster has the same bytes in both, and can give only one key. Nor does it know what the other release's type was.
 
-A cluster that is yet to be founded could have keys from a form that the type makes canonical. But [the lineage's number](../internal/ident/lineage.go) is all that every release's backup carries, its one spare bit is taken,
+A cluster that is yet to be founded could have keys from a form that the type makes canonical. But [the lineage's number](../internal/base/ident/lineage.go) is all that every release's backup carries, its one spare bit is taken,
 and any other pattern may be an existing lineage's. So that needs a new format of backups and a third way to make keys. We have not built it.
 
 **Test.** `TestBugRestoreAcrossADeployPaysTwice`, which is expected to fail. It first shows that the key is the same under the release that took the message.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/keelhaul/keelhaul/internal/bench"
+	"github.com/keelhaul/keelhaul/internal/ops/bench"
 )
 
 // recorder keeps a benchmark's result in the form of bench/results/README.md.

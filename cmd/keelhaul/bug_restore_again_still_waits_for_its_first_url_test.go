@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // The first node stays dead, and the second is not back in its cluster until after the command has begun.

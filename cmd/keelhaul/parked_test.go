@@ -17,7 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul"
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 type relay struct{ Heard []string }

@@ -12,9 +12,9 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/limits"
-	"github.com/keelhaul/keelhaul/internal/wake"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // headStart is how long one --url node may stay silent before a read is put to the next as well.

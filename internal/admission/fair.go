@@ -4,7 +4,7 @@ import (
 	"container/heap"
 	"maps"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // fairQueue shares service equally among callers, and each caller's part among its flows, by

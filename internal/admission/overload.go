@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // cause is what a node is short of.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/datadriven"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // TestScheduler plays the transcripts in testdata. Run it with -rewrite to renew their output.

@@ -3,8 +3,8 @@ package admission
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Class is a kind of work. Control traffic has none, since it never waits.

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // Keys judges tokens.

@@ -6,8 +6,8 @@ import (
 	"net/url"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Browser is the reads beyond state and history. Its errors are [*api.Error].

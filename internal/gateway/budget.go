@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // Costs are estimates in bytes, so that one number bounds requests, sends, bodies and answers alike.

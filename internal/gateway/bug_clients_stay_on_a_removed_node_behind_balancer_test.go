@@ -3,7 +3,7 @@ package gateway_test
 import (
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/gateway"
 )
 

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway"
-	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // recovered is an actor of nine turns, of which only the last is kept, in a shard that has been recovered once.

@@ -3,7 +3,7 @@ package gateway
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // chains is how a batch's sends come after each other.

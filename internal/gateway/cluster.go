@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // The GET routes here are outside the budget: an operator needs them most when the

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 )
 

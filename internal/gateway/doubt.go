@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // A client library repeats a message in doubt by itself, however long that takes. It knows neither the retention nor

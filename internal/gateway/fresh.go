@@ -1,6 +1,6 @@
 package gateway
 
-import "github.com/keelhaul/keelhaul/internal/api"
+import "github.com/keelhaul/keelhaul/internal/base/api"
 
 var noStore = []string{"no-store"}
 

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway"
-	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 const pay = "POST /v1/actors/shipment/box/payment"

@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway"
-	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // onePage is a host that fails after a history's first page. That of the actor "large" is one large turn.

@@ -1,6 +1,6 @@
 package gateway
 
-import "github.com/keelhaul/keelhaul/internal/api"
+import "github.com/keelhaul/keelhaul/internal/base/api"
 
 var errNoCluster = api.Errorf(api.CodeUnavailable, "this node has not joined a cluster yet; ask another node")
 

@@ -3,8 +3,8 @@ package gateway
 import (
 	"context"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Parking reaches the cluster's parked and refused messages. Its errors are [*api.Error].

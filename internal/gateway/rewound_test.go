@@ -7,9 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	"github.com/keelhaul/keelhaul/internal/gateway"
-	"github.com/keelhaul/keelhaul/internal/ident"
 )
 
 // rewinding is an actor whose history is replaced while a watcher waits for it. Each turn is only its token.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/gateway/console"
 	"github.com/keelhaul/keelhaul/internal/gateway/openapi"
 )

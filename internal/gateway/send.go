@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
 
 var errTimedOut = api.Errorf(api.CodeUnavailable, "no answer in time, so the message may or may not be applied; retry with the same id")

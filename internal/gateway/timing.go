@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // maxTimeout caps what a client may ask for. Answering sooner keeps the promise.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 func TestAPredecessorThatMayHaveBeenRefusedIsHardlyWaitedFor(t *testing.T) {

@@ -3,7 +3,7 @@ package host
 import (
 	"context"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // Mark moves a shard into a backup epoch, so that each of its replicas takes a cut.

@@ -4,13 +4,13 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/quarantine"
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	"github.com/keelhaul/keelhaul/internal/limits"
-	"github.com/keelhaul/keelhaul/internal/quarantine"
-	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // Actors returns a page of a type's actors, which ends no later than the shard

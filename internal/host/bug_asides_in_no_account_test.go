@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // A failure that is settled takes an aside and no turn. Replicas write the large state again all the same, so it puts the shard behind.

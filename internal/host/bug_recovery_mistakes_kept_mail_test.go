@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/host"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )

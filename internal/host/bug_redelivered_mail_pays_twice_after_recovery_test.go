@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

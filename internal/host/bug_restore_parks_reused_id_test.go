@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 // A restore moves a sender's numbers on as a recovery does, but leaves no mail whose turn is lost.

@@ -3,7 +3,7 @@ package host_test
 import (
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // Two sibling turns each send one actor two messages of one name. A backup's cut falls between them.

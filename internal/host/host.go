@@ -27,16 +27,16 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/env"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/host/quarantine"
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	"github.com/keelhaul/keelhaul/internal/limits"
-	"github.com/keelhaul/keelhaul/internal/quarantine"
-	"github.com/keelhaul/keelhaul/internal/sandbox"
-	"github.com/keelhaul/keelhaul/internal/tracing"
+	"github.com/keelhaul/keelhaul/internal/ops/tracing"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Besides an [*api.Error], which is final, a request may end in one of these.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // Take the chain Z, A, B, each after the one before, in which A repeats an old id. The actor

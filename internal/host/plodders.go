@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // maxPlodders bounds what is remembered. One that is forgotten waits as if it had never run.

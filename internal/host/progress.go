@@ -3,7 +3,7 @@ package host
 import (
 	"sync/atomic"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // progress is what has become of a shard's appends on this node. Unlike all else it

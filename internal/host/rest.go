@@ -3,7 +3,7 @@ package host
 import (
 	"maps"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Requests is how many requests of any kind this host has had. It shows when a node is idle.

@@ -1,9 +1,9 @@
 package host
 
 import (
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A node whose disk is full stops. So a shard whose disks are nearly full holds turns back:

@@ -3,7 +3,7 @@ package host
 import (
 	"math/bits"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // sliceSet is a set of slices, as a bitmap of the span between its least and its greatest.

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 const (

@@ -3,10 +3,10 @@ package host
 import (
 	"errors"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
-	"github.com/keelhaul/keelhaul/internal/tracing"
+	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 )
 
 // traceTurn begins a turn's span, if its message is traced. The span lasts until

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // No caller has 64 KiB unsaved, but together they put the shard behind. Once that is saved, a light caller is spared again.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 )
 
 // viewSlack is added to a state's size, so that the JSON of an empty one is no great multiple of it.

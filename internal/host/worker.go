@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/quarantine"
-	"github.com/keelhaul/keelhaul/internal/sandbox"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/host/quarantine"
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 )
 
 // maxIdleWorkers are kept, because a new goroutine pays to grow its stack.

@@ -1,7 +1,7 @@
 package journal
 
 import (
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A turn is lost to a forced recovery, and taken again it mails another actor. The first receiver lives on.

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"unicode"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // In the middle of an upgrade, a new host takes one piece and a host of version 3 the next, of the same kin and another

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // spansReader notes what its iterators may read.

@@ -1,7 +1,7 @@
 package journal
 
 import (
-	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

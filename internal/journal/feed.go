@@ -8,10 +8,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
-	"github.com/keelhaul/keelhaul/internal/limits"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // A shard's feed is its turns in the order of their commit. It has those that asked for it

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 )
 
 const (

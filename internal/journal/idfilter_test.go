@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/journal"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // idOrders are ways for clients to name their nth message.

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/keelhaul/keelhaul/internal/codec"
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // List is one of the two lists of messages that an operator should know of.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Up to cluster version 2, a batch could have an id saved with blanks at either end. A header loses

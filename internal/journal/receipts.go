@@ -6,8 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // A receipt that is kept for the actor's life is of kindReceipt. One that expires is in a

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // History, and the ids of messages that have waived keeping them, expire by

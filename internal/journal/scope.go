@@ -1,7 +1,7 @@
 package journal
 
 import (
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

@@ -3,7 +3,7 @@ package journal
 import (
 	"bytes"
 
-	"github.com/keelhaul/keelhaul/internal/app"
+	"github.com/keelhaul/keelhaul/internal/base/app"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

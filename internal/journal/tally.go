@@ -1,8 +1,8 @@
 package journal
 
 import (
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/codec"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

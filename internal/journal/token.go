@@ -3,7 +3,7 @@ package journal
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // The date goes into a token as the seconds since tokenYear. maxTokenSeconds, which

@@ -1,6 +1,6 @@
 package journal
 
-import "github.com/keelhaul/keelhaul/internal/app"
+import "github.com/keelhaul/keelhaul/internal/base/app"
 
 // A replica that meets an entry which it does not understand must stop, or it
 // would differ from the others. So each new kind of entry comes with a new cluster

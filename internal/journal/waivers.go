@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 )
 

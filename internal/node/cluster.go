@@ -3,8 +3,8 @@ package node
 import (
 	"cmp"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/directory"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/cluster/directory"
 )
 
 // answering returns nil if this node may answer clients, and otherwise why not.

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/membership"
-	"github.com/keelhaul/keelhaul/internal/placement"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/cluster/membership"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
 	"github.com/keelhaul/keelhaul/internal/replication"
 )
 

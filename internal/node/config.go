@@ -12,13 +12,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/cluster/membership"
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	"github.com/keelhaul/keelhaul/internal/keys"
-	"github.com/keelhaul/keelhaul/internal/membership"
 	"github.com/keelhaul/keelhaul/internal/replication"
-	"github.com/keelhaul/keelhaul/internal/sandbox"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
 // Config describes a node. Errors name its fields by their flags.

@@ -11,9 +11,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/keelhaul/keelhaul/internal/express"
 	"github.com/keelhaul/keelhaul/internal/gateway"
-	"github.com/keelhaul/keelhaul/internal/sealed"
+	"github.com/keelhaul/keelhaul/internal/gateway/express"
+	"github.com/keelhaul/keelhaul/internal/transport/sealed"
 )
 
 // drainTimeout is how long requests in flight get to finish when the node stops.

@@ -17,13 +17,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	dir "github.com/keelhaul/keelhaul/internal/directory/directorypb"
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	dir "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
+	route "github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
 	journal "github.com/keelhaul/keelhaul/internal/journal/journalpb"
 	rep "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	route "github.com/keelhaul/keelhaul/internal/router/routerpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/transport"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	"github.com/keelhaul/keelhaul/internal/membership"
 )
 
 // gossip is the life as a [transport.Gossip].

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/keelhaul/keelhaul/internal/env"
+import "github.com/keelhaul/keelhaul/internal/base/env"
 
 // Bounds of --memory.
 const (

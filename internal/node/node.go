@@ -19,8 +19,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
 	"github.com/keelhaul/keelhaul/internal/gateway"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Run runs a node until ctx ends; it then hands its shards over and returns nil.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/keys"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
 // profiler serves "go tool pprof", and with keys only to admins. It does without

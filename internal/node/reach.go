@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/membership"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/cluster/membership"
 	"github.com/keelhaul/keelhaul/internal/replication"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // The lease goes by gossip, which has a port of its own. So a node may hold the lease, and yet be unable to pass

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/wake"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // Every cache is bounded, but a bound alone never gives anything back: a node

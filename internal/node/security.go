@@ -8,10 +8,10 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/internal/gateway"
-	"github.com/keelhaul/keelhaul/internal/keys"
-	"github.com/keelhaul/keelhaul/internal/sealed"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/transport/sealed"
 )
 
 // loadKeys sets c.ring if the node has keys, and follows them until stop.

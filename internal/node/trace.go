@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/gateway"
-	"github.com/keelhaul/keelhaul/internal/tracing"
+	"github.com/keelhaul/keelhaul/internal/ops/tracing"
 )
 
 // actors is the router, with a span around each send if the node traces.

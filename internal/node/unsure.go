@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/cluster/membership"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/cluster/witness"
 	"github.com/keelhaul/keelhaul/internal/journal"
-	"github.com/keelhaul/keelhaul/internal/membership"
-	"github.com/keelhaul/keelhaul/internal/placement"
-	"github.com/keelhaul/keelhaul/internal/witness"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Every other peer is behind a link that drops large packets. Each is found out within a few rounds of its turn.

@@ -3,7 +3,7 @@ package replication
 import (
 	"go.etcd.io/raft/v3"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Raft gives a hand-over up after 1.5 s. But an heir asks for votes only once its new term is synced, which on a slow

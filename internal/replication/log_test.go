@@ -9,7 +9,7 @@ import (
 
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // The log must agree with a plain slice, whatever is in memory and what on disk.

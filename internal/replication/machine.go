@@ -1,7 +1,7 @@
 package replication
 
 import (
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Machine is what a group replicates. It must be deterministic, and keep all

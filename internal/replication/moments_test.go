@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Any message that was ever sent may arrive at any time, and again, also from a process that has ended.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/transport"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // Heartbeats are small, and travel on old connections. They go on arriving from a leader to which large

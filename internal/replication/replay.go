@@ -9,11 +9,11 @@ import (
 	"net"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 	"github.com/keelhaul/keelhaul/internal/transport"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // The furthest replica of a lost group may be on a store that was set aside, with a sound log and some slices

@@ -10,9 +10,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // A replica on a store that was set aside may have forgotten votes and acknowledgements,

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/disk/files"
+	"github.com/keelhaul/keelhaul/internal/base/files"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // Every message repeats the latest [disk.Stamp] that its sender has of the receiver. If the receiver disowns

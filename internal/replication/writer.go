@@ -6,9 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/keelhaul/keelhaul/internal/disk"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/internal/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
 )
 
 // write is one group's change to its log. Any part may be absent.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // The round trip is just too short for any slack, and a search needs five handshakes in a row.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Two sites of twelve nodes lose their link, and one more node joins them. Each pair posts and calls both ways.

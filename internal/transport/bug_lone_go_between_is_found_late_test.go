@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // The odd and the even of 300 nodes cannot dial each other, but for one that reaches all.

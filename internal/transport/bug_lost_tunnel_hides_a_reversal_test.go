@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // The only go-between is lost just as the cut link is mended one way. Nobody need wait for a search to find no other.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Node 1 can neither dial node 2 nor signal to it, but node 2 dials node 1 well.

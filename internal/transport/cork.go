@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A Cork lets posts gather, so that they share a packet, as TCP_CORK does for a socket. They are in

@@ -6,7 +6,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A handshake is small, and passes a link that drops large packets. Only an echo of large ones can tell.

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/keelhaul/keelhaul/internal/admission"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // After the handshake a connection carries frames. Numbers are big-endian.

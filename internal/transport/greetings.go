@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/wake"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // The kernel repeats an unanswered SYN after 1 s, then after 2, then 4. Giving

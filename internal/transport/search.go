@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
-	"github.com/keelhaul/keelhaul/internal/wake"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // Mostly a peer that cannot be dialled is just dead, and the whole cluster notices at once. So a search for a

@@ -3,7 +3,7 @@ package transport
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // shunFor outlasts the pause between two trials by [Echo].

@@ -5,7 +5,7 @@ import (
 	"net"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Stream opens a connection of its own to the peer's handler for that kind.

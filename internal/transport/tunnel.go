@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/wake"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 )
 
 // A tunnel begins as a connection to the go-between. The dialler then greets its peer on it. That hello

@@ -6,7 +6,7 @@ import (
 	"io"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Programs of wire version 1 have other formats. They welcome any later version, so we must not.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 // Silence is counted in ticks, not read off a clock. A process that was itself

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // question is a credit check's turn at its account.

@@ -3,8 +3,8 @@ package checker
 import (
 	"net/http"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // checkCommitted holds every answer against the final journal. What is

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // These checks judge the hostile workload by promise 7: nothing that a client may

@@ -3,7 +3,7 @@ package checker
 import (
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // checkDenials treats as reads the errors that speak of the actor's state. A 425 says

@@ -3,7 +3,7 @@ package checker
 import (
 	"strings"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // checkFees follows every fee from its shipment's journal to its account's.

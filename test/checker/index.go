@@ -8,7 +8,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // never is the return time of what was not answered.

@@ -1,6 +1,6 @@
 package checker
 
-import "github.com/keelhaul/keelhaul/internal/api"
+import "github.com/keelhaul/keelhaul/internal/base/api"
 
 // Parcelwise's messages.
 const (

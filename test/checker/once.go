@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // checkExactlyOnce counts each id's turns: one if it was acknowledged, none if

@@ -1,8 +1,8 @@
 package checker
 
 import (
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // checkOneHistory reads each journal by itself. Positions have no gaps, tokens

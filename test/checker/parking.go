@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // A desk's messages. A forward causes one letter, by mail or by a timer, which may jam.

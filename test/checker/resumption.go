@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // ResumeWithin is how long a fault may hold up an actor, a timer or a charge.

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // checkTimers replays each journal's timers. A firing must be that of the timer

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Watch is one stream of an actor's turns. It lasted from Call to Return.

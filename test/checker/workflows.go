@@ -1,6 +1,6 @@
 package checker
 
-import "github.com/keelhaul/keelhaul/internal/api"
+import "github.com/keelhaul/keelhaul/internal/base/api"
 
 // The messages with which Parcelwise calls its payment provider, and with which a
 // booking asks an account.

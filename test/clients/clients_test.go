@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/keys"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/must"

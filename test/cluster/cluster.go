@@ -24,8 +24,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/keys"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
 )
 
 // startWithin is generous, because a busy machine must not fail a test.

@@ -3,7 +3,7 @@ package cluster
 import (
 	"slices"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // LacksReplica reports whether a cluster is short of a replica that it could have.

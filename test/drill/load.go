@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/bench"
+	"github.com/keelhaul/keelhaul/internal/ops/bench"
 	"github.com/keelhaul/keelhaul/test/checker"
 )
 

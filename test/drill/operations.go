@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // The scenarios here are no faults, so they must cost no failed request at all.

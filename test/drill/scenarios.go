@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/directory"
+	"github.com/keelhaul/keelhaul/internal/cluster/directory"
 )
 
 type scenario struct {

@@ -8,10 +8,10 @@ import (
 	"net"
 	"sync/atomic"
 
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/host/sandbox"
 	"github.com/keelhaul/keelhaul/internal/node"
-	"github.com/keelhaul/keelhaul/internal/sandbox"
 )
 
 // Report is what a simulated sandbox prints as it dies.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 

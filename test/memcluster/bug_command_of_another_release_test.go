@@ -10,9 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/internal/journal"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 

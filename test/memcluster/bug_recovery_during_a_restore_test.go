@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/backup"
+	"github.com/keelhaul/keelhaul/internal/ops/backup"
 )
 
 // Two nodes take a backup's rows and are lost before the restore has finished. The third had missed those rows.

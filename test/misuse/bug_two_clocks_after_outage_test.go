@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/test/memcluster"
 )
 

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/must"
@@ -84,7 +84,7 @@ func TestMetricsOfARealNode(t *testing.T) {
 	fresh := scrape(t, c.Nodes[0])
 
 	t.Run("all that is named exists", func(t *testing.T) {
-		for _, path := range []string{deploy + "alerts.yaml", deploy + "dashboard.json", "../../docs/monitoring.md", "../../internal/vitals/report.go"} {
+		for _, path := range []string{deploy + "alerts.yaml", deploy + "dashboard.json", "../../docs/monitoring.md", "../../internal/ops/vitals/report.go"} {
 			text := strings.ReplaceAll(read(t, path), `\"`, `"`)
 			for _, use := range regexp.MustCompile(`(keelhaul_\w*[a-z])\b(\{[^}]*\})?`).FindAllStringSubmatch(text, -1) {
 				series := strings.Join(regexp.MustCompile(`(?m)^`+use[1]+`(_bucket)?[{ ].*`).FindAllString(fresh, -1), "\n")

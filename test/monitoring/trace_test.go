@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/examples/parcelwise/freight"
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 	"github.com/keelhaul/keelhaul/test/cluster"
 	"github.com/keelhaul/keelhaul/test/cluster/clustertest"
 	"github.com/keelhaul/keelhaul/test/must"

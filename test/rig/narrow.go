@@ -5,7 +5,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 // Narrow has each of the node's connections take in only so many bytes a second, unless that is zero.

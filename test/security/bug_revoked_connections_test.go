@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // To revoke a token gets rid of whoever has used it to take all of a node's connections, although they keep those alive.

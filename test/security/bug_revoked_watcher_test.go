@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // A watcher is shown no turn that happens after its token was revoked, although it was waiting for one by then.

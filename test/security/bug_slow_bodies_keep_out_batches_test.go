@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 func TestBugSlowBodiesKeepOutBatches(t *testing.T) {

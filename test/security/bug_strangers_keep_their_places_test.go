@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 // Strangers make room for a new client, although other clients have so many connections that the lobby never fills.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // The weakest token cannot have others refused by leaving hundreds of answers unread.

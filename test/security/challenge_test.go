@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/env"
-	"github.com/keelhaul/keelhaul/internal/keys"
-	"github.com/keelhaul/keelhaul/internal/sealed"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/transport/sealed"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/client"
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/keys"
-	"github.com/keelhaul/keelhaul/internal/sealed"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/transport/sealed"
 	"github.com/keelhaul/keelhaul/test/checker"
 	"github.com/keelhaul/keelhaul/test/workload"
 )

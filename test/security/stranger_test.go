@@ -13,15 +13,15 @@ import (
 
 	"github.com/hashicorp/memberlist"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/env"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/cluster/membership/membershippb"
+	"github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
 	"github.com/keelhaul/keelhaul/internal/journal/journalpb"
-	"github.com/keelhaul/keelhaul/internal/keys"
-	"github.com/keelhaul/keelhaul/internal/membership/membershippb"
-	"github.com/keelhaul/keelhaul/internal/router/routerpb"
-	"github.com/keelhaul/keelhaul/internal/sealed"
 	"github.com/keelhaul/keelhaul/internal/transport"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
+	"github.com/keelhaul/keelhaul/internal/transport/sealed"
 )
 
 // stranger checks no certificate, and has no token.

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
+	"github.com/keelhaul/keelhaul/internal/base/api"
 )
 
 // A cursor is a place among the actors of all types, and anyone can decode it.

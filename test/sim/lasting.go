@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 // In other seeds every fault is undone before the cluster is asked to be whole. So whatever merely waits for the

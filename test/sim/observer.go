@@ -3,9 +3,9 @@ package sim
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/keelhaul/keelhaul/internal/base/wake"
 	"github.com/keelhaul/keelhaul/internal/replication"
 	pb "github.com/keelhaul/keelhaul/internal/replication/replicationpb"
-	"github.com/keelhaul/keelhaul/internal/wake"
 )
 
 // observer tells the checker of Raft's invariants what one process does, and springs its machine's trap.

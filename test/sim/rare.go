@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/api"
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 )
 
 // The workload is busy, and goes from node to node. So one of its requests repairs a route for the

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/env"
+	"github.com/keelhaul/keelhaul/internal/base/env"
 	"github.com/keelhaul/keelhaul/test/memnet"
 )
 

@@ -18,7 +18,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/keelhaul/keelhaul/internal/keys"
+	"github.com/keelhaul/keelhaul/internal/transport/keys"
 	"github.com/keelhaul/keelhaul/test/cluster"
 )
 

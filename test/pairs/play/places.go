@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/actor"
-	"github.com/keelhaul/keelhaul/internal/app"
-	"github.com/keelhaul/keelhaul/internal/ident"
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
 )
 
 // Release is a program that keeps values of one type in one place. It is declared through package actor, and run as a host runs it.

@@ -1,0 +1,132 @@
+package api
+
+import (
+	"encoding/binary"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// Mark asks the host of a slice to move its shard into a backup epoch, unless it
+// is there already. With epoch 0 it therefore only asks where the shard stands.
+type Mark struct {
+	Slice ident.Slice `json:"slice"`
+	Epoch uint64      `json:"epoch"`
+}
+
+// Marked is how a shard stands after a [Mark].
+type Marked struct {
+	End   ident.Slice `json:"end"` // of its range
+	Epoch uint64      `json:"epoch"`
+}
+
+// Hold asks a node to keep its cuts of an epoch for a few minutes more, or to drop them.
+// With epoch 0 it announces a backup that has yet to choose its epoch.
+type Hold struct {
+	Epoch   uint64 `json:"epoch"`
+	Release bool   `json:"release,omitempty"`
+}
+
+// Held answers a [Hold] with the cuts of that epoch that the node has.
+type Held struct {
+	Origin
+	Cuts []Cut `json:"cuts"`
+}
+
+// Origin is what a backup must remember of its cluster.
+type Origin struct {
+	Cluster        string `json:"cluster"`
+	ClusterVersion uint32 `json:"cluster_version"`
+	RetentionMs    int64  `json:"retention_ms"`
+	// Lineage is the first of the clusters that this one was restored from, or itself. Older backups lack it.
+	Lineage uint64 `json:"lineage,string,omitempty"`
+}
+
+// Cut is a shard as it stood just before it entered a backup epoch. Equal cuts of
+// one epoch have the same rows, whichever replica took them.
+type Cut struct {
+	Start      ident.Slice `json:"start"`
+	End        ident.Slice `json:"end"`
+	Token      ident.Token `json:"token"`
+	Recoveries uint32      `json:"recoveries"`
+	AgeMs      uint64      `json:"age_ms"`
+}
+
+// CutPage asks for the rows of a cut that follow a key. The last page is empty.
+type CutPage struct {
+	Epoch uint64 `json:"epoch"`
+	Cut   Cut    `json:"cut"`
+	After []byte `json:"after,omitempty"`
+}
+
+// Restore is the part of an [Init] that names a backup.
+type Restore struct {
+	// Backup is the backup's id, which [AttemptMark] and a digest of the backup and the settings may follow.
+	Backup         string `json:"backup"`
+	ClusterVersion uint32 `json:"cluster_version"`
+	// Recoveries is how many forced recoveries each new shard counts as having
+	// had. Each is worth [TokensPerRecovery].
+	Recoveries uint32 `json:"recoveries"`
+	// Lineage is that of the [Origin]. With it, a call that is made again has its old key.
+	Lineage uint64 `json:"lineage,string,omitempty"`
+}
+
+// LineageVersion is the first cluster version whose keys are made from a lineage.
+const LineageVersion = 3
+
+// AttemptMark is in no backup's id.
+const AttemptMark = "."
+
+const (
+	// TokensPerRecovery is how far a forced recovery moves a shard's tokens on, so
+	// that they exceed those of any fences that it has lost.
+	TokensPerRecovery = 1 << 32
+	// RecoveriesPerRestore is what a restore counts as. It sets the new cluster's tokens above the
+	// old one's, provided that every shard there has had fewer forced recoveries since the backup.
+	// A restore adds only multiples of it, so the remainder of a count changes only by real ones.
+	RecoveriesPerRestore = 64
+	// MaxRecoveries bounds the count that a restore starts from. Tokens stay below
+	// 2^53, where any JSON parser reads them exactly, for as many recoveries again.
+	MaxRecoveries = 1 << 20
+)
+
+// Cargo is rows of a backup, for the shard that has Slice.
+type Cargo struct {
+	Backup string
+	Slice  ident.Slice
+	AgeMs  uint64 // the greatest of the backup's cuts
+	Rows   Rows
+}
+
+// Loaded answers a [Cargo].
+type Loaded struct {
+	End ident.Slice `json:"end"` // of the shard's range
+}
+
+// Rows is rows of the journal, one after another: a key and a value, each behind
+// its length as a varint. Backups know only one thing of what is inside: a key's
+// second and third bytes are its slice.
+type Rows []byte
+
+// Row is one of [Rows].
+type Row struct{ Key, Value []byte }
+
+// Slice says which shard the row belongs in.
+func (r Row) Slice() ident.Slice { return ident.Slice(binary.BigEndian.Uint16(r.Key[1:])) }
+
+// Append adds a row.
+func (rs Rows) Append(key, value []byte) Rows {
+	rs = append(binary.AppendUvarint(rs, uint64(len(key))), key...)
+	return append(binary.AppendUvarint(rs, uint64(len(value))), value...)
+}
+
+// Next takes the first row off. It fails if there is no whole one.
+func (rs Rows) Next() (row Row, rest Rows, ok bool) {
+	for _, field := range []*[]byte{&row.Key, &row.Value} {
+		size, n := binary.Uvarint(rs)
+		if n <= 0 || size > uint64(len(rs)-n) {
+			return Row{}, nil, false
+		}
+		*field, rs = rs[n:n+int(size)], rs[n+int(size):]
+	}
+	return row, rs, len(row.Key) >= 3 && row.Slice() < ident.Slices
+}

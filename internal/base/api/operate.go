@@ -1,0 +1,85 @@
+package api
+
+import "github.com/keelhaul/keelhaul/internal/base/ident"
+
+// NodeAction is something that an operator does to a member.
+type NodeAction string
+
+// The actions.
+const (
+	Drain  NodeAction = "drain"  // move its replicas to other nodes
+	Resume NodeAction = "resume" // undo a drain
+	Remove NodeAction = "remove" // take a drained or dead node off the roster
+)
+
+// NodeChange is the body of POST /v1/cluster/nodes.
+type NodeChange struct {
+	Name   string     `json:"name"`
+	Action NodeAction `json:"action"`
+}
+
+// Recover is the body of POST /v1/cluster/recover. Without Confirm it changes nothing.
+type Recover struct {
+	Confirm string `json:"confirm,omitempty"`
+}
+
+// Recovery is a plan to restart the shards that have lost most of their disks.
+// Each loses whatever turns its keeper had not received.
+type Recovery struct {
+	// Confirm names this plan. It is empty if there is nothing to recover.
+	Confirm string   `json:"confirm,omitempty"`
+	Done    bool     `json:"done"`
+	Retire  []string `json:"retire,omitempty"` // silent members, whose disks are given up for good
+	// Replace lists the members that have set their disks aside, and go on with new ones.
+	Replace []string `json:"replace,omitempty"`
+	// Readmit lists the removed nodes that are keepers, and so become members again.
+	Readmit   []string        `json:"readmit,omitempty"`
+	Directory bool            `json:"directory"` // whether it too is restarted
+	Shards    []ShardRecovery `json:"shards,omitempty"`
+	// Unread lists the nodes that have set aside a disk on which some replicas, or all, cannot be read.
+	// Those count as lost, and may have had later turns than any that is kept.
+	Unread []string `json:"unread,omitempty"`
+}
+
+// ShardRecovery is one shard's part in a [Recovery].
+type ShardRecovery struct {
+	Shard ident.Shard `json:"shard"`
+	// Its actors are those of the slices from Start up to, but not including, End.
+	Start ident.Slice `json:"start"`
+	End   ident.Slice `json:"end"`
+	// PartOf, unless zero, is a shard that restarts in several parts, each from the best replica that can read it.
+	PartOf ident.Shard `json:"part_of,omitempty"`
+
+	Lost      []string `json:"lost"`       // the nodes whose replicas are gone
+	Keeper    string   `json:"keeper"`     // the node with the most advanced replica left
+	LastEntry uint64   `json:"last_entry"` // in that replica's log, or LogFrom's
+	Empty     bool     `json:"empty"`      // no replica is left: all its actors start afresh
+	// SplitFrom, unless zero, is the shard of that replica, which missed a split and has this one's rows too.
+	SplitFrom ident.Shard `json:"split_from,omitempty"`
+	// Replanned says that it has not started since an earlier plan, which chose the same log. What that plan gave up is not listed again.
+	Replanned bool `json:"replanned,omitempty"`
+	// LogFrom, unless empty, has a damaged replica that goes further. Its log is replayed on the keeper's rows.
+	LogFrom string `json:"log_from,omitempty"`
+	// Forgone is how many entries further, at most, a damaged replica goes, which would cost whole actors.
+	Forgone uint64 `json:"forgone,omitempty"`
+	// CutShort lists the nodes that have set aside another replica, which lacks its last writes. Those may have gone beyond LastEntry.
+	CutShort []string `json:"cut_short,omitempty"`
+	// Unconfirmed is how many entries at the end of the log no survivor knows to be committed. They are kept,
+	// since they may have been acknowledged. But the lost replicas may have committed others in their place.
+	Unconfirmed uint64 `json:"unconfirmed,omitempty"`
+	// Unusable lists the nodes that have a better replica, but were removed, and whose names others have taken.
+	Unusable []string `json:"unusable,omitempty"`
+	// Overwrites lists the other members whose replicas of it are replaced. They lose nothing that
+	// was committed, unless the keeper's disk is a copy that has run elsewhere.
+	Overwrites []string `json:"overwrites,omitempty"`
+	// SetAside is there if that replica is on a disk that the keeper has set aside.
+	SetAside *Salvaged `json:"set_aside,omitempty"`
+}
+
+// Salvaged describes a replica on a disk that was set aside.
+type Salvaged struct {
+	Cut bool `json:"cut"` // the disk lacks its last writes, or the end of this shard's log
+	// Of the shard's Slices, so many are Unreadable. Their actors start afresh.
+	Slices     int `json:"slices"`
+	Unreadable int `json:"unreadable"`
+}

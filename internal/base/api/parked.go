@@ -1,0 +1,50 @@
+package api
+
+import (
+	"encoding/json"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// Stuck is a message from an actor or a timer that an operator should know of.
+// Either it is parked, and has an ID, or it was refused, at a Position.
+type Stuck struct {
+	Actor    string         `json:"actor"` // type/key
+	ID       string         `json:"id,omitempty"`
+	Position ident.Position `json:"position,omitempty"`
+	Message  string         `json:"message"`
+	From     string         `json:"from,omitempty"`
+	Timer    string         `json:"timer,omitempty"`
+	Reason   string         `json:"reason"`  // of the latest failure, or the refusal
+	Node     string         `json:"node"`    // where that was
+	TimeMs   int64          `json:"time_ms"` // when it was parked or refused
+	Tries    int            `json:"tries,omitempty"`
+	// Lists leave these out.
+	Body   json.RawMessage `json:"body,omitempty"`
+	Result *Resumed        `json:"result,omitempty"`
+	Crash  string          `json:"crash,omitempty"` // what a process printed when this message crashed it
+}
+
+// StuckList is a page of GET /v1/parked or GET /v1/refused. It covers some of the
+// shards, so it may be empty without being the last.
+type StuckList struct {
+	Messages []Stuck `json:"messages"`
+	// Next is the "after" of the next page. It is empty on the last.
+	Next string `json:"next,omitempty"`
+	// Unreachable lists the shards that are left out because they did not answer.
+	Unreachable []ident.Shard `json:"unreachable,omitempty"`
+}
+
+// Unpark is the body of POST /v1/parked/retry and POST /v1/parked/skip.
+type Unpark struct {
+	Actor string `json:"actor"`
+	ID    string `json:"id"`
+}
+
+// Unparked answers it with the turn that the message has now had. An answer whose
+// asker has timed out meanwhile has none, and is just dropped. Nor has a call: it now
+// has its result, and its sequel follows.
+type Unparked struct {
+	Position ident.Position `json:"position,omitempty"`
+	Token    ident.Token    `json:"token,omitempty"`
+}

@@ -1,0 +1,132 @@
+// Package app is a user's program as the runtime sees it: actor types and their
+// handlers, with the Go types erased. Package actor builds these, and the host
+// runs them. Everything that crosses this line is bytes, so a handler that
+// fails halfway has touched nothing.
+package app
+
+import (
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+)
+
+// Registry is a program's actor types, by name. It never changes once built.
+type Registry map[string]*Type
+
+// Type is one kind of actor.
+type Type struct {
+	Name     string
+	Handlers map[string]*Handler // by message name
+	// View renders stored state as JSON for a reader. Empty state is the zero state.
+	View func(State) ([]byte, error)
+	// Binary says that the state is not stored as JSON, and so may be far larger when it is shown.
+	Binary bool
+	// ViewItem is View for a value of one of the Collections.
+	ViewItem func(collection string, value []byte) ([]byte, error)
+	// State is the state's Go type. It serves [Names] and the API's schemas.
+	State reflect.Type
+	// Collections has the Go type of each collection's values, by name.
+	Collections map[string]reflect.Type
+}
+
+// State is an actor's state as it is stored.
+type State struct {
+	Version uint32
+	Data    []byte
+}
+
+// LongestTimeout is what a longer one for a handler or a provider counts as, so that sums and multiples of it cannot overflow.
+const LongestTimeout = 365 * 24 * time.Hour
+
+// Handler runs one kind of message.
+type Handler struct {
+	Open     bool // clients may send it
+	ForgetID bool // its id is remembered only for the retention, and not for the actor's life
+	// Run takes one turn. A [*Refusal] consumes the message and a [*BadMessage]
+	// rejects it; any other error, or a panic, is a failure that may be retried.
+	Run func(Input) (Output, error)
+	// Decoded, if not nil, estimates the bytes that Run makes of a body, whether or not it fits.
+	Decoded func(body []byte) int
+	// ReadBody is nil unless the message has unmarshalers of its own. It reads a client's body as Run does, and does no more.
+	ReadBody func(body []byte)
+	// Vast, if not nil, reports whether the numbers in a body may take far more memory to read than its length shows.
+	Vast func(body []byte) bool
+	// Alike, if not nil, reports whether two clients' bodies surely say the same. It runs none of the application's code.
+	Alike func(a, b []byte) bool
+	// Message and Reply are the Go types. Reply is nil if there is none.
+	Message, Reply reflect.Type
+}
+
+// Input is what a turn starts from. Its bytes must not be changed.
+type Input struct {
+	Actor    ident.Actor
+	Position ident.Position // that this turn takes
+	Now      time.Time
+	Body     []byte // JSON
+	// Stored says that Body is mail, a timer or a sequel, and so was written by some
+	// release of the program. If it does not fit, that is a failure and no [BadMessage].
+	Stored bool
+	State  State
+	Rows   Rows       // of the actor's collections
+	Result Result     // for a sequel
+	Rand   *rand.Rand // for the ids of exchanges
+	// HoldMarks says that the cluster's version is too low for the marks of members and interfaces.
+	HoldMarks bool
+	// Stamp says that it is high enough for what the turn stores to be [Stamped].
+	Stamp bool
+	// FullStamps says that those stamps may have the parts that cluster version 8 has added.
+	FullStamps bool
+	// DigestStamps says the same of cluster version 9.
+	DigestStamps bool
+	// DetailStamps says the same of cluster version 10.
+	DetailStamps bool
+	// MayEncode, unless nil, is asked when the application's code has returned, and may wait.
+	// If it says no, the output will be ignored, and so is not worth its memory.
+	MayEncode func() bool
+	// Renew, unless nil, starts the run's time limit again. It is for the runtime's own work, which grows with the
+	// actor's data and shows that it is getting on. After an error that work is no longer wanted.
+	Renew func() error
+	// BodyRead, unless nil, is called as soon as the body has been decoded, or that has failed.
+	BodyRead func()
+}
+
+// Output is everything that a turn does.
+type Output struct {
+	State  State
+	Reply  []byte // JSON; empty if there is none
+	Sends  []Send
+	Timers []Timer // at most one for each name
+	Rows   []*Row  // likewise
+	// Ends deletes the actor's collections, and all its timers except those that hold
+	// sequels. State is then zero.
+	Ends bool
+}
+
+// Send is a message to another actor.
+type Send struct {
+	To      ident.Actor
+	Message string
+	Body    []byte
+	// Exchange is set for a question and its answer. The answer has an Ending, no
+	// Message, and the result's data for a Body.
+	Exchange string
+	Ending   Ending
+}
+
+// ErrNewer means that a later release of the program has, or may have, written what is being read.
+var ErrNewer = errors.New("finish upgrading the nodes")
+
+// Refusal is a handler's "no".
+type Refusal struct{ Reason string }
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// BadMessage is a body that does not decode as its message's type.
+type BadMessage struct{ Err error }
+
+func (b *BadMessage) Error() string { return b.Err.Error() }
+
+func (b *BadMessage) Unwrap() error { return b.Err }

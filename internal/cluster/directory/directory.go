@@ -1,0 +1,211 @@
+// Package directory keeps the cluster's [placement.Table]: who is a member, and
+// where each shard's replicas are and should be.
+//
+// The table is the state of one small Raft group. That group's leader admits
+// nodes and plans repair (govern.go), but nothing that a send or a failover needs
+// waits for it, since a cut may leave it on either side. Each node works from a
+// copy on its own disk, and copies spread from any node to any other (copy.go).
+//
+// The table only states wishes. Moving a replica is a loop between two leaders,
+// with no message that must arrive and nothing kept in memory:
+//
+//	directory's leader                    shard's leader (steer.go)
+//	sets the row's Target   ── table ──▶  adds a learner, promotes it, removes a voter
+//	records the new voters  ◀─ report ──  whenever the row is behind
+//	clears the Target       ── table ──▶  (the node that left asks the voters, and deletes its replica: tidy.go)
+//
+// Either may die at any point, and its successor reads off what is left to do.
+//
+// The leader also moves hosting off slow and busy nodes (hosting.go).
+//
+// A cluster begins in found.go and takes in nodes in join.go. What to do when
+// consensus itself is lost is in recover.go, and setaside.go and replay.go have what a condemned disk adds.
+package directory
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/env"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/cluster/membership"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+	"github.com/keelhaul/keelhaul/internal/replication"
+	"github.com/keelhaul/keelhaul/internal/storage/disk"
+	"github.com/keelhaul/keelhaul/internal/transport"
+)
+
+// DefaultRepairAfter is long enough for a restart, and for most reboots.
+const DefaultRepairAfter = time.Minute
+
+// Config is what a directory needs.
+type Config struct {
+	Env       env.Env
+	Disk      *disk.Disk
+	Transport *transport.Transport
+	Self      membership.Member
+
+	// RepairAfter is how long a member may be away before its replicas are
+	// rebuilt elsewhere; [DefaultRepairAfter] if zero. The value that counts is
+	// that of the node which leads the directory.
+	RepairAfter time.Duration
+	Load        Load // may be nil
+	// SumsVersion is the cluster version from which every node can hash the entries of its logs.
+	SumsVersion uint32
+	// ScopesVersion is the cluster version from which one that is founded has a [ident.Cluster.ScopedLineage].
+	ScopesVersion uint32
+	// RelayVersion is the cluster version from which the directory's replicas pass requests on to its leader,
+	// and reports name the newcomers that are out of reach.
+	RelayVersion uint32
+	// MostReplicas, unless zero, is how many shards' replicas the node has the memory for. No cluster is founded with more.
+	MostReplicas int
+	// DeletingVersion is the cluster version from which every vouch leaves a mark that shows it. A store from before
+	// then may have the only copy of turns that a vouch gave up, so it is neither superseded nor deleted for its room.
+	DeletingVersion uint32
+	// ReplayVersion is the cluster version from which every node obeys [placement.Shard.LogFrom] and [placement.Shard.Promised].
+	ReplayVersion uint32
+	// ParentLogsVersion is the cluster version from which a replay can lead through a split.
+	ParentLogsVersion uint32
+	// LeapVersion is the cluster version from which the directory's leader can be told of a vouch.
+	LeapVersion uint32
+	// HistoriesVersion is the one from which the table records its last leap.
+	HistoriesVersion uint32
+}
+
+// Load is the work that a node does as a host.
+type Load interface {
+	// Turns tells how many turns each shard that it hosts has committed.
+	Turns(tell func(ident.Shard, ident.Token, uint64))
+	// Overloaded reports whether it has lately refused work, or kept some waiting for long.
+	Overloaded() bool
+}
+
+// Directory is one node's part in keeping the table.
+type Directory struct {
+	Config
+	members *membership.Membership
+	store   *replication.Store
+	started atomic.Bool // set once those two are
+	created time.Time
+	second  atomic.Uint64 // the node that this process last admitted to a cluster of one; see second.go
+
+	vouched   atomic.Bool   // see [Directory.Vouch]
+	vouchedAt atomic.Uint64 // the table's version at the first vouch
+	vouchNews chan struct{}
+
+	table   atomic.Pointer[placement.Table]
+	changed atomic.Pointer[chan struct{}]
+	// adopting is held while the copy changes, which takes a sync. It also guards
+	// reservation, so that a node cannot promise itself and enrol at once.
+	adopting    chan struct{}
+	reservation reservation
+
+	confirming atomic.Int32 // how many plans this node is carrying out; see [Directory.checkSoleCoordinator]
+
+	rumour   rumour
+	absences absences
+	surveyor surveyor
+	governor atomic.Pointer[governor] // while this node leads the directory
+	leader   atomic.Uint64            // the node that last answered as its leader
+	refusal  atomic.Pointer[string]   // why this node was last refused admission
+	rivalry  atomic.Pointer[string]   // why it withholds its lease, if it does; see rivals.go
+
+	ctx     context.Context // ends at Close
+	stop    context.CancelFunc
+	mu      sync.Mutex // orders the start of a call's goroutine before Close's wait
+	calls   int        // being served; guarded by mu
+	running sync.WaitGroup
+}
+
+// New loads the node's copy of the table, and registers with the transport.
+func New(c Config) (*Directory, error) {
+	c.RepairAfter = cmp.Or(c.RepairAfter, DefaultRepairAfter)
+	t, err := copied.read(c.Disk.DB)
+	if err != nil {
+		c.Disk.Fail(err)
+		return nil, c.Disk.Err()
+	}
+	d := &Directory{Config: c, created: time.Now(), absences: absences{grace: c.RepairAfter}, adopting: make(chan struct{}, 1), vouchNews: make(chan struct{}, 1)}
+	d.rumour.wake, d.rumour.unchecked, d.rumour.rivals = make(chan struct{}, 1), map[ident.Node]time.Time{}, map[ident.Node]uint64{}
+	d.ctx, d.stop = context.WithCancel(context.Background())
+	d.surveyor.take = d.takeInventory
+	d.table.Store(t)
+	d.changed.Store(new(make(chan struct{})))
+	c.Transport.HandleCall(transport.KindDirectory, d.handle)
+	c.Transport.HandleStream(transport.KindReplay, d.sendLog)
+	return d, nil
+}
+
+// Start begins to follow the cluster. The store need not have started.
+func (d *Directory) Start(m *membership.Membership, s *replication.Store) {
+	d.members, d.store = m, s
+	s.StopObsolete(d.obsolete)
+	looksOut := d.mustLookOut(d.Table())
+	m.WithholdLease(looksOut)
+	if t := d.Table(); t != nil {
+		d.seat(t)
+	}
+	d.started.Store(true)
+	d.Env.Metrics.MustRegister(collector{d})
+	d.running.Go(d.follow)
+	d.running.Go(d.watchAbsences)
+	d.running.Go(func() {
+		if looksOut {
+			d.lookOut()
+		}
+		d.watchRivals()
+	})
+	d.running.Go(d.watchUnseated)
+	d.running.Go(d.tidy)
+	d.running.Go(d.askForLeap)
+	d.running.Go(d.supersedeSetAside)
+	if d.Self.SetAside {
+		d.Env.Log.Warn(d.Waiting())
+	}
+}
+
+// Close stops the directory's goroutines, and makes calls of Lead return.
+func (d *Directory) Close() {
+	d.mu.Lock()
+	d.stop()
+	d.mu.Unlock()
+	d.running.Wait()
+	d.Env.Metrics.Unregister(collector{d})
+}
+
+// Table is this node's copy. It is nil until the node founds or joins a cluster.
+func (d *Directory) Table() *placement.Table { return d.table.Load() }
+
+// Changed is closed at the next change of Table. Take it before looking at that.
+func (d *Directory) Changed() <-chan struct{} { return *d.changed.Load() }
+
+// Lead does what the leader of a group owes the directory, until the lead is over.
+func (d *Directory) Lead(l *replication.Lead) {
+	ctx, cancel := context.WithCancel(l.Context())
+	defer cancel()
+	defer context.AfterFunc(d.ctx, cancel)()
+
+	var governing sync.WaitGroup
+	defer governing.Wait()
+	if l.Descriptor().Shard == ident.Directory {
+		governing.Go(func() { d.govern(ctx, l) })
+	}
+	d.steer(ctx, l)
+}
+
+// pause waits for d to pass or either channel to fire, and reports whether ctx
+// is still alive. A nil channel never fires.
+func pause(ctx context.Context, d time.Duration, a, b <-chan struct{}) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-a:
+	case <-b:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,62 @@
+package directory
+
+import (
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/cluster/directory/directorypb"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+)
+
+// A restore is a forced recovery of every shard at once: whatever the old cluster
+// did after the backup is lost. So the new shards begin with a higher count of
+// recoveries than the old ones can have reached, and their tokens and mail leap
+// just as they would then.
+
+const maxBackupName = 64
+
+func (d *Directory) canRestore(r *api.Restore) error {
+	if r.Backup == "" || len(r.Backup) > maxBackupName || r.Recoveries > api.MaxRecoveries {
+		return api.Errorf(api.CodeInvalid, "a restore needs a backup's id, of up to %d bytes, and at most %d recoveries", maxBackupName, api.MaxRecoveries)
+	}
+	if r.Lineage == 0 && r.ClusterVersion >= api.LineageVersion {
+		return api.Errorf(api.CodeConflict, "this keelhaul command is older than the backup, and would give calls that are made again new keys; restore with the command of the nodes' release")
+	}
+	for _, m := range d.members.View().Members() {
+		if m.Version < r.ClusterVersion {
+			return api.Errorf(api.CodeConflict, "the backup is of cluster version %d, and %s speaks only %d; upgrade it", r.ClusterVersion, m.Name, m.Version)
+		}
+	}
+	return nil
+}
+
+// ancestorOf is the lineage of the cluster that a restore founds. The first release's command
+// gives none, and then it is the backup's cluster, with which the backup's id begins.
+func ancestorOf(r *api.Restore) ident.Cluster {
+	if r.Lineage != 0 {
+		return ident.Cluster(r.Lineage)
+	}
+	cluster, _, _ := strings.Cut(r.Backup, "-")
+	id, _ := strconv.ParseUint(cluster, 16, 64)
+	return ident.Cluster(id)
+}
+
+// FinishRestore lets the shards have hosts. Its errors are [*api.Error].
+func (d *Directory) FinishRestore(ctx context.Context) error {
+	t, err := d.enrolled()
+	if err != nil {
+		return err
+	}
+	return d.order(ctx, t, &pb.Request{Kind: &pb.Request_FinishRestore{FinishRestore: true}})
+}
+
+func finishRestore(t *placement.Table) (rows placement.Rows, _ error) {
+	if t.Restoring {
+		rows.Settings = new(t.Settings)
+		rows.Settings.Restoring = false
+	}
+	return rows, nil
+}

@@ -1,0 +1,200 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/codec"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	pb "github.com/keelhaul/keelhaul/internal/gateway/router/routerpb"
+	"github.com/keelhaul/keelhaul/internal/host"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// callOverhead is what a request holds besides its own bytes, while it is in the admission queue.
+const callOverhead = 1 << 10
+
+// handle serves another node's request.
+func (r *Router) handle(from ident.Node, payload []byte, answer func([]byte)) {
+	done := func(a *pb.Answer) { answer(codec.Encode(a)) }
+	request, err := decodeRequest(payload)
+	if err != nil {
+		done(final(api.Errorf(api.CodeInvalid, "malformed request between nodes: %v", err)))
+		return
+	}
+	r.admit(from, request, deadlineIn(request.TimeoutMs), done)
+}
+
+func decodeRequest(payload []byte) (*pb.Request, error) {
+	request := new(pb.Request)
+	if err := request.UnmarshalVT(payload); err != nil {
+		return nil, err
+	}
+	if request.Slice != nil {
+		if *request.Slice >= ident.Slices || request.GetProbe() == nil && request.GetListStuck() == nil && request.GetListActors() == nil {
+			return nil, errors.New("bad slice")
+		}
+	} else if !ident.ValidKey(request.Key) {
+		return nil, errors.New("bad key")
+	}
+	if s := cmp.Or(request.GetSend(), request.GetFirstAnswer()); s != nil && s.Id == "" {
+		return nil, errors.New("a send without an id")
+	}
+	if d := request.GetDelivery(); d != nil {
+		if _, ok := ident.ParseActor(d.From); !ok || len(d.Mail)+len(d.Inquiry.GetAnswered()) > journal.MaxMails {
+			return nil, errors.New("bad delivery")
+		}
+	}
+	return request, nil
+}
+
+// admit is the one way to this node's host, for its own gateway and relays and for every
+// other node's. The request waits its turn in the admission queue, and the answer says for how long.
+func (r *Router) admit(from ident.Node, request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	slice := sliceOf(request)
+	if probe := request.GetProbe(); probe != nil {
+		r.serveProbe(probe, done)
+		return
+	} else if r.Ready() != nil || !r.Host.Hosts(slice) {
+		done(answerOf(nil, host.ErrNotHost))
+		return
+	}
+	size := request.SizeVT()
+	task := &admission.Task{
+		Flow: admission.Flow{Class: admission.Client, Node: from, Caller: callerOf(request)},
+		Cost: admission.CostOf(size), Bytes: callOverhead + size, Deadline: deadline,
+	}
+	if s := request.GetSend(); s != nil {
+		task.Cost += r.Host.CostOfHandler(request.Type, s.Message)
+	} else if d := request.GetDelivery(); d != nil {
+		task.Class, task.Cost = admission.Promised, task.Cost+max(len(d.Mail)-1, len(d.Inquiry.GetAnswered()))
+		if len(d.Mail) > 0 { // one actor takes them in turn, so a round sees only the first
+			task.Cost += r.Host.CostOfHandler(request.Type, d.Mail[0].Message)
+		}
+	}
+	task.Start = func(waited time.Duration, refusal *api.Error) {
+		if request.GetSend() != nil {
+			unsaved := r.Host.CommitDelay(slice, task.Caller)
+			if waited += unsaved; unsaved > admission.MaxWait && refusal == nil {
+				refusal = admission.ErrDisks
+				r.Queue.Refused(refusal)
+			}
+		}
+		answer := func(a *pb.Answer) {
+			if api.Code(a.Code) == api.CodeOverloaded && request.GetSend() != nil {
+				r.Host.NoteRefusal(request.Caller)
+			}
+			a.WaitedMs = uint32(waited.Milliseconds())
+			done(a)
+		}
+		switch refusal {
+		case nil:
+			r.serve(request, deadline, answer)
+		case admission.ErrStopping:
+			answer(answerOf(nil, host.ErrNotHost))
+		default:
+			answer(final(refusal))
+		}
+	}
+	r.Queue.Submit(task)
+}
+
+// serve gives a request to this node's host. It never passes it on.
+func (r *Router) serve(request *pb.Request, deadline time.Time, done func(*pb.Answer)) {
+	actor := actorOf(request)
+	switch work := request.Work.(type) {
+	case *pb.Request_Send:
+		s := work.Send
+		send := &api.Send{Type: actor.Type, Key: actor.Key, Message: s.Message, ID: s.Id, After: s.After, AfterRefusal: s.AfterRefusal, Body: s.Body, Trace: s.Trace, Caller: callerOf(request)}
+		send.OldDoubt = time.Duration(s.OldDoubtSeconds) * time.Second
+		send.MoreAfter, send.AfterRequests = s.MoreAfter, s.AfterRequests
+		send.Attempt = api.Attempt{Sender: s.Sender, Number: s.Attempt, Settle: s.Settle}
+		r.Host.Send(send, s.Request, deadline, func(ack api.Ack, err error) {
+			if api.HasCode(err, api.CodeUnknownType) { // another release may have had it
+				r.serveFirstAnswer(request, s, err, deadline, done)
+			} else {
+				done(acknowledgement(ack, err))
+			}
+		})
+	case *pb.Request_FirstAnswer:
+		r.serveFirstAnswer(request, work.FirstAnswer, errNoTurn, deadline, done)
+	case *pb.Request_Delivery:
+		from, _ := ident.ParseActor(work.Delivery.From)
+		d := &host.Delivery{Route: journal.Route{From: from, To: actor}, Mail: work.Delivery.Mail, BackupEpoch: work.Delivery.BackupEpoch}
+		if inquiry := work.Delivery.Inquiry; inquiry != nil {
+			d.Inquiry = &host.Inquiry{Oldest: inquiry.Oldest, Answered: inquiry.Answered}
+		}
+		r.Host.Receive(d, func(receipt host.Receipt, err error) {
+			done(answerOf(&pb.Answer{Saved: uint32(receipt.Saved), BackupEpoch: receipt.BackupEpoch, Held: receipt.Held}, err))
+		})
+	case *pb.Request_Read:
+		r.Host.Read(actor, callerOf(request), deadline, func(state api.State, err error) {
+			done(answerOf(&pb.Answer{Position: uint64(state.Position), Json: state.State}, err))
+		})
+	case *pb.Request_History:
+		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer {
+			return document(r.Host.History(ctx, actor, ident.Position(work.History.From), int(work.History.Limit)))
+		})
+	case *pb.Request_ListStuck:
+		r.serveList(request, deadline, done)
+	case *pb.Request_Parked:
+		r.serveParked(request, deadline, done)
+	case *pb.Request_Await:
+		r.serveAwait(request, deadline, done)
+	case *pb.Request_ListActors:
+		r.serveActors(request, deadline, done)
+	case *pb.Request_Pending:
+		r.read(request, deadline, done, func(ctx context.Context) *pb.Answer { return document(r.Host.Pending(ctx, actor)) })
+	case *pb.Request_Items:
+		r.serveItems(request, deadline, done)
+	default:
+		done(final(api.Errorf(api.CodeUnavailable, "the actor's host runs an older version, which does not know this request")))
+	}
+}
+
+// read runs a read, which waits for its barrier, on a goroutine of its own.
+func (r *Router) read(request *pb.Request, deadline time.Time, done func(*pb.Answer), f func(context.Context) *pb.Answer) {
+	claim, err := r.Host.AdmitRead(callerOf(request), request.GetAwait() != nil)
+	if err != nil {
+		done(answerOf(nil, err))
+	} else if !r.spawn(func() {
+		ctx, cancel := context.WithDeadline(r.ctx, deadline)
+		defer cancel() // after done, since the host counts what it read until then
+		answer := f(ctx)
+		claim.Release()
+		done(answer)
+	}) {
+		claim.Release()
+		done(answerOf(nil, host.ErrNotHost))
+	}
+}
+
+// acknowledgement answers a send.
+func acknowledgement(ack api.Ack, err error) *pb.Answer {
+	return answerOf(&pb.Answer{Position: uint64(ack.Position), Token: uint64(ack.Token), Duplicate: ack.Duplicate, Json: ack.Reply}, err)
+}
+
+// answerOf completes a, or replaces it if there is an error.
+func answerOf(a *pb.Answer, err error) *pb.Answer {
+	if err == nil {
+		a.Outcome = pb.Outcome_DONE
+		return a
+	}
+	if failure, ok := errors.AsType[*api.Error](err); ok {
+		return final(failure)
+	}
+	if errors.Is(err, host.ErrNotHost) {
+		return &pb.Answer{Outcome: pb.Outcome_NOT_HOST}
+	}
+	return &pb.Answer{Outcome: pb.Outcome_LOST}
+}
+
+// document answers with a value as JSON, or with the error.
+func document[T any](value T, err error) *pb.Answer {
+	data, encodeErr := api.Encode(value)
+	return answerOf(&pb.Answer{Json: data}, errors.Join(err, encodeErr))
+}

@@ -1,0 +1,254 @@
+// Package sandbox calls an application's code, in this process or in a child.
+//
+// A [Call] and its outcome are plain data. So nothing that the application made, not
+// even an error, is touched outside [Program.Run], which recovers from panics. And the
+// same call can be rehearsed in a child process, where a stack overflow, a runaway
+// allocation or os.Exit is one more way to fail, and an endless loop can be ended.
+// A child lacks whatever only a node loads, so it tells how a call ended, and never what it returned.
+// Package quarantine decides which calls need that.
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"regexp"
+	"runtime"
+	"strings"
+
+	"github.com/keelhaul/keelhaul/internal/base/app"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+)
+
+// Role is one of the ways in which the runtime enters an application.
+type Role uint8
+
+// The roles.
+const (
+	Handler   Role = iota + 1 // takes a turn
+	View                      // shows a state to a reader
+	ViewItems                 // shows a page of a collection
+	Provider                  // makes an attempt at a service's call
+)
+
+// Code names a piece of an application.
+type Code struct {
+	Role Role
+	Name string // of the actor type, or of the service
+	Part string // a handler's message, or the collection
+}
+
+func (c Code) String() string {
+	switch c.Role {
+	case Handler:
+		return fmt.Sprintf("the handler of %s's %q", c.Name, c.Part)
+	case View:
+		return "the reading of " + c.Name + "'s state"
+	case ViewItems:
+		return fmt.Sprintf("the reading of %s's %q", c.Name, c.Part)
+	}
+	return "the provider of " + c.Name
+}
+
+// Call is one call of a piece of code.
+type Call struct {
+	Code
+	// Input is all that a handler gets. A view needs its State, and a provider its Body.
+	Input app.Input
+	Key   string    // a provider's idempotency key
+	Items []app.Row // to show, by their keys
+
+	// The rest is heeded only in a child. Linger has a crash in the next second count as the call's own.
+	Linger bool
+	// Follow has the call last until the goroutines that it has started have ended, or for up to a second if they do not.
+	Follow bool
+	// Cancelled gives a provider a context that is over already, so that it does not reach its service.
+	Cancelled bool
+	// BodyOnly has a handler read its body, and not take the turn.
+	BodyOnly bool
+}
+
+// Return is what a call gave back. A view's JSON is in Output.Reply.
+type Return struct {
+	Output app.Output
+	Result app.Result // a provider's
+	Items  [][]byte   // as shown
+}
+
+// Program is an application's code.
+type Program struct {
+	Types    app.Registry
+	Services app.Services
+}
+
+// has reports whether the program has some code. The zero Code does nothing, and is always there.
+func (p Program) has(c Code) bool {
+	switch typ := p.Types[c.Name]; c.Role {
+	case Handler:
+		return typ != nil && typ.Handlers[c.Part] != nil
+	case View, ViewItems:
+		return typ != nil
+	case Provider:
+		return p.Services[c.Name] != nil
+	}
+	return true
+}
+
+// Run makes a call on this goroutine. The program must have the code that it names, if any.
+// The error is an [*app.Refusal] or a [*Failure].
+func (p Program) Run(ctx context.Context, c *Call) (r Return, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			r, err = Return{}, panicked(value)
+		}
+	}()
+	switch c.Role {
+	case Handler:
+		if h := p.Types[c.Name].Handlers[c.Part]; !c.BodyOnly {
+			r.Output, err = h.Run(c.Input)
+		} else if h.ReadBody != nil {
+			h.ReadBody(c.Input.Body)
+		}
+	case View:
+		r.Output.Reply, err = p.Types[c.Name].View(c.Input.State)
+	case ViewItems:
+		r.Items, err = viewItems(p.Types[c.Name], c.Part, c.Items)
+	case Provider:
+		r.Result, err = p.Services[c.Name].Try(ctx, c.Key, c.Input.Body)
+	}
+	if _, refused := err.(*app.Refusal); err == nil || refused {
+		return r, err
+	}
+	return Return{}, failureOf(err, c.Role)
+}
+
+// viewItems stops once a page is full, since an item may be shown larger than it is stored.
+func viewItems(typ *app.Type, collection string, items []app.Row) (shown [][]byte, err error) {
+	size := 0
+	for _, item := range items {
+		value, err := typ.ViewItem(collection, item.Value)
+		if err != nil {
+			return nil, fmt.Errorf("under the key %q: %w", item.Name, err)
+		}
+		if shown, size = append(shown, value), size+len(value); size >= limits.ItemsFull {
+			break
+		}
+	}
+	return shown, nil
+}
+
+// Failure is a call that came to nothing.
+type Failure struct {
+	Kind Kind
+	// Text says what happened. It may quote a message or a state, so it is for the
+	// sender and the parked message. ForLog says it without them.
+	Text, ForLog string
+	// Stack is where a panic happened, or all that a crashed process printed.
+	Stack string
+	// Starved says that it overran in a sandbox, and spent most of its time waiting for rows.
+	Starved bool
+	// Killed says that its process ended by SIGKILL, which may have come from outside.
+	Killed bool
+	// Late says that the call had returned by the time of the crash.
+	Late bool
+}
+
+// Kind tells the failures that the runtime treats differently.
+type Kind uint8
+
+// The kinds of failure.
+const (
+	Failed     Kind = iota // it panicked, or returned an error
+	BadMessage             // the body does not fit the message's type
+	NewerState             // a later release of the program has written the state
+	Overran                // it did not return in time
+	Crashed                // it ended its process
+	Held                   // it was not run, since it might end the node
+)
+
+func (f *Failure) Error() string { return f.Text }
+
+// Failuref is a failure in the runtime's own words, which are fit for the log.
+func Failuref(kind Kind, format string, args ...any) *Failure {
+	text := fmt.Sprintf(format, args...)
+	return &Failure{Kind: kind, Text: text, ForLog: text}
+}
+
+// Is reports whether err is a failure of that kind.
+func Is(err error, kind Kind) bool {
+	f, ok := errors.AsType[*Failure](err)
+	return ok && f.Kind == kind
+}
+
+// ErrGoexit is the failure of code that ended its goroutine.
+var ErrGoexit = Failuref(Failed, "it called runtime.Goexit")
+
+// brief bounds a text that the application made.
+func brief(text string) string { return limits.Cut(text, limits.Reason) }
+
+func panicked(value any) *Failure {
+	f := &Failure{Text: "panic: " + brief(describe(value)), ForLog: fmt.Sprintf("panic with a %T", value), Stack: stack()}
+	if _, fromGo := value.(runtime.Error); fromGo {
+		f.ForLog = "panic: " + brief(withoutValues(describe(value)))
+	}
+	return f
+}
+
+var number = regexp.MustCompile(`-?\b(0x[0-9a-f]+|[0-9]+)\b`)
+
+// withoutValues takes the indices and lengths out of one of Go's own panics, since a message may have supplied them.
+func withoutValues(text string) string { return number.ReplaceAllString(text, "N") }
+
+// stack lists this goroutine's functions and lines. Go's own form has their arguments too, and so a message's fields.
+func stack() string {
+	var text strings.Builder
+	callers := make([]uintptr, 64)
+	for frames, more := runtime.CallersFrames(callers[:runtime.Callers(3, callers)]), true; more; {
+		var f runtime.Frame
+		f, more = frames.Next()
+		fmt.Fprintf(&text, "%s\n\t%s:%d\n", f.Function, f.File, f.Line)
+	}
+	return text.String()
+}
+
+// describe prints a panic's value. Package fmt survives a method that panics, but not
+// one that panics with a value whose method panics too.
+func describe(value any) (text string) {
+	defer func() {
+		if recover() != nil {
+			text = fmt.Sprintf("a %T that cannot be printed", value)
+		}
+	}()
+	return fmt.Sprint(value)
+}
+
+// failureOf copies what the runtime needs out of an error. That calls its methods.
+func failureOf(err error, role Role) *Failure {
+	if v := reflect.ValueOf(err); v.Kind() == reflect.Pointer && v.IsNil() {
+		return Failuref(Failed, "it returned a nil %T as its error, which to Go is not nil: return a plain nil", err)
+	}
+	text := err.Error()
+	f := &Failure{Text: brief(text), ForLog: brief(text)}
+	// A provider words its errors for the log. All others that wrap a cause have it from
+	// a decoder or from the application, so only its type is named.
+	// So it is if a provider's request or reply does not fit: the mark is then followed by such an error.
+	cause := errors.Unwrap(err)
+	if both, ok := err.(interface{ Unwrap() []error }); ok && errors.Is(err, app.ErrMisfit) {
+		parts := both.Unwrap()
+		cause = cmp.Or(errors.Unwrap(parts[len(parts)-1]), parts[len(parts)-1])
+	} else if role == Provider {
+		cause = nil
+	}
+	if cause != nil {
+		ours, _, _ := strings.Cut(text, cause.Error())
+		f.ForLog = fmt.Sprintf("%sa %T", brief(ours), cause)
+	}
+	if _, bad := err.(*app.BadMessage); bad {
+		f.Kind = BadMessage
+	} else if errors.Is(err, app.ErrNewer) {
+		f.Kind = NewerState
+	}
+	return f
+}

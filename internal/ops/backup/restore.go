@@ -1,0 +1,199 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+)
+
+// Verify reads a whole backup, and returns its manifest if nothing is amiss.
+func Verify(ctx context.Context, store Store, o Options) (*Manifest, error) {
+	m, err := readManifest(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	return m, m.everyPart(ctx, store, o, "Verifying", func(context.Context, api.Rows) error { return nil })
+}
+
+// everyPart reads and checks the parts, several at a time, and gives each to use.
+func (m *Manifest) everyPart(ctx context.Context, store Store, o Options, step string, use func(context.Context, api.Rows) error) error {
+	progress := o.begin(step, m.Summary().Files, "files")
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(o.parallel())
+	for s := range m.Shards {
+		for i := range m.Shards[s].Parts {
+			all.Go(func() error {
+				if ctx.Err() != nil {
+					return context.Cause(ctx)
+				}
+				rows, err := m.readPart(ctx, store, &m.Shards[s], i)
+				if err == nil {
+					err = use(ctx, rows)
+				}
+				if err == nil {
+					progress.add(1, len(rows))
+				}
+				return err
+			})
+		}
+	}
+	return all.Wait()
+}
+
+// Target is the cluster that a backup is to become.
+type Target struct {
+	*Cluster
+	// Shape has its nodes, shards and replicas. The retention is the backup's,
+	// because rows are filed by fractions of it.
+	Shape api.Init
+	// Found waits for the nodes to meet, and sends one of them the init.
+	Found func(context.Context, api.Init) error
+	// TokensAbove is the highest token known from elsewhere, such as an earlier
+	// restore of the same backup.
+	TokensAbove ident.Token
+}
+
+// Restore verifies a backup, founds a cluster, fills it, and only then lets it
+// work. If it is interrupted the cluster stays closed, and Restore may be run again.
+// Once the cluster has opened, Restore fails: it cannot take back what that has done since.
+func Restore(ctx context.Context, store Store, t Target, o Options) (*Manifest, error) {
+	m, err := Verify(ctx, store, o)
+	if err != nil {
+		return nil, err
+	}
+	name, err := t.found(ctx, m)
+	if err != nil {
+		return nil, err
+	}
+	if err := retry(ctx, func() error { return t.learnRoutes(ctx) }); err != nil {
+		return nil, err
+	}
+
+	l := loader{Cluster: t.Cluster, backup: name}
+	for _, s := range m.Shards {
+		l.ageMs = max(l.ageMs, s.AgeMs)
+	}
+	if err := m.everyPart(ctx, store, o, "Loading", l.deal); err != nil {
+		return nil, err
+	}
+	// A shard that got no rows needs the age too.
+	if err := t.everyShard(ctx, func(ctx context.Context, url string, at ident.Slice) (ident.Slice, error) {
+		return l.load(ctx, url, at, nil)
+	}); err != nil {
+		return nil, err
+	}
+	return m, retry(ctx, func() error {
+		return t.anyNode(ctx, http.MethodPost, "/v1/restore/finish", map[string]string{"backup": name}, new(api.Cluster))
+	})
+}
+
+// recoveriesAfter is the count that a restored cluster starts from, given the highest token in its backup, and one from elsewhere.
+func recoveriesAfter(backup, above ident.Token) uint32 {
+	count := func(t ident.Token) uint32 { return uint32(min(t/api.TokensPerRecovery, api.MaxRecoveries)) }
+	n := count(backup)
+	for n < count(above) {
+		n += api.RecoveriesPerRestore
+	}
+	return n + api.RecoveriesPerRestore
+}
+
+// found founds the cluster unless an earlier run has, and fails unless it still waits for rows.
+// It returns the name that the nodes know the restore by.
+func (t Target) found(ctx context.Context, m *Manifest) (name string, err error) {
+	var highest ident.Token
+	for _, s := range m.Shards {
+		highest = max(highest, s.Token)
+	}
+	lineage := m.Lineage
+	if lineage == 0 {
+		lineage, _ = strconv.ParseUint(m.Cluster, 16, 64)
+	}
+	recoveries := recoveriesAfter(highest, t.TokensAbove)
+	attempt := attemptOf(m, t.Shape, recoveries)
+	request := t.Shape
+	request.RetentionMs = m.RetentionMs
+	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Lineage: lineage, Recoveries: recoveries}
+	if err := t.foundOnAnyRelease(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
+		return "", err
+	}
+	var view api.Cluster
+	for range t.URLs { // a node that has come back with an empty folder does not know how the cluster began
+		if err := retry(ctx, func() error { return t.anyNode(ctx, http.MethodGet, "/v1/cluster", nil, &view) }); err != nil {
+			return "", err
+		} else if view.Initialized {
+			break
+		}
+		t.next.Add(1)
+	}
+	return attempt.name(), attempt.resumes(&view)
+}
+
+// foundOnAnyRelease leaves the lineage out if the nodes are of the first release, which refuses
+// the member. Their program has no version to ask for until they are in a cluster.
+func (t Target) foundOnAnyRelease(ctx context.Context, request api.Init) error {
+	err := t.Found(ctx, request)
+	if !api.HasCode(err, api.CodeInvalid) || !strings.Contains(err.Error(), `"lineage"`) {
+		return err
+	} else if v := request.Restore.ClusterVersion; v >= api.LineageVersion {
+		return api.Errorf(api.CodeConflict, "the backup is of cluster version %d, and the nodes' program is older; upgrade them", v)
+	}
+	request.Restore.Lineage = 0
+	return t.Found(ctx, request)
+}
+
+// loader gives rows to the new cluster's shards.
+type loader struct {
+	*Cluster
+	backup string
+	ageMs  uint64
+}
+
+// deal sends each run of rows to the shard that it now belongs in. The rows must be whole.
+func (l loader) deal(ctx context.Context, rows api.Rows) (err error) {
+	for len(rows) > 0 && err == nil {
+		first, _, _ := rows.Next()
+		err = l.atHost(ctx, first.Slice(), func(url string, route api.Route) error {
+			run := leading(rows, ident.Range{Start: route.Start, End: route.End})
+			_, err := l.load(ctx, url, first.Slice(), run)
+			if err == nil {
+				rows = rows[len(run):]
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// leading returns up to a page of the first rows, as far as they are in r.
+func leading(rows api.Rows, r ident.Range) api.Rows {
+	rest := rows
+	for len(rows)-len(rest) < limits.PageFull {
+		row, after, ok := rest.Next()
+		if !ok || !r.Contains(row.Slice()) {
+			break
+		}
+		rest = after
+	}
+	return rows[:len(rows)-len(rest)]
+}
+
+func (l loader) load(ctx context.Context, url string, at ident.Slice, rows api.Rows) (end ident.Slice, err error) {
+	var loaded api.Loaded
+	url = fmt.Sprintf("%s/v1/restore/rows?backup=%s&slice=%d&age_ms=%d", url, l.backup, at, l.ageMs)
+	for { // since only the host will do
+		doublings := l.doublings.Load()
+		slow, err := l.postRows(ctx, int(doublings), url, rows, &loaded)
+		if !slow {
+			return loaded.End, err
+		}
+		l.doublings.CompareAndSwap(doublings, doublings+1)
+	}
+}

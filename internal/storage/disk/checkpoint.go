@@ -1,0 +1,220 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
+)
+
+// Pebble runs without a log of its own. What it has flushed to tables is therefore a checkpoint,
+// and a start replays our log on top of that (see recover.go). Two rules make this right.
+//
+// A flush holds only what the log has fsynced: see [guard.Create]. So the tables are never
+// ahead of the log, though a leader applies entries before its own fsync of them.
+//
+// A row in the tree says where replay begins. It is written only when the tree has all from
+// before that position, live entries included. Pebble flushes writes in their order, so the row
+// reaches the tables no sooner than they do. Only then are the segments before it recycled.
+//
+// The tables may well have later writes too. Replay does no harm there: each record sets or
+// deletes rows outright, so each row ends as the last record that touched it left it.
+
+const (
+	// segmentsPerBuffer gives a segment's size, as a part of a write buffer.
+	segmentsPerBuffer = 4
+	// maxSegments bounds the log, and with it the time that a start takes. Mostly the write
+	// buffer is full and flushed well before.
+	maxSegments = 4 * segmentsPerBuffer
+	// brakeSegments is the length from which new entries wait for the checkpoint. Those between the
+	// two are for what comes while it hurries.
+	brakeSegments = maxSegments + 2*segmentsPerBuffer
+)
+
+// replayStart is the row at [replayKey]. It also holds the log's secret, so that the log is
+// never replayed on the wrong tables, and damage to the secret is found by their checksums.
+type replayStart struct {
+	secret [16]byte
+	from   wal.Position
+}
+
+func (r replayStart) encode() []byte { return append(r.secret[:], encodePosition(r.from)...) }
+
+func (r *replayStart) decode(row []byte) (err error) {
+	r.from, err = decodePosition(row[copy(r.secret[:], row):])
+	return err
+}
+
+// encodePosition gives bytes that sort as positions do.
+func encodePosition(p wal.Position) []byte { return encodePair(p.Segment, uint64(p.Offset)) }
+
+func decodePosition(row []byte) (wal.Position, error) {
+	segment, offset, err := decodePair(row)
+	return wal.Position{Segment: segment, Offset: int64(offset)}, err
+}
+
+// checkpointer moves the start of replay forward, and releases the segments behind it.
+type checkpointer struct {
+	disk *Disk
+	wake chan struct{} // a segment or a flush has ended
+
+	busy  chan struct{} // held while start is used, which may mean waiting for the disk
+	start replayStart   // as last written, and perhaps not yet flushed
+
+	released atomic.Pointer[chan struct{}] // closed at the next release
+}
+
+func (c *checkpointer) length() int { return c.disk.guard.log.Load().Length() }
+
+// pace is [admission.Slicer.Step] for work that shortens the log. That stands back for nobody once the log is long.
+func (c *checkpointer) pace(q *admission.Queue) func() {
+	slicer := admission.Slicer{Queue: q}
+	return func() {
+		if q != nil && c.length() < maxSegments {
+			slicer.Step()
+		}
+	}
+}
+
+// brake waits while the log is too long. Entries that are kept for an absent replica must be spilled before
+// their segment is released, and a follower has no other way to slow those that outrun that.
+func (c *checkpointer) brake() {
+	for d := c.disk; ; {
+		released := *c.released.Load()
+		if c.length() < brakeSegments {
+			return
+		}
+		select {
+		case <-released:
+		case <-d.failed:
+			return
+		case <-d.stop:
+			return
+		}
+	}
+}
+
+func (c *checkpointer) run() {
+	for d := c.disk; ; {
+		select {
+		case <-c.wake:
+		case <-d.stop:
+			return
+		}
+		if d.Err() == nil {
+			d.failStore(c.step())
+		}
+	}
+}
+
+// step follows the log at a distance of one to two segments. By then a healthy group has
+// truncated its entries, and there is next to nothing to spill.
+func (c *checkpointer) step() error {
+	c.busy <- struct{}{}
+	defer func() { <-c.busy }()
+	d := c.disk
+	present := d.DB.log.Durable().Segment
+	to := min(present-1, c.start.from.Segment+segmentsPerBuffer)
+	if to < present-1 {
+		wake.Up(c.wake) // segments are released on the way, so that the brake never holds for long
+	}
+	if err := c.advance(wal.Position{Segment: to}, c.pace(d.guard.queue.Load())); err != nil {
+		return err
+	}
+	err := c.release()
+	if err == nil && c.length() >= maxSegments {
+		d.flush(d.db)
+		wake.Up(c.wake)
+	}
+	return err
+}
+
+// checkpoint returns once the tables have all that was committed before the call, so that none
+// of it will be replayed. It gives the position at which replay then begins.
+func (c *checkpointer) checkpoint() (wal.Position, error) {
+	c.busy <- struct{}{}
+	defer func() { <-c.busy }()
+	d := c.disk
+	if err := d.DB.log.SyncAll(); err != nil {
+		return wal.Position{}, err
+	}
+	if err := c.advance(d.DB.log.Durable(), c.pace(nil)); err != nil {
+		return wal.Position{}, err
+	}
+	if d.flush(d.db); d.Err() != nil {
+		return wal.Position{}, d.Err()
+	}
+	err := c.release()
+	return c.start.from, err
+}
+
+// advance has replay begin at a position, from the next flush on.
+func (c *checkpointer) advance(to wal.Position, pace func()) error {
+	if !c.start.from.Before(to) {
+		return nil
+	}
+	s := c.disk.DB
+	s.commits.await()
+	if err := s.spill(to, pace); err != nil {
+		return err
+	}
+	c.start.from = to
+	return s.db.Set(replayKey, c.start.encode(), pebble.NoSync)
+}
+
+// release frees the segments that no start can need any more.
+func (c *checkpointer) release() error {
+	s := c.disk.DB
+	it, err := s.db.NewIter(&pebble.IterOptions{
+		LowerBound: replayKey, UpperBound: append(slices.Clone(replayKey), 0),
+		OnlyReadGuaranteedDurable: true,
+	})
+	if err != nil {
+		return err
+	}
+	var flushed replayStart
+	if it.First() {
+		err = flushed.decode(it.Value())
+	}
+	if err := errors.Join(err, it.Close()); err != nil {
+		return err
+	}
+	s.log.Release(flushed.from.Segment)
+	close(*c.released.Swap(new(make(chan struct{}))))
+	return nil
+}
+
+// Ingest adds tables from [Disk.NewTable] to the store, all or none, and durably. From the call
+// until its return nothing else may write in their spans, and calls must not overlap.
+//
+// The tables do not pass through the log. So a checkpoint comes first, or a start would replay
+// older writes on top of them.
+func (d *Disk) Ingest(paths []string) error {
+	at, err := d.checkpoints.checkpoint()
+	if err != nil {
+		return err
+	}
+	// Only Pebble's manifest records an ingestion, and Pebble takes damage to the end of that for
+	// a torn write. So the tables and the log each get a row that names it, and a start compares them.
+	name := encodePosition(at)
+	path, table, err := d.NewTable()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(table.Set(ingestedKey, name), table.Close()); err != nil {
+		return err
+	}
+	if err := d.db.Ingest(context.Background(), append(slices.Clone(paths), path)); err != nil {
+		return err
+	}
+	b := d.DB.NewBatch()
+	defer b.Close()
+	b.Set(ingestLoggedKey, name)
+	return errors.Join(b.Commit(), d.Err())
+}

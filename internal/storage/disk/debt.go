@@ -1,0 +1,82 @@
+package disk
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/limits"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+)
+
+const (
+	minGathered, maxGathered = 4, 12
+	// flushesMeanwhile is room for those that come while the gathered ones are compacted.
+	flushesMeanwhile = 4
+
+	debtPoll = 20 * time.Millisecond
+)
+
+// flushesGathered is how many lie on top of each other before they are compacted. A compaction
+// or an iterator holds a block of each, and a block is as large as its largest row.
+func flushesGathered(memory int64) int {
+	return int(min(max(memory/limits.Output, minGathered), maxGathered))
+}
+
+// Debt is how far compaction has fallen behind the writes, in flushes.
+//
+// The store never slows a write for it, since that would stop Raft. But each flush that
+// waits makes reads dearer, and those take the processor from compaction, so a debt
+// that is left alone feeds on itself. Whoever lets work in must heed it.
+func (d *Disk) Debt() int { return int(d.debt.Load()) }
+
+// AwaitDebt holds back a write of that size while the debt, in rows like it, is more than so much
+// memory. Flushes of smaller rows count for less, or small writes could keep a large one waiting
+// for ever. It also returns once ctx has ended, or the disk has failed.
+func (d *Disk) AwaitDebt(ctx context.Context, size, memory int) {
+	defer raise(&d.flushes.largest, uint64(size))
+	for d.Debt() > memory/size && d.flushes.bytes.Load() > int64(memory+d.flushesTolerated()*size) && d.Err() == nil {
+		wake.Up(d.reshaped) // tables can also go without a compaction
+		select {
+		case <-time.After(debtPoll):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *Disk) flushesTolerated() int { return flushesGathered(d.cache.MaxSize()) + flushesMeanwhile }
+
+// watchDebt measures it after each flush and each compaction. Pebble tells of those
+// under the lock that measuring takes.
+func (d *Disk) watchDebt() {
+	tolerated := d.flushesTolerated()
+	for {
+		select {
+		case <-d.reshaped:
+		case <-d.stop:
+			return
+		}
+		if d.Err() == nil {
+			d.failStore(d.flushes.weigh(d.db, tolerated))
+			d.debt.Store(max(0, d.db.Metrics().Levels[0].Sublevels-int32(tolerated)))
+		}
+	}
+}
+
+// PaceBy makes flushes and compactions background work of a queue. Otherwise each would
+// keep a processor for 10 ms at a time, and on a small machine every commit would wait for it.
+func (d *Disk) PaceBy(q *admission.Queue) { d.guard.queue.Store(q) }
+
+// pacedFile is a table being written. Pebble writes it a block at a time, without its locks.
+type pacedFile struct {
+	vfs.File
+	pace func()
+}
+
+func (f *pacedFile) Write(p []byte) (int, error) {
+	f.pace()
+	return f.File.Write(p)
+}

@@ -1,0 +1,148 @@
+package disk
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+)
+
+// A row that is replaced or deleted stays in the store's files until a compaction happens to
+// meet it, which for an old row may be never. A purge makes one meet it.
+const (
+	// PurgeEvery is how long a request for a purge may wait. A purge rewrites whole files
+	// for the sake of a few rows, so it pays to let requests gather.
+	PurgeEvery = time.Hour
+	// firstPurge is sooner, or a node that restarts often would never get to it.
+	firstPurge = time.Minute
+
+	// purgeSpans is how many are held in memory, and so may share the rewriting of a file.
+	purgeSpans = 10_000
+)
+
+// The rows of [KindPurge]. Each has a span in the rest of its key.
+const (
+	purgeAsked = 'a'
+	purgeBegun = 'b' // apart, so that its deletion cannot take a later request with it
+)
+
+func purgeKey(stage byte, s Span) []byte {
+	key := binary.AppendUvarint([]byte{KindPurge, stage}, uint64(len(s.Start)))
+	return append(append(key, s.Start...), s.End...)
+}
+
+// Purge asks that what has been replaced or deleted in a span, up to and with this batch, should
+// leave the store's files. The request is a row of the batch, so a crash loses both or neither.
+// It is met within [PurgeEvery], and the time it takes to close older snapshots and to compact.
+func (b *Batch) Purge(s Span) { b.Set(purgeKey(purgeAsked, s), nil) }
+
+// untilStopped runs a loop with a context that ends when the disk is closed or fails.
+func (d *Disk) untilStopped(loop func(context.Context)) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-d.stop:
+		case <-d.failed:
+		}
+		cancel()
+	}()
+	loop(ctx)
+}
+
+func (d *Disk) purgeLoop(ctx context.Context) {
+	for rest := firstPurge; wake.After(ctx, rest); rest = PurgeEvery {
+		for more := true; more && ctx.Err() == nil; {
+			var err error
+			if more, err = d.purge(ctx); ctx.Err() == nil {
+				d.failStore(err)
+			}
+		}
+	}
+}
+
+// purge meets some requests, and reports whether there may be more.
+func (d *Disk) purge(ctx context.Context) (more bool, err error) {
+	var spans []Span
+	// These batches are not logged. A crash that loses them only has the purge repeated.
+	begin, mark, finish := d.db.NewBatch(), d.db.NewBatch(), d.db.NewBatch()
+	defer func() { _ = errors.Join(begin.Close(), mark.Close(), finish.Close()) }()
+	err = d.purgeRequests(func(key []byte, s Span) bool {
+		spans = append(spans, s)
+		_ = begin.Delete(key, nil)
+		_ = begin.Set(purgeKey(purgeBegun, s), nil, nil)
+		// No row has a range key, so this deletes nothing. But it must be merged with every file
+		// of the span on its way down, even one that holds both a row and what replaced it.
+		_ = mark.RangeKeyDelete(s.Start, s.End, nil)
+		_ = finish.Delete(purgeKey(purgeBegun, s), nil)
+		return len(spans) < purgeSpans
+	})
+	if err != nil || len(spans) == 0 {
+		return false, err
+	}
+	if err := begin.Commit(pebble.NoSync); err != nil {
+		return false, err
+	}
+	// Compaction keeps whatever an open snapshot can see.
+	for m := d.db.Metrics().Snapshots; m.Count > 0 && m.EarliestSeqNum <= begin.SeqNum(); m = d.db.Metrics().Snapshots {
+		if !wake.After(ctx, time.Second) {
+			return false, ctx.Err()
+		}
+	}
+	if err := mark.Commit(pebble.NoSync); err != nil {
+		return false, err
+	}
+	for _, s := range spans {
+		if err := d.compact(ctx, s); err != nil {
+			return false, err
+		}
+	}
+	// The log has the rows too, as they were written.
+	if err := d.DB.log.Renew(); err != nil {
+		return false, err
+	}
+	if _, err := d.checkpoints.checkpoint(); err != nil {
+		return false, err
+	}
+	return len(spans) == purgeSpans, finish.Commit(pebble.NoSync)
+}
+
+// compact takes a span through every level of the tree. Only the disk's closing or failure may end ctx.
+//
+// Pebble remembers a compaction that waits for its turn even if that is cancelled, and panics when
+// the turn comes. So the scheduler stops, for good, before Pebble hears of the cancellation.
+func (d *Disk) compact(ctx context.Context, s Span) error {
+	compacting, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		d.compactions.Unregister()
+		cancel()
+	})()
+	return d.db.Compact(compacting, s.Start, s.End, false)
+}
+
+// purgeRequests visits them, until visit returns false.
+func (d *Disk) purgeRequests(visit func(key []byte, s Span) bool) error {
+	it, err := d.DB.NewIter(Span{Start: []byte{KindPurge}, End: []byte{KindPurge + 1}})
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok; ok = it.Next() {
+		key := bytes.Clone(it.Key())
+		bounds := key[min(2, len(key)):]
+		size, n := binary.Uvarint(bounds)
+		if n <= 0 || size > uint64(len(bounds)-n) || bytes.Compare(bounds[n:n+int(size)], bounds[n+int(size):]) >= 0 {
+			return errors.Join(fmt.Errorf("%w: row %x", ErrCorrupt, key), it.Close())
+		}
+		if !visit(key, Span{Start: bounds[n : n+int(size)], End: bounds[n+int(size):]}) {
+			break
+		}
+	}
+	return it.Close()
+}

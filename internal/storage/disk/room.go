@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+)
+
+const (
+	// The reserve must take what is written until every host has heard that it is touched,
+	// and what the log, the flushes and the compactions have yet to add.
+	leastReserve, buffersInReserve = 512 << 20, 16
+
+	measureEvery = 250 * time.Millisecond
+	// alarmTime is how long a disk is said to be short after a copy found it so. That copy is thrown
+	// away, perhaps before the next measurement, and gossip needs a while to reach the planner.
+	alarmTime = 2 * time.Second
+	// flushEvery is how often a disk that is short flushes. What has expired or was deleted
+	// gives no space back before that, and few writes come to cause it.
+	flushEvery = time.Minute
+	// reclaimEvery is how often a disk with less than twice its reserve looks for deleted tables: see reclaim.go.
+	reclaimEvery = 5 * time.Second
+)
+
+func reserveOf(usage vfs.DiskUsage, buffer uint64) uint64 {
+	return min(max(leastReserve, buffersInReserve*buffer), usage.TotalBytes/4)
+}
+
+// ampleFrom is how much must be free for a disk that was short to hold nothing back.
+func ampleFrom(usage vfs.DiskUsage, buffer uint64) uint64 {
+	reserve := reserveOf(usage, buffer)
+	return reserve + reserve/16
+}
+
+// AlmostFull measures the disk, and reports whether three quarters of its reserve are gone.
+func (d *Disk) AlmostFull() bool {
+	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+	return d.alarmIf(err == nil && roomOf(usage, d.buffer, ident.RoomAmple) == ident.RoomGone)
+}
+
+// Brimming measures the disk, and reports whether no more than an eighth of its reserve is left.
+// That is for the log and for a flush or two, without which the node stops.
+func (d *Disk) Brimming() bool {
+	usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+	return d.alarmIf(err == nil && usage.AvailBytes < reserveOf(usage, d.buffer)/8)
+}
+
+// RoomForLogs is how many bytes of Raft's logs may be kept for replicas that lag. Those logs only save
+// snapshots, so they must never be why turns are held back. There is no limit until [Disk.WatchRoom] has measured.
+func (d *Disk) RoomForLogs() int { return int(cmp.Or(d.forLogs.Load(), math.MaxInt)) }
+
+// NearReserve reports whether less than a quarter of the reserve was free beyond it, when [Disk.WatchRoom] last measured.
+func (d *Disk) NearReserve() bool { return d.nearReserve.Load() }
+
+// roomForLogs is half of what is free beyond the reserve. The logs themselves are not free, so they stop at a third
+// of the room that they found, and the rest is for compacting them and for what a truncation has yet to give back.
+// A little is always allowed, or a replica that is a moment behind would need a snapshot, which takes far more room.
+func roomForLogs(usage vfs.DiskUsage, buffer uint64) int64 {
+	reserve := reserveOf(usage, buffer)
+	return int64(max((usage.AvailBytes-min(reserve, usage.AvailBytes))/2, reserve/8))
+}
+
+// alarmIf makes sure that [Disk.WatchRoom] tells of a shortage, however brief it was.
+func (d *Disk) alarmIf(short bool) bool {
+	if short {
+		d.alarmed.Store(new(time.Now()))
+	}
+	return short
+}
+
+// roomOf judges a file system by the bytes that are free, and not by their share. It takes
+// a little more to leave a level than to enter it, since each change is gossiped.
+func roomOf(usage vfs.DiskUsage, buffer uint64, was ident.Room) ident.Room {
+	reserve := reserveOf(usage, buffer)
+	below := func(level ident.Room, bytes uint64) bool {
+		if was >= level {
+			bytes += reserve / 16
+		}
+		return usage.AvailBytes < bytes
+	}
+	switch {
+	case below(ident.RoomGone, reserve/4):
+		return ident.RoomGone
+	case below(ident.RoomSpent, reserve/2):
+		return ident.RoomSpent
+	case below(ident.RoomLow, reserve):
+		return ident.RoomLow
+	}
+	return ident.RoomAmple
+}
+
+// WatchRoom tells how much room there is, again and again until ctx ends. It returns
+// at once if the file system cannot say.
+func (d *Disk) WatchRoom(ctx context.Context, tell func(ident.Room)) {
+	room, flushed, reclaimed := ident.RoomAmple, time.Now(), time.Now()
+	for d.Err() == nil {
+		usage, err := d.env.FS.GetDiskUsage(d.folder.dir)
+		if errors.Is(err, vfs.ErrUnsupported) {
+			return
+		} else if err == nil {
+			was := room
+			if room = roomOf(usage, d.buffer, was); room > was {
+				d.env.Log.Error("the disk is nearly full, and shards that need it hold back turns; make room",
+					"free_mib", usage.AvailBytes>>20, "needed_mib", ampleFrom(usage, d.buffer)>>20)
+			} else if room < was && room == ident.RoomAmple {
+				d.env.Log.Info("the disk has room again", "free_mib", usage.AvailBytes>>20)
+			}
+			if at := d.alarmed.Load(); at != nil && time.Since(*at) < alarmTime {
+				tell(max(room, ident.RoomSpent))
+			} else {
+				tell(room)
+			}
+			if room != ident.RoomAmple && usage.AvailBytes > d.buffer && time.Since(flushed) >= flushEvery {
+				flushed = time.Now()
+				_, err := d.db.AsyncFlush()
+				d.failStore(err)
+			}
+			if usage.AvailBytes < 2*reserveOf(usage, d.buffer) && time.Since(reclaimed) >= reclaimEvery {
+				reclaimed = time.Now()
+				wake.Up(d.short)
+			}
+			d.forLogs.Store(roomForLogs(usage, d.buffer))
+			d.nearReserve.Store(usage.AvailBytes < reserveOf(usage, d.buffer)/4*5)
+		}
+		if !wake.After(ctx, d.env.Pulse.Until(measureEvery)) {
+			return
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package disk
+
+import (
+	"bytes"
+	"io"
+	"iter"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/keelhaul/keelhaul/internal/storage/wal"
+)
+
+// This file is all that other packages see of the store: an ordered map of rows. Only this
+// package knows that it is Pebble, and imports_test.go keeps it so. An Iterator is
+// Pebble's own value under another name, so it costs no allocation and no indirect call.
+
+// ErrNotFound is what [Reader.Get] says of a row that does not exist.
+var ErrNotFound = pebble.ErrNotFound
+
+// Span is the keys from Start up to, but not including, End. A nil End is no limit.
+type Span struct{ Start, End []byte }
+
+// Contains reports whether the key is in the span.
+func (s Span) Contains(key []byte) bool {
+	return bytes.Compare(s.Start, key) <= 0 && (s.End == nil || bytes.Compare(key, s.End) < 0)
+}
+
+// Reader reads rows.
+type Reader interface {
+	// Get returns a row's value, which is valid until the closer is closed.
+	Get(key []byte) ([]byte, io.Closer, error)
+	// NewIter returns an iterator over a span as it is now. It is at no row yet.
+	NewIter(Span) (*Iterator, error)
+}
+
+// reader is a [Reader] of a store or of a snapshot.
+type reader struct{ rows pebble.Reader }
+
+func (r reader) Get(key []byte) ([]byte, io.Closer, error) { return r.rows.Get(key) }
+
+func (r reader) NewIter(s Span) (*Iterator, error) {
+	it, err := r.rows.NewIter(&pebble.IterOptions{LowerBound: s.Start, UpperBound: s.End})
+	return (*Iterator)(it), err
+}
+
+// Store is a [Reader] of the latest rows, and the way to write them. It also holds the
+// entries of Raft's logs, which are no rows: see entries.go.
+type Store struct {
+	reader
+	db       *pebble.DB
+	segments wal.Folder
+	log      *wal.Log // nil if writes need not last
+	entries  *entryIndex
+	commits  underWay
+	brake    func() // if set, new entries wait for it
+}
+
+func newStore(db *pebble.DB, segments wal.Folder) *Store {
+	return &Store{
+		reader: reader{db}, db: db, segments: segments,
+		entries: newEntryIndex(), commits: underWay{current: new(sync.WaitGroup)},
+	}
+}
+
+// NewMemoryStore makes a store that belongs to no disk, for a test of rows alone. The caller closes it.
+func NewMemoryStore() (*Store, io.Closer, error) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{}})
+	return newStore(db, wal.Folder{}), db, err
+}
+
+// NewBatch returns an empty batch, which the caller closes.
+func (s *Store) NewBatch() *Batch { return &Batch{store: s, rows: s.db.NewBatch()} }
+
+// NewSnapshot returns the rows as they are now. The store keeps them all until it is closed.
+func (s *Store) NewSnapshot() *Snapshot { return &Snapshot{reader{s.db.NewSnapshot()}} }
+
+// Stats is what a store has cost since it was opened.
+type Stats struct {
+	Logged             uint64 // bytes written to the log
+	Flushed, Compacted uint64 // bytes written to tables
+	Size               uint64 // bytes in tables
+	Compacting         bool
+}
+
+// Stats is too slow for a hot path.
+func (s *Store) Stats() Stats {
+	m := s.db.Metrics()
+	var st Stats
+	for _, level := range m.Levels {
+		st.Flushed += level.TableBytesFlushed
+		st.Compacted += level.TableBytesCompacted
+	}
+	if s.log != nil {
+		st.Logged = s.log.Written()
+	}
+	st.Size, st.Compacting = m.Table.Local.LiveSize, m.Compact.NumInProgress > 0
+	return st
+}
+
+// Snapshot is a [Reader] of the rows as they were at one moment.
+type Snapshot struct{ reader }
+
+// Close lets the store drop the rows that have been replaced since.
+func (s *Snapshot) Close() { _ = s.rows.Close() } // always nil
+
+// Batch is writes that land together or not at all, in their order. It copies what it is given.
+type Batch struct {
+	store   *Store
+	rows    *pebble.Batch
+	entries []entryWrite
+}
+
+// Only a batch with an index returns errors for its writes, and these have none.
+
+// Set adds or replaces a row.
+func (b *Batch) Set(key, value []byte) { _ = b.rows.Set(key, value, nil) }
+
+// Delete removes a row, if it exists.
+func (b *Batch) Delete(key []byte) { _ = b.rows.Delete(key, nil) }
+
+// DeleteSpan removes all rows of a span, at a cost that does not depend on their number.
+func (b *Batch) DeleteSpan(s Span) { _ = b.rows.DeleteRange(s.Start, s.End, nil) }
+
+// Len is the size of the batch's rows in bytes.
+func (b *Batch) Len() int { return b.rows.Len() }
+
+// Empty reports whether the batch has no writes.
+func (b *Batch) Empty() bool { return b.rows.Empty() && len(b.entries) == 0 }
+
+// Keys yields the key of each write, and the start of each span.
+func (b *Batch) Keys() iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for r := b.rows.Reader(); ; {
+			if _, key, _, ok, _ := r.Next(); !ok || !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// Reset makes the batch empty again.
+func (b *Batch) Reset() {
+	b.rows.Reset()
+	b.entries = nil
+}
+
+// Commit shows the writes to readers. It does not make them durable: see [Disk.Sync].
+func (b *Batch) Commit() error {
+	if b.Empty() {
+		return nil
+	}
+	_, err := b.store.commit(b)
+	return err
+}
+
+// Close releases the batch, committed or not.
+func (b *Batch) Close() error { return b.rows.Close() }
+
+// Iterator moves among the rows of a span, in the order of their keys. Each move reports
+// whether it ended on a row. If not, there is none or a read failed, which Close tells apart.
+type Iterator pebble.Iterator
+
+func (it *Iterator) raw() *pebble.Iterator { return (*pebble.Iterator)(it) }
+
+// Steps is how many rows it has passed going forward, with the deleted and replaced ones that the store still has.
+func (it *Iterator) Steps() int { return it.raw().Stats().ForwardStepCount[pebble.InternalIterCall] }
+
+// First moves to the first row.
+func (it *Iterator) First() bool { return it.raw().First() }
+
+// Last moves to the last row.
+func (it *Iterator) Last() bool { return it.raw().Last() }
+
+// Next moves to the next row.
+func (it *Iterator) Next() bool { return it.raw().Next() }
+
+// NextPrefix is Next, but skips a row's old versions in one step. It is for rows that are often written.
+func (it *Iterator) NextPrefix() bool { return it.raw().NextPrefix() }
+
+// Prev moves to the previous row.
+func (it *Iterator) Prev() bool { return it.raw().Prev() }
+
+// SeekGE moves to the first row whose key is at least that one. It clears [Iterator.Error].
+func (it *Iterator) SeekGE(key []byte) bool { return it.raw().SeekGE(key) }
+
+// Valid reports whether the last move ended on a row.
+func (it *Iterator) Valid() bool { return it.raw().Valid() }
+
+// Key is the row's key. It is valid until the next move.
+func (it *Iterator) Key() []byte { return it.raw().Key() }
+
+// Value is the row's value. It is valid until the next move.
+func (it *Iterator) Value() ([]byte, error) { return it.raw().ValueAndErr() }
+
+// Error says why the last move failed, if it did.
+func (it *Iterator) Error() error { return it.raw().Error() }
+
+// Close releases the iterator, and returns [Iterator.Error].
+func (it *Iterator) Close() error { return it.raw().Close() }
+
+// Table is a file of rows that is being written, for [Disk.Ingest].
+type Table struct{ w *sstable.Writer }
+
+// Set adds a row. Keys must rise.
+func (t *Table) Set(key, value []byte) error { return t.w.Set(key, value) }
+
+// DeleteSpan has the table remove what the store holds in a span. It spares the table's own rows.
+func (t *Table) DeleteSpan(s Span) error { return t.w.DeleteRange(s.Start, s.End) }
+
+// Close finishes the file. It is on the disk by the time that [Disk.Ingest] makes it part of the store.
+func (t *Table) Close() error { return t.w.Close() }

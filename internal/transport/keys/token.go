@@ -1,0 +1,132 @@
+package keys
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/keelhaul/keelhaul/internal/base/api"
+)
+
+// tokenPrefix lets a scanner for leaked secrets know a token.
+const tokenPrefix = "keelhaul_"
+
+// Token is an entry of tokens.json. The token itself is shown once and kept
+// nowhere. It has 128 random bits, so a plain hash is enough to hide it.
+type Token struct {
+	api.Grant
+	Expires time.Time `json:"expires,omitzero"`
+	SHA256  string    `json:"sha256"`
+}
+
+type digest = [sha256.Size]byte
+
+var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+func (t Token) check() error {
+	unknown := func(r api.Role) bool { return r != api.RoleRead && r != api.RoleSend && r != api.RoleAdmin }
+	switch sum, err := hex.DecodeString(t.SHA256); {
+	case !tokenName.MatchString(t.Name):
+		return errors.New("a token's name is 1 to 63 letters, digits, dots, dashes or underscores")
+	case err != nil || len(sum) != sha256.Size:
+		return fmt.Errorf("token %s has no good sha256", t.Name)
+	case len(t.Roles) == 0 || slices.ContainsFunc(t.Roles, unknown):
+		return fmt.Errorf("token %s needs roles, from read, send and admin", t.Name)
+	case t.Has(api.RoleAdmin) && len(t.Types) > 0:
+		return fmt.Errorf("token %s cannot be both an admin and limited to types, since an admin's work touches all of them", t.Name)
+	}
+	return nil
+}
+
+// parseTokens is strict, or a misspelt "types" would grant them all.
+func parseTokens(text []byte) (tokens []Token, _ error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&tokens); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", TokensFile, err)
+	}
+	if _, err := decoder.Token(); err != io.EOF {
+		return nil, fmt.Errorf("%s is damaged: something follows its list", TokensFile)
+	}
+	for _, t := range tokens {
+		if err := t.check(); err != nil {
+			return nil, fmt.Errorf("%s: %w", TokensFile, err)
+		}
+	}
+	return tokens, nil
+}
+
+// Tokens lists the folder's tokens.
+func (f Folder) Tokens() ([]Token, error) {
+	text, err := os.ReadFile(f.Path(TokensFile))
+	if err != nil {
+		return nil, err
+	}
+	return parseTokens(text)
+}
+
+// AddToken makes a token and returns it. A zero expires means never.
+func (f Folder) AddToken(grant api.Grant, expires time.Time) (string, error) {
+	if grant.Types != nil && len(grant.Types) == 0 || slices.ContainsFunc(grant.Types, func(t string) bool { return strings.TrimSpace(t) == "" }) {
+		return "", errors.New("a token's type cannot be empty; name each that it may reach, or give none at all for every type")
+	}
+	unlock, err := f.lock()
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
+	tokens, err := f.Tokens()
+	if err != nil {
+		return "", err
+	}
+	if slices.ContainsFunc(tokens, func(t Token) bool { return t.Name == grant.Name }) {
+		return "", fmt.Errorf("there is a token named %s already; to replace it, add one under another name and then revoke it", grant.Name)
+	}
+	token := tokenPrefix + rand.Text()
+	sum := sha256.Sum256([]byte(token))
+	entry := Token{grant, expires.UTC().Truncate(time.Second), hex.EncodeToString(sum[:])}
+	if err := entry.check(); err != nil {
+		return "", err
+	}
+	return token, f.writeJSON(TokensFile, append(tokens, entry))
+}
+
+// RevokeToken removes a token.
+func (f Folder) RevokeToken(name string) error {
+	unlock, err := f.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	tokens, err := f.Tokens()
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(tokens, func(t Token) bool { return t.Name == name })
+	if i < 0 {
+		return fmt.Errorf("%s has no token named %q", f, name)
+	}
+	return f.writeJSON(TokensFile, slices.Delete(tokens, i, i+1))
+}
+
+// ReadToken reads a file that holds one token.
+func ReadToken(path string) (string, error) {
+	text, err := os.ReadFile(path)
+	if words := strings.Fields(string(text)); len(words) == 1 {
+		return words[0], nil
+	}
+	if err == nil {
+		err = fmt.Errorf("%s should hold one token and nothing else", path)
+	}
+	return "", err
+}
