@@ -185,7 +185,7 @@ wrong guesses. Entries tell what happened at the time. For the code as it is, se
 ## Bugs
 
 One entry for each bug that the review after `4401034` found, or that was found since: how it showed, its cause, the fix, the test and the cost.
-The [known issues](../README.md#known-issues) say which are open.
+The [known issues](../docs/known-issues.md) say which are open.
 
 - [151](151-what-the-fixes-cost.md) What the fixes cost, taken together.
 - [152](152-the-promises-checked-again.md) The promises, checked again.

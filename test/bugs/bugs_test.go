@@ -21,7 +21,7 @@ func read(t *testing.T, file string) string {
 
 func listed(t *testing.T) []bug {
 	t.Chdir("../..")
-	bugs, err := parse(read(t, listFile))
+	bugs, err := load()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,18 +65,17 @@ var issueLink = regexp.MustCompile("\\[`([a-z0-9_]+)`\\]\\(([^)]+)\\)")
 
 func TestTheKnownIssuesAreTheOpenBugs(t *testing.T) {
 	bugs := listed(t)
-	_, section, _ := strings.Cut(read(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+	section := read(t, "docs/known-issues.md")
 	told := map[string]bool{}
 	for _, link := range issueLink.FindAllStringSubmatch(section, -1) {
 		told[link[1]] = true
-		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == link[1] && b.file == link[2] }) {
-			t.Errorf("the README's known issues have %s, and %s has no such line", link[0], listFile)
+		if !slices.ContainsFunc(bugs, func(b bug) bool { return b.name == link[1] && "../"+b.file == link[2] }) {
+			t.Errorf("docs/known-issues.md has %s, and %s has no such line", link[0], listFile)
 		}
 	}
 	for _, b := range bugs {
 		if !told[b.name] {
-			t.Errorf("the README's known issues lack [`%s`](%s)", b.name, b.file)
+			t.Errorf("docs/known-issues.md lacks [`%s`](../%s)", b.name, b.file)
 		}
 	}
 }

@@ -2,16 +2,19 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 )
 
 const (
-	listFile = "test/bugs/open.txt"
+	listFile = "test/bugs/open/*.txt"
 	tag      = "openbugs"
 )
 
-// bug is a line of the list: one test of a bug that is open.
+// bug is a line of a list, and one test of a bug that is open: its name, always or sometimes, the test's
+// file, and a regular expression for what it prints when it fails for this bug. Each subject has its own list.
 type bug struct {
 	name   string
 	always bool           // else the test depends on luck or on real time
@@ -22,6 +25,23 @@ type bug struct {
 func (b bug) isGo() bool { return strings.HasSuffix(b.file, ".go") }
 
 var line = regexp.MustCompile(`^([a-z0-9_]+) +(always|sometimes) +(\S+) +(\S.*)$`)
+
+// load reads every list. It is called from the repository's root.
+func load() (bugs []bug, err error) {
+	files, _ := filepath.Glob(listFile) // the pattern is sound
+	for _, file := range files {
+		list, err := os.ReadFile(file)
+		if err != nil {
+			return nil, err
+		}
+		more, err := parse(string(list))
+		if err != nil {
+			return nil, err
+		}
+		bugs = append(bugs, more...)
+	}
+	return bugs, nil
+}
 
 func parse(list string) (bugs []bug, err error) {
 	for text := range strings.Lines(list) {

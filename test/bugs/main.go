@@ -3,7 +3,7 @@
 //	go run ./test/bugs [-jobs N] [-v] [NAME...]
 //
 // It fails if a test does not build, passes, or fails for another reason than its bug.
-// So a bug that is fixed must leave open.txt, and its test joins the others. A test that
+// So a bug that is fixed must leave its list in open/, and its test joins the others. A test that
 // depends on luck or on real time is run and reported, and need only build.
 //
 // The scripts in real/ start real processes, and need root. One that has a folder prints "BUG:" while its bug
@@ -36,11 +36,7 @@ func main() {
 	jobs := flag.Int("jobs", runtime.NumCPU()/3+1, "how many tests to run at a time")
 	verbose := flag.Bool("v", false, "print what every test printed")
 	flag.Parse()
-	list, err := os.ReadFile(listFile)
-	if err != nil {
-		log.Fatal(err)
-	}
-	bugs, err := parse(string(list))
+	bugs, err := load()
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -25,7 +25,7 @@ func rigged(root string) (map[string]string, error) {
 			files[s.file] = string(text)
 		}
 		if n := strings.Count(files[s.file], s.find); n != 1 {
-			return nil, fmt.Errorf("%s: %s has %q %d times, not once; bring test/sabotage/safeguards.go up to date", s.name, s.file, s.find, n)
+			return nil, fmt.Errorf("%s: %s has %q %d times, not once; bring its entry in test/sabotage up to date", s.name, s.file, s.find, n)
 		}
 		put := strings.ReplaceAll(s.put, "BROKEN", fmt.Sprintf("(sabotaged == %q)", s.name))
 		files[s.file] = strings.Replace(files[s.file], s.find, put, 1)

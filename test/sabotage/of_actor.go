@@ -1,0 +1,18 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "forms of a value must agree",
+		file: "actor/convert.go",
+		find: "err != nil || !schema.Equal(into, value)", put: "!BROKEN && (err != nil || !schema.Equal(into, value))",
+		test:   "TestValueOfEitherFormIsNeverGuessed",
+		unseen: soundValues,
+	},
+	{
+		name: "memory: a scan reads a page at a time",
+		file: "actor/collection.go",
+		find: "&& size < scanPage", put: "&& (BROKEN || size < scanPage)",
+		test:   "TestBugScansOutgrowMemory",
+		unseen: "it does not measure memory",
+	},
+})

@@ -1,0 +1,88 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "a client's doubt outlasts a rejection",
+		file: "client/doubt.go",
+		find: "case k.droppable():", put: "case BROKEN || k.droppable():",
+		test:   "TestDelayedCopyDoesNotOvertakeOnACluster",
+		unseen: "a copy must outlast its retries in a paused node, and then not be rejected as they were",
+	},
+	{
+		name: "a repeat shares the doubt of its message",
+		file: "client/line.go",
+		find: "|| k.repeat {", put: "|| !BROKEN && k.repeat {",
+		test:   "TestBugRepeatBehindTheHeadSaysNotApplied",
+		unseen: "a caller must give up twice on one id",
+	},
+	{
+		name: "no long attempt at a silent node",
+		file: "client/batch.go",
+		find: "cutOffs == 0 || upload <= longUpload", put: "BROKEN || cutOffs == 0 || upload <= longUpload",
+		test:   "TestBugSilencePassesForANarrowLink",
+		unseen: clientManners,
+	},
+	{
+		name: "a client's patience in an overloaded cluster",
+		file: "client/dispatch.go",
+		find: "c.queued.note(waited)", put: "if !BROKEN { c.queued.note(waited) }",
+		test:   "TestAnswerThatCongestionMakesLateIsStillAwaited",
+		unseen: clientManners,
+	},
+	{
+		name: "a client's window follows the queue",
+		file: "client/dispatch.go",
+		find: "	s.done(b, f, now)", put: "	if BROKEN {\n f.waited = 0\n}\n s.done(b, f, now)",
+		test:   "TestBacklogLeavesRoomForFreshMessages",
+		unseen: clientManners,
+	},
+	{
+		name: "room in a client's window beside stuck actors",
+		file: "client/sender.go",
+		find: "sh.actors < reservedActors", put: "!BROKEN && sh.actors < reservedActors",
+		test:   "TestFullBatchesOfStuckActorsKeepNoOthersOut",
+		unseen: clientManners,
+	},
+	{
+		name: "a far client paces its window",
+		file: "client/sender.go",
+		find: "if s.paced.After(now) &&", put: "if !BROKEN && s.paced.After(now) &&",
+		test:   "TestSendersShareAHost",
+		unseen: clientManners,
+	},
+	{
+		name: "few handshakes at a time",
+		file: "client/sender.go",
+		find: "s.connecting.Load() > 0", put: "!BROKEN && s.connecting.Load() > 0",
+		test:   "TestSlowHandshakesDoNotMultiply",
+		unseen: clientManners,
+	},
+	{
+		name: "batches take turns at handshakes",
+		file: "client/dial.go",
+		find: "if !ok {", put: "if BROKEN || !ok {",
+		test:   "TestBugHandshakesFeedAnOverload",
+		unseen: clientManners,
+	},
+	{
+		name: "each sender has its own turns at handshakes",
+		file: "client/dispatch.go",
+		find: "lane{s, b.retry}", put: "map[bool]lane{false: {s, b.retry}}[BROKEN]",
+		test:   "TestBugAllSendersQueueForABalancersHandshakes",
+		unseen: clientManners,
+	},
+	{
+		name: "what waited for a handshake leaves together",
+		file: "client/sender.go",
+		find: "if !s.held.IsZero() {", put: "if !BROKEN && !s.held.IsZero() {",
+		test:   "TestBugEachHandshakeLetsOnlyAFewThrough",
+		unseen: clientManners,
+	},
+	{
+		name: "a client's circuit breaker",
+		file: "client/breaker.go",
+		find: "if b.open || b.worked.After(left) {", put: "if BROKEN || b.open || b.worked.After(left) {",
+		test:   "TestStrandedShardSlowsNoOther",
+		unseen: clientManners,
+	},
+})

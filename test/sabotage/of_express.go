@@ -1,0 +1,11 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "memory: lines in a head",
+		file: "internal/gateway/express/express.go",
+		find: "if c.pastHead.Load() ||", put: "if BROKEN || c.pastHead.Load() ||",
+		test:   "TestHeadsAreLimitedInLinesAndBodiesAreNot",
+		unseen: "it does not measure memory",
+	},
+})

@@ -1,0 +1,67 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "a batch's successors share a refusal",
+		file: "internal/gateway/send.go",
+		find: "(sends, i); refusal != nil", put: "(sends, i); !BROKEN && refusal != nil",
+		test:   "TestSuccessorsInABatchShareARefusalAtOnce",
+		unseen: "a late refusal breaks no promise",
+	},
+	{
+		name: "size of a batch's replies",
+		file: "internal/gateway/send.go",
+		find: "f.replies+len(r.Ack.Reply) > limits.Answer", put: "!BROKEN && f.replies+len(r.Ack.Reply) > limits.Answer",
+		pkg: "test/sizes", test: "TestBatchGetsItsRepliesInSeveralResponses",
+		unseen: "it takes more replies than a client will read",
+	},
+	{
+		name: "a request names its cluster",
+		file: "internal/gateway/identity.go",
+		find: "case meant != id[0]:", put: "case !BROKEN && meant != id[0]:",
+		test:   "TestRequestForAnotherClusterIsNotServed",
+		unseen: "it takes a second cluster",
+	},
+	{
+		name: "browsers: no other site operates a node without keys",
+		file: "internal/gateway/origin.go",
+		find: "if !fromBrowser(r.Header) {", put: "if BROKEN || !fromBrowser(r.Header) {",
+		pkg: "internal/gateway", test: "TestBugCrossSite",
+		unseen: "it has no attackers",
+	},
+	{
+		name: "tokens: a request that has waited is checked again",
+		file: "internal/gateway/access.go",
+		find: "if x.gateway.Keys == nil {", put: "if BROKEN || x.gateway.Keys == nil {",
+		pkg: "test/security", test: "TestBugRevokedWatcher",
+		unseen: "it has no attackers",
+	},
+	{
+		name: "shares: slow bodies make room",
+		file: "internal/gateway/shares.go",
+		find: "if bytes <= 0 {", put: "if BROKEN || bytes <= 0 {",
+		pkg: "test/security", test: "TestBugSlowBodiesKeepOutBatches",
+		unseen: "its clients have one token",
+	},
+	{
+		name: "shares: room is kept for a refused token",
+		file: "internal/gateway/shares.go",
+		find: "if latest == nil {", put: "if BROKEN || latest == nil {",
+		pkg: "internal/gateway", test: "TestATokenThatHoldsMoreMakesRoomForAnother",
+		unseen: "its clients have one token",
+	},
+	{
+		name: "shares: a heavy token's waits are short",
+		file: "internal/gateway/shares.go",
+		find: "if s.After == \"\" ||", put: "if BROKEN || s.After == \"\" ||",
+		pkg: "internal/gateway", test: "TestATokenThatHoldsMoreMakesRoomForAnother",
+		unseen: "its clients have one token",
+	},
+	{
+		name: "memory: pages at the gateway",
+		file: "internal/gateway/budget.go",
+		find: "return n <= smallResponse ||", put: "return BROKEN || n <= smallResponse ||",
+		test:   "TestHistoriesAreBounded",
+		unseen: "it does not measure memory",
+	},
+})

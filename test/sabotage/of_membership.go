@@ -1,0 +1,46 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "one wrong clock is outvoted",
+		file: "internal/cluster/membership/clocks.go",
+		find: "for _, r := range readings {", put: "if BROKEN {\nreturn own, own\n}\nfor _, r := range readings {",
+		pkg: "test/misuse", test: "TestBugClockAheadFiresEarly",
+		unseen: "its checker judges a timer by its host's clock",
+	},
+	{
+		name: "a slow answer makes no timer early",
+		file: "internal/cluster/membership/clocks.go",
+		find: "reached.Before(earlier) {", put: "!BROKEN && reached.Before(earlier) {",
+		pkg: "internal/cluster/membership", test: "TestBugSlowAnswerHidesClockError",
+		unseen: "its checker judges a timer by its host's clock",
+	},
+	{
+		name: "majority lease",
+		file: "internal/cluster/membership/lease.go",
+		find: "m.clock.now() < instant(m.leaseEnd.Load())",
+		put:  "BROKEN && m.leaseEnd.Load() > 0 || m.clock.now() < instant(m.leaseEnd.Load())",
+		test: "TestOnlyTheMajorityKeepsTheLease", seed: 244,
+	},
+	{
+		name: "no lease for a retired node",
+		file: "internal/cluster/membership/lease.go",
+		find: "retired && b.Clock != 0", put: "!BROKEN && retired && b.Clock != 0",
+		test:   "TestARetiredNodeGetsNoLeaseFromThoseThatKnow",
+		unseen: "it never recovers by force",
+	},
+	{
+		name: "twins: a copy that its original has outrun",
+		file: "internal/cluster/membership/twins.go",
+		find: "return left.Syncs < mark &&", put: "return !BROKEN && left.Syncs < mark &&",
+		pkg: "test/memcluster", test: "TestCopyThatHasMovedOftenIsStillACopy",
+		unseen: "it runs no copy beside its original",
+	},
+	{
+		name: "twins: only the home is heard",
+		file: "internal/cluster/membership/twins.go",
+		find: "(home == 0 || home == place)", put: "(home == 0 || home == place || BROKEN)",
+		test:   "TestWhichOfTwoProcessesCounts",
+		unseen: "it runs no copy beside its original",
+	},
+})

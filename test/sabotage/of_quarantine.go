@@ -1,0 +1,87 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "record of running calls",
+		file: "internal/host/quarantine/quarantine.go",
+		find: "len(d.Calls) > 0", put: "!BROKEN && len(d.Calls) > 0",
+		pkg: "test/poison", test: "TestAFatalMessageIsParkedOnceAMajorityHasDied", seed: 9,
+	},
+	{
+		name: "warning of peers after a death",
+		file: "internal/host/quarantine/peers.go",
+		find: "count == 0", put: "BROKEN || count == 0",
+		test:   "TestAfterADeathAPeerCountsOnlyOnceItIsWarned",
+		unseen: "each replica then dies once, which is too many only with five",
+	},
+	{
+		name: "no vote for a peer that is not warned",
+		file: "internal/host/quarantine/peers.go",
+		find: "q.firstWarning == nil", put: "BROKEN || q.firstWarning == nil",
+		test:   "TestAfterADeathAPeerCountsOnlyOnceItIsWarned",
+		unseen: "it takes five replicas and a lost warning, which 2 runs in 10,000 had",
+	},
+	{
+		name: "probation of a handler",
+		file: "internal/host/quarantine/suspects.go",
+		find: "count >= 2 ||", put: "!BROKEN && count >= 2 ||",
+		pkg: "test/poison", test: "TestManyFatalTimersCostNoMoreDeathsThanOne",
+		unseen: "it takes many fatal messages, and a run has one",
+	},
+	{
+		name: "isolation of a proven handler",
+		file: "internal/host/quarantine/suspects.go",
+		find: "!= nil, proven,", put: "!= nil, proven && !BROKEN,",
+		test:   "TestSuspicionOfAWholeHandlerEnds",
+		unseen: "it takes many fatal messages, and a run has one",
+	},
+	{
+		name: "a term that grows with each crash",
+		file: "internal/host/quarantine/suspects.go",
+		find: "term *= growth", put: "if !BROKEN { term *= growth }",
+		test:   "TestACrashThatNoSandboxShowsComesEverMoreSeldom",
+		unseen: "a simulated process leaves no report of a crash",
+	},
+	{
+		name: "what fails in a sandbox is tried in the node",
+		file: "internal/host/quarantine/vet.go",
+		find: "case !failed && err != nil:", put: "case BROKEN && failed, !failed && err != nil:",
+		pkg: "test/poison", test: "TestBugSuspectCallNeverAcquitted",
+		unseen: "a simulated sandbox has all that its node has",
+	},
+	{
+		name: "a rehearsal waits for a goroutine that was left behind",
+		file: "internal/host/quarantine/holds.go",
+		find: "return len(crashes) >= 2 &&", put: "return !BROKEN && len(crashes) >= 2 &&",
+		test:   "TestBugFailingCodeKillsForEver",
+		unseen: "a simulated process leaves no report of a crash",
+	},
+	{
+		name: "a warning is synced",
+		file: "internal/host/quarantine/archive.go",
+		find: `a.file == "" || a.closed`, put: `BROKEN || a.file == "" || a.closed`,
+		pkg: "test/poison", test: "TestALossOfPowerMakesNoNodeForgetAWarning",
+		unseen: "no node loses power beside its fatal message",
+	},
+	{
+		name: "suspicion of calls that had returned",
+		file: "internal/host/quarantine/quarantine.go",
+		find: "!inCall(stack) {", put: "!inCall(stack) && !BROKEN {",
+		test:   "TestCallsThatHadReturnedAreSuspectOnlyAfterACrashOutsideAnyCall",
+		unseen: "a simulated process leaves no report of a crash",
+	},
+	{
+		name: "isolation of a type whose state is fatal to read",
+		file: "internal/host/quarantine/vet.go",
+		find: "s.proven(reader, now);", put: "!BROKEN && s.proven(reader, now);",
+		pkg: "test/poison", test: "TestAFatalStateKillsNoMoreForEachWayToReachIt",
+		unseen: "it takes many fatal messages, and a run has one",
+	},
+	{
+		name: "warning of peers after a proof",
+		file: "internal/host/quarantine/quarantine.go",
+		find: "wake.Up(q.proved)", put: "if !BROKEN { wake.Up(q.proved) }",
+		pkg: "test/poison", test: "TestAFatalStateKillsNoMoreForEachWayToReachIt",
+		unseen: "it takes many fatal messages, and a run has one",
+	},
+})

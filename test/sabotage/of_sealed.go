@@ -1,0 +1,39 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "the lobby's grace",
+		file: "internal/transport/sealed/lobby.go",
+		find: "time.Since(oldest.since) < l.grace", put: "!BROKEN && time.Since(oldest.since) < l.grace",
+		pkg: "test/security", test: "TestABurstOfHonestCallersDoNotCloseEachOthersConnections",
+		unseen: clientManners,
+	},
+	{
+		name: "descriptors: the API's share",
+		file: "internal/transport/sealed/seats.go",
+		find: "s.taken >= max(s.most(), 1)", put: "!BROKEN && s.taken >= max(s.most(), 1)",
+		pkg: "test/security", test: "TestAClientsConnectionsAreBounded",
+		unseen: "its sockets and files need no descriptors",
+	},
+	{
+		name: "connections: a greedy token makes room",
+		file: "internal/transport/sealed/seats.go",
+		find: "if loser == nil {", put: "if BROKEN || loser == nil {",
+		pkg: "test/security", test: "TestAClientWithAllConnectionsLocksOutNeitherMonitorsNorOtherTokens",
+		unseen: "it has no attackers",
+	},
+	{
+		name: "crowd: strangers' handshakes are few",
+		file: "internal/transport/sealed/listener.go",
+		find: "make(chan struct{}, trustedHandshakes)", put: "make(chan struct{}, map[bool]int{false: trustedHandshakes, true: 1 << 20}[BROKEN])",
+		pkg: "test/security", test: "TestBugPeerLobbiesOutgrowMemory",
+		unseen: "it does not measure memory",
+	},
+	{
+		name: "crowd: a challenge needs its proof",
+		file: "internal/transport/sealed/challenge.go",
+		find: "if err == nil && !l.network", put: "if err == nil && !BROKEN && !l.network",
+		pkg: "test/security", test: "TestInACrowdOnlyANodeGetsAHandshake",
+		unseen: "it does not measure memory",
+	},
+})

@@ -1,0 +1,85 @@
+package main
+
+var _ = guard([]safeguard{
+	{
+		name: "log: the fsync of a frame",
+		file: "internal/storage/wal/wal.go",
+		find: "err = seg.write(frame)", put: "if BROKEN { _, err = seg.file.Write(frame) } else { err = seg.write(frame) }",
+		test: "TestPowerCutAtEveryStepKeepsAPrefixWithAllThatWasSynced", seed: 1,
+	},
+	{
+		name: "log: a segment's name is synced",
+		file: "internal/storage/wal/ring.go",
+		find: "if err := r.syncDir(); err != nil {", put: "if BROKEN {} else if err := r.syncDir(); err != nil {",
+		test: "TestPowerCutAtEveryStepKeepsAPrefixWithAllThatWasSynced", seed: 1,
+	},
+	{
+		name: "log: a frame names its segment",
+		file: "internal/storage/wal/frame.go",
+		find: "return s.gcm.Seal(", put: "if BROKEN { clear(nonce[:6]) }\nreturn s.gcm.Seal(",
+		pkg: "internal/storage/disk", test: "TestOldFramesInARecycledLogAreNotReplayed", seed: 1,
+	},
+	{
+		name: "log: secret frames",
+		file: "internal/storage/wal/frame.go",
+		find: "block, _ := aes.NewCipher(", put: "if BROKEN { clear(secret[:]) }\nblock, _ := aes.NewCipher(",
+		pkg: "internal/storage/disk", test: "TestRowInATornWriteIsNoSignOfDamage",
+		unseen: "its clients do not know where a frame will lie",
+	},
+	{
+		name: "log: a frame's tag is checked",
+		file: "internal/storage/wal/replay.go",
+		find: "if !r.signer.genuine(r.frame, r.at) {", put: "if !BROKEN && !r.signer.genuine(r.frame, r.at) {",
+		pkg: "internal/storage/disk", test: "TestTornWriteCannotBeMadeToPassItsChecksum",
+		unseen: "it takes a power cut that keeps only a part of one frame",
+	},
+	{
+		name: "log: damage is no torn write",
+		file: "internal/storage/wal/replay.go",
+		find: "} else if found {", put: "} else if found && !BROKEN {",
+		pkg: "internal/storage/disk", test: "TestDamageToTheNewestLogIsNoTornWrite",
+		unseen: "its disks do not damage what is synced",
+	},
+	{
+		name: "log: a frame has its sectors to itself",
+		file: "internal/storage/wal/frame.go",
+		find: "return -size & (sector - 1)", put: "if BROKEN { return 0 }; return -size & (sector - 1)",
+		test:   "TestNoWriteTouchesASectorThatWasSynced",
+		unseen: "its power cuts spoil no sector",
+	},
+	{
+		name: "log: a segment keeps its size",
+		file: "internal/storage/wal/replay.go",
+		find: "if size < promised {", put: "if size < promised && !BROKEN {",
+		test:   "TestSegmentThatIsCutShortIsDamaged",
+		unseen: "it cuts no file short",
+	},
+	{
+		name: "log: a closed log has torn nothing",
+		file: "internal/storage/wal/replay.go",
+		find: "r.at.Before); i >= 0 {", put: "r.at.Before); i >= 0 && !BROKEN {",
+		test:   "TestClosedLogLosesNothingInSilence",
+		unseen: "it damages no closed log",
+	},
+	{
+		name: "log: a bound on what waits for the disk",
+		file: "internal/storage/wal/wal.go",
+		find: "for int64(len(l.frame)) >", put: "for !BROKEN && int64(len(l.frame)) >",
+		test:   "TestLargeRecordsDoNotPileUpInOneFrame",
+		unseen: "it does not count memory",
+	},
+	{
+		name: "log: a purge renews it",
+		file: "internal/storage/wal/wal.go",
+		find: "l.ring.renew(fresh)", put: "if BROKEN { fresh = 0 }\nl.ring.renew(fresh)",
+		pkg: "internal/storage/disk", test: "TestPurgeLeavesNothingInRecycledSegments",
+		unseen: "its clients do not read the files",
+	},
+	{
+		name: "checkpoint: the log is synced before replay",
+		file: "internal/storage/wal/replay.go",
+		find: "if n >= from.Segment &&", put: "if !BROKEN && n >= from.Segment &&",
+		pkg: "internal/storage/disk", test: "TestPowerCutDuringAStartAfterAKill",
+		unseen: "it takes a kill during an fsync, and then a power cut during the start",
+	},
+})
