@@ -21,18 +21,21 @@ type kind byte
 
 // The values are part of the disk format.
 const (
-	kindHead     kind = disk.KindJournal + iota // → Head
-	kindReceipt                                 // name: id → Receipt, if it is kept for the actor's life
-	kindSent                                    // name: receiver, or see [Draft.callKey] → Count; or see [tallyName] → Tally; or see [bulkMark]
-	kindReceived                                // name: sender → Count
-	kindOutbox                                  // order: topic; name: receiver, number → Mail
-	kindTimer                                   // name: the timer's → Timer
-	kindDue                                     // order: due time; name: the timer's → agendaValue
-	kindErasure                                 // → Erasure
-	kindCallDue                                 // order: service, due time; name: the timer's → agendaValue
-	kindParked                                  // name: id → Stuck
-	kindRefused                                 // order: era; name: position → Stuck
-	kindItem                                    // name: an app.Row's → its value
+	kindHead      kind = disk.KindJournal + iota // → Head
+	kindReceipt                                  // name: id → Receipt, if it is kept for the actor's life
+	kindSent                                     // name: receiver, or see [Draft.callKey] → Count; or see [tallyName] → Tally; or see [bulkMark]
+	kindReceived                                 // name: sender → Count
+	kindOutbox                                   // order: topic; name: receiver, number → Mail
+	kindTimer                                    // name: the timer's → Timer
+	kindDue                                      // order: due time; name: the timer's → agendaValue
+	kindErasure                                  // → Erasure
+	kindCallDue                                  // order: service, due time; name: the timer's → agendaValue
+	kindParked                                   // name: id → Stuck
+	kindRefused                                  // order: era; name: position → Stuck
+	kindItem                                     // name: an app.Row's → its value
+	kindSchema                                   // allotted to the schemas of a slice's values
+	kindForgotten                                // allotted to mail that a recovered shard has forgotten
+	kindSweep                                    // allotted to how far a sweep has come
 	kindPlainEnd
 
 	// Each of these is the first of a [ring].
