@@ -18,7 +18,7 @@ const (
 	// Baseline is the version whose formats this program writes whatever the table says. No member
 	// can be older, since earlier programs speak another wire version. So only what outlives a node
 	// needs the number: a backup, and a data folder that was to be kept fit for an earlier program.
-	Baseline = 3
+	Baseline = 11
 
 	// VotelessVersion has nodes gossip in which shards their replicas wait.
 	VotelessVersion = 4
@@ -102,7 +102,7 @@ const (
 	outlinesVersion = 9
 
 	// Version is the newest cluster version that this program speaks.
-	Version = 10
+	Version = 11
 )
 
 // speaks reports whether the cluster has reached a version.

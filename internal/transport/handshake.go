@@ -38,7 +38,7 @@ const (
 // WireVersion covers all that nodes send each other, by gossip too. Nodes of different wire
 // versions refuse each other. It rises with any change that a peer could misread or skip, unless
 // a cluster version holds that change back until every member knows it.
-const WireVersion = 2
+const WireVersion = 3
 
 type hello struct {
 	version  uint8

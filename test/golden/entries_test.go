@@ -4,8 +4,6 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -26,10 +24,9 @@ func TestGoldenEntries(t *testing.T) {
 		current, written := fmt.Sprintf("testdata/entries-v%d.txt", journal.Version), writeEntries(t)
 		Same(t, current, written, string(Keep(t, current, func() []byte { return []byte(written) })))
 
-		paths, _ := filepath.Glob("testdata/entries-v*.txt")
-		for _, path := range paths {
-			kept, err := os.ReadFile(path)
-			must(t, err)
+		files := versions(t, "testdata/entries-v*.txt")
+		files[current] = []byte(written)
+		for path, kept := range files {
 			r := newReplica(t)
 			for line := range strings.Lines(string(kept)) {
 				if entry, ok := strings.CutPrefix(strings.TrimSpace(line), "entry "); ok {

@@ -56,17 +56,18 @@ var first = note{Line: "first", Tell: "b", Wait: 2 * time.Hour}
 // A node starts on each version's data folder, and carries on with all that the
 // node which left it had begun.
 func TestGoldenFolders(t *testing.T) {
+	folders := versions(t, "testdata/folder-v*.zip")
 	t.Run("current", func(t *testing.T) { // a parent, so that Run waits for what is parallel
 		t.Run("write", func(t *testing.T) {
 			memcluster.Run(t, diaries, func(t *testing.T, c *memcluster.Cluster) {
-				Keep(t, fmt.Sprintf("testdata/folder-v%d.zip", journal.Version), func() []byte { return writeFolder(t, c) })
+				path := fmt.Sprintf("testdata/folder-v%d.zip", journal.Version)
+				folders[path] = Keep(t, path, func() []byte { return writeFolder(t, c) })
 			})
 		})
 	})
-	paths, _ := filepath.Glob("testdata/folder-v*.zip")
-	for _, path := range paths {
+	for path, zipped := range folders {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			memcluster.Run(t, diaries, func(t *testing.T, c *memcluster.Cluster) { readFolder(t, c, path) })
+			memcluster.Run(t, diaries, func(t *testing.T, c *memcluster.Cluster) { readFolder(t, c, path, zipped) })
 		})
 	}
 }
@@ -88,9 +89,9 @@ func writeFolder(t *testing.T, c *memcluster.Cluster) []byte {
 	return archive.Bytes()
 }
 
-func readFolder(t *testing.T, c *memcluster.Cluster, archive string) {
+func readFolder(t *testing.T, c *memcluster.Cluster, archive string, zipped []byte) {
 	n := c.Add()
-	unpack(t, archive, n.FS)
+	unpack(t, zipped, n.FS)
 	expect := func(path, words string) {
 		t.Helper()
 		if _, body := n.Get(path); !strings.Contains(body, words) {
@@ -136,10 +137,9 @@ func pack(t *testing.T, w *zip.Writer, from vfs.FS, name string) {
 	must(t, err)
 }
 
-func unpack(t *testing.T, archive string, to vfs.FS) {
-	r, err := zip.OpenReader(archive)
+func unpack(t *testing.T, zipped []byte, to vfs.FS) {
+	r, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	must(t, err)
-	defer r.Close()
 	for _, packed := range r.File {
 		data, err := fs.ReadFile(r, packed.Name)
 		must(t, err)

@@ -1,8 +1,9 @@
 // Package golden holds the formats still: what earlier versions wrote to disks and
 // sent to peers is kept as files, and today's code must understand it.
 //
-// "make golden" writes the files of the current versions, unless they are sealed. "make seal"
-// lists the files in testdata/sealed.txt with their checksums, and from then on a change of format
+// A version's files bind once they are sealed. Until then its formats may change, and the tests only
+// read back what today's code writes. "make golden" writes the files of the current versions, and "make seal"
+// lists them in testdata/sealed.txt with their checksums. From then on a change of format
 // fails the tests until it has a new version: see CONTRIBUTING.md.
 package golden
 
@@ -33,21 +34,35 @@ func advice(t testing.TB, path string) string {
 	if _, sealed := seal(t, path); sealed {
 		return "That version is sealed: keep to its format, and give a new one a new version (see CONTRIBUTING.md)"
 	}
-	return "If that is meant, run make golden"
+	return "Today's code does not read back what it writes"
 }
 
-// Keep returns a file's contents. Under -update it first writes what produce gives, unless the file is sealed.
+// Keep returns the contents of a sealed file. For any other it returns what produce gives, and under -update writes that.
 func Keep(t testing.TB, path string, produce func() []byte) []byte {
 	t.Helper()
-	if _, sealed := seal(t, path); *update && !sealed {
-		must(t, os.MkdirAll(filepath.Dir(path), 0o755))
-		must(t, os.WriteFile(path, produce(), 0o644))
+	if _, sealed := seal(t, path); sealed {
+		data, err := os.ReadFile(path)
+		must(t, err)
+		return data
 	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		t.Fatalf("%v; for a new version, run make golden", err)
+	data := produce()
+	if *update {
+		must(t, os.WriteFile(path, data, 0o644))
 	}
 	return data
+}
+
+// versions returns the contents of the sealed files that match a pattern, by path.
+func versions(t testing.TB, pattern string) map[string][]byte {
+	paths, err := filepath.Glob(pattern)
+	must(t, err)
+	kept := map[string][]byte{}
+	for _, path := range paths {
+		if _, sealed := seal(t, path); sealed {
+			kept[path] = Keep(t, path, nil)
+		}
+	}
+	return kept
 }
 
 // Same fails the test at the first line in which got is not as the file has it.

@@ -2,8 +2,6 @@ package golden
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -43,14 +41,8 @@ func TestGoldenSchema(t *testing.T) {
 	slices.Sort(lines)
 
 	current, written := fmt.Sprintf("testdata/schema-v%d.txt", journal.Version), strings.Join(lines, "")
-	kept := Keep(t, current, func() []byte { return []byte(written) })
-	if _, sealed := seal(t, current); sealed {
-		Same(t, current, written, string(kept))
-	}
-	paths, _ := filepath.Glob("testdata/schema-v*.txt")
-	for _, path := range paths {
-		kept, err := os.ReadFile(path)
-		must(t, err)
+	Same(t, current, written, string(Keep(t, current, func() []byte { return []byte(written) })))
+	for path, kept := range versions(t, "testdata/schema-v*.txt") {
 		for line := range strings.Lines(string(kept)) {
 			if !slices.Contains(lines, line) {
 				t.Errorf("%s: %q is gone or has changed. %s", path, strings.TrimSpace(line), advice(t, path))

@@ -34,7 +34,7 @@ const (
 
 const (
 	// format rises when one program could misread another's store, or take it for a corrupt one.
-	format = 3
+	format = 4
 	// oldestFormat is the earliest that this program reads. The store keeps its name from then.
 	oldestFormat = 2
 	// keptAside is how many of the last condemned stores stay even when they are superseded.

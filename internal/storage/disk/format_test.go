@@ -14,7 +14,7 @@ func TestAnEarlierFormatIsUpgradedUnlessItIsToBeKept(t *testing.T) {
 		d := mustOpen(t, files)
 		enrol(t, d)
 		must(t, d.Close())
-		const name = testDir + "/store-v3"
+		const name = testDir + "/store-v4"
 		must(t, files.Remove(name))
 
 		before := files.String()
