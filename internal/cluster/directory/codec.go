@@ -29,7 +29,7 @@ func encodeRows(rows placement.Rows) *pb.Update {
 	u := &pb.Update{Members: mapped(rows.Members, encodeMember), Shards: mapped(rows.Shards, encodeShard)}
 	if s := rows.Settings; s != nil {
 		u.Settings = &pb.Settings{
-			Stamp: s.Stamp, Cluster: uint64(s.Cluster), ClusterVersion: s.ClusterVersion,
+			Stamp: s.Stamp, Cluster: uint64(s.Cluster), ClusterVersion: s.ClusterVersion, History: uint64(s.History),
 			Replicas: uint32(s.Replicas), RetentionMs: s.Retention.Milliseconds(),
 			Pieces: uint32(s.Pieces), PiecesPerNode: uint32(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), LeaptTo: s.LeaptTo,
@@ -42,7 +42,7 @@ func decodeRows(u *pb.Update) placement.Rows {
 	rows := placement.Rows{Members: mapped(u.GetMembers(), decodeMember), Shards: mapped(u.GetShards(), decodeShard)}
 	if s := u.GetSettings(); s != nil {
 		rows.Settings = &placement.Settings{
-			Stamp: s.Stamp, Cluster: ident.Cluster(s.Cluster), ClusterVersion: s.ClusterVersion,
+			Stamp: s.Stamp, Cluster: ident.Cluster(s.Cluster), ClusterVersion: s.ClusterVersion, History: ident.History(s.History),
 			Replicas: int(s.Replicas), Retention: time.Duration(s.RetentionMs) * time.Millisecond,
 			Pieces: int(s.Pieces), PiecesPerNode: int(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), LeaptTo: s.LeaptTo,

@@ -164,6 +164,7 @@ func (d *Directory) tryFounding(ctx context.Context, nodes int, charter placemen
 	if charter.Backup == "" && version >= d.ScopesVersion {
 		charter.Ancestor = cluster.ScopedLineage()
 	}
+	charter.History = d.drawHistory()
 	if t, err = placement.Found(cluster, version, founders, charter); err != nil {
 		return nil, api.Errorf(api.CodeConflict, "%v", err)
 	}

@@ -206,6 +206,7 @@ func (g *governor) round(ctx context.Context, view *membership.View, absent map[
 	}
 	write(reported)
 	write(refresh(draft, view))
+	write(g.firstHistory(draft))
 	for _, m := range draft.Members {
 		if _, timed := absent[m.ID]; !timed && !view.Willing(m.ID) {
 			absent[m.ID] = 0 // admitted just now

@@ -80,6 +80,7 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	}
 
 	d.Env.Log.Warn("recovering by force "+why, "shards", len(plan.Shards), "directory", plan.Directory, "retiring", nameList(t, salvage.Retire))
+	salvage.Rows.Settings = d.settingsAfter(next.Settings, plan)
 	if salvage.Forced {
 		version := (lineage(t.Version) + 1) << lineageShift
 		if err = d.adopt(ctx, t.With(version, salvage.Rows.Stamped(version))); err == nil {
@@ -97,6 +98,12 @@ func (d *Directory) recover(ctx context.Context, request api.Recover, why string
 	}
 	plan.Done = true
 	return plan, nil
+}
+
+// settingsAfter gives the settings of the history that a plan founds. They are written with its other rows, all or none.
+func (d *Directory) settingsAfter(s placement.Settings, _ api.Recovery) *placement.Settings {
+	s.History = d.drawHistory()
+	return &s
 }
 
 // electionWait is long enough for the directory to elect a leader, as it must just after a vouch.
@@ -434,7 +441,7 @@ func describeSalvage(t *placement.Table, salvage placement.Salvage, unread []str
 // amend accepts a recovery's rows unless one has changed since they were planned.
 func amend(t *placement.Table, u *pb.Update) (placement.Rows, error) {
 	rows := decodeRows(u)
-	overtaken := lineage(u.Base) != lineage(t.Version) ||
+	overtaken := lineage(u.Base) != lineage(t.Version) || t.Settings.Stamp > u.Base ||
 		slices.ContainsFunc(rows.Members, func(m placement.Member) bool { now := t.Member(m.ID); return now != nil && now.Stamp > u.Base }) ||
 		slices.ContainsFunc(rows.Shards, func(s placement.Shard) bool { now := t.Shard(s.ID); return now != nil && now.Stamp > u.Base })
 	if overtaken {

@@ -54,6 +54,8 @@ type Charter struct {
 	Backup   string
 	Epoch    uint32
 	Ancestor ident.Cluster
+
+	History ident.History
 }
 
 // Check reports what is wrong with the charter, if anything.
@@ -85,6 +87,7 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 	}
 	rows := Rows{Members: members, Settings: &Settings{
 		Cluster:        cluster,
+		History:        c.History,
 		ClusterVersion: clusterVersion,
 		Replicas:       cmp.Or(c.Replicas, DefaultReplicas),
 		Retention:      cmp.Or(c.Retention, DefaultRetention),

@@ -41,6 +41,7 @@ type Table struct {
 // Settings is the table's row of cluster-wide values.
 type Settings struct {
 	Cluster        ident.Cluster
+	History        ident.History // new at every founding, restore and forced recovery
 	ClusterVersion uint32        // the newest formats that every member speaks
 	Replicas       int           // wanted for each shard: 1, 3 or 5
 	Retention      time.Duration // of history, and of the ids that expire

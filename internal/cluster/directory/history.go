@@ -1,0 +1,17 @@
+package directory
+
+import (
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/cluster/placement"
+)
+
+func (d *Directory) drawHistory() ident.History { return ident.History(d.Env.Rand.Uint64() | 1) }
+
+// firstHistory gives a cluster from before version 11 its id.
+func (d *Directory) firstHistory(t *placement.Table) (rows placement.Rows) {
+	if t.History == 0 {
+		rows.Settings = new(t.Settings)
+		rows.Settings.History = d.drawHistory()
+	}
+	return rows
+}
