@@ -112,6 +112,7 @@ type Settings struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Stamp          uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Cluster        uint64                 `protobuf:"fixed64,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	History        uint64                 `protobuf:"fixed64,80,opt,name=history,proto3" json:"history,omitempty"`
 	ClusterVersion uint32                 `protobuf:"varint,3,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	Replicas       uint32                 `protobuf:"varint,4,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	RetentionMs    int64                  `protobuf:"varint,5,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
@@ -166,6 +167,13 @@ func (x *Settings) GetStamp() uint64 {
 func (x *Settings) GetCluster() uint64 {
 	if x != nil {
 		return x.Cluster
+	}
+	return 0
+}
+
+func (x *Settings) GetHistory() uint64 {
+	if x != nil {
+		return x.History
 	}
 	return 0
 }
@@ -1861,10 +1869,11 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x128\n" +
 	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
-	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\xeb\x02\n" +
+	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x85\x03\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x18\n" +
-	"\acluster\x18\x02 \x01(\x06R\acluster\x12'\n" +
+	"\acluster\x18\x02 \x01(\x06R\acluster\x12\x18\n" +
+	"\ahistory\x18P \x01(\x06R\ahistory\x12'\n" +
 	"\x0fcluster_version\x18\x03 \x01(\rR\x0eclusterVersion\x12\x1a\n" +
 	"\breplicas\x18\x04 \x01(\rR\breplicas\x12!\n" +
 	"\fretention_ms\x18\x05 \x01(\x03R\vretentionMs\x12\x16\n" +
