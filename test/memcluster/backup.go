@@ -18,12 +18,16 @@ import (
 // ReplaceByBackup backs the cluster up, wipes its nodes, and restores it in other shards.
 // That makes another cluster, and so it replaces the Client too.
 func (c *Cluster) ReplaceByBackup(store backup.Store) {
-	reach := func() *backup.Cluster { return &backup.Cluster{URLs: []string{c.Nodes[0].URL}, HTTP: c.HTTP} }
-	_, err := backup.Take(c.t.Context(), reach(), store, backup.Options{})
+	_, err := backup.Take(c.t.Context(), c.reach(), store, backup.Options{})
 	c.Must(err)
 	for _, n := range c.Nodes {
 		c.Must(n.Stop())
 	}
+	c.Restore(store)
+}
+
+// Restore starts every node on an empty disk, and restores a backup there. None may be running.
+func (c *Cluster) Restore(store backup.Store) {
 	for _, n := range c.Nodes {
 		n.FS = vfs.NewMem()
 		n.Start()
@@ -41,9 +45,13 @@ func (c *Cluster) ReplaceByBackup(store backup.Store) {
 		}
 		return nil
 	}
-	_, err = backup.Restore(c.t.Context(), store, backup.Target{Cluster: reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found}, backup.Options{})
+	_, err := backup.Restore(c.t.Context(), store, backup.Target{Cluster: c.reach(), Shape: api.Init{Nodes: len(c.Nodes), Shards: 5}, Found: found}, backup.Options{})
 	c.Must(err)
 	c.Client.Close()
 	c.connect()
 	time.Sleep(10 * time.Second)
+}
+
+func (c *Cluster) reach() *backup.Cluster {
+	return &backup.Cluster{URLs: []string{c.Nodes[0].URL}, HTTP: c.HTTP}
 }
