@@ -9,11 +9,14 @@ import (
 // The GET routes here are outside the budget: an operator needs them most when the
 // node is overloaded, and a health check that failed then would have it restarted.
 
+// maxInitBytes has room for a backup's record of schemas, as a JSON string.
+const maxInitBytes = maxOrderBytes + 2*api.MaxSchemasBytes
+
 // init serves POST /v1/cluster/init. It waits for nodes that may be minutes from
 // starting, so it has no time-out unless the client sets one.
 func (g *Gateway) init(x *exchange) error {
 	var request api.Init
-	if err := x.readOrder(&request, `{"nodes": N}, and perhaps "shards", "replicas" and "retention_ms"`); err != nil {
+	if err := x.readOrderUpTo(maxInitBytes, &request, `{"nodes": N}, and perhaps "shards", "replicas" and "retention_ms"`); err != nil {
 		return err
 	}
 	if request.Nodes < 1 {

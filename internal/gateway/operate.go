@@ -19,7 +19,11 @@ const maxOrderBytes = 4 << 10
 // readOrder decodes an operator's request strictly. It cannot be undone, so a
 // misspelt field must not pass for a default.
 func (x *exchange) readOrder(request any, form string) error {
-	body, bad := x.readBody(maxOrderBytes)
+	return x.readOrderUpTo(maxOrderBytes, request, form)
+}
+
+func (x *exchange) readOrderUpTo(limit int, request any, form string) error {
+	body, bad := x.readBody(limit)
 	if bad != nil {
 		return bad
 	}

@@ -68,7 +68,9 @@ type election struct {
 }
 
 // fit reports whether this replica may lead.
-func (g *group) fit() bool { return g.store.fit.Load() && !g.removed }
+func (g *group) fit() bool {
+	return (g.store.fit.Load() || g.shard == ident.Directory && g.store.fitForDirectory.Load()) && !g.removed
+}
 
 // heirless reports whether this replica leads though it is unfit, and gossip knows of
 // nobody to hand over to. It may only be this node's gossip that has failed. So it

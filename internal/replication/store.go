@@ -25,6 +25,8 @@ type Config struct {
 	Disk      *disk.Disk
 	Transport *transport.Transport
 	Advisor   Advisor
+	// FitForDirectory, unless nil, lets a node lead the directory although the Advisor finds it unfit.
+	FitForDirectory func() bool
 	// Leased, unless nil, reports whether the node holds the majority lease at this instant.
 	// See [group.checkLease].
 	Leased func() bool
@@ -102,10 +104,13 @@ type Store struct {
 	vouched   atomic.Bool
 	vouchedAt atomic.Uint64 // the disk's sync number then
 	fit       atomic.Bool   // the Advisor's word at the last tick
-	starved   atomic.Bool   // see starved.go
-	slowUntil atomic.Int64  // likewise
-	census    census        // the ticker's own
-	logged    int           // the bytes of all logs at the last tick; likewise
+
+	fitForDirectory atomic.Bool // likewise
+
+	starved   atomic.Bool  // see starved.go
+	slowUntil atomic.Int64 // likewise
+	census    census       // the ticker's own
+	logged    int          // the bytes of all logs at the last tick; likewise
 	resting   atomic.Bool
 	ticks     atomic.Int64
 	leading   atomic.Int64
@@ -265,6 +270,7 @@ func (s *Store) tickLoop() {
 	var late lateness
 	for due := time.Now(); ; {
 		s.fit.Store(s.Advisor.Fit())
+		s.fitForDirectory.Store(s.FitForDirectory != nil && s.FitForDirectory())
 		s.watchStarvation(&late, due)
 		s.lazy.wake()
 		now := tick(s.ticks.Add(1))

@@ -37,6 +37,8 @@ type Origin struct {
 	Cluster        string `json:"cluster"`
 	ClusterVersion uint32 `json:"cluster_version"`
 	RetentionMs    int64  `json:"retention_ms"`
+	// Schemas is the cluster's record of schemas. Older backups lack it.
+	Schemas string `json:"schemas,omitempty"`
 	// Lineage is the first of the clusters that this one was restored from, or itself. Older backups lack it.
 	Lineage uint64 `json:"lineage,string,omitempty"`
 }
@@ -63,6 +65,7 @@ type Restore struct {
 	// Backup is the backup's id, which [AttemptMark] and a digest of the backup and the settings may follow.
 	Backup         string `json:"backup"`
 	ClusterVersion uint32 `json:"cluster_version"`
+	Schemas        string `json:"schemas,omitempty"` // of the [Origin]
 	// Recoveries is how many forced recoveries each new shard counts as having
 	// had. Each is worth [TokensPerRecovery].
 	Recoveries uint32 `json:"recoveries"`

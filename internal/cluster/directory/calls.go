@@ -214,9 +214,9 @@ func (d *Directory) tryReplicas(ctx context.Context, t *placement.Table, request
 	return 0, relays, api.Errorf(api.CodeUnavailable, "the directory, kept by %s, has no leader that can act now", nameList(t, t.Directory.Replicas))
 }
 
-// relayable reports whether a request is one of a move, a drain or a vouch, which mean the same whoever makes them.
+// relayable reports whether a request is one of a move, a drain, a vouch or a deploy, which mean the same whoever makes them.
 func relayable(request *pb.Request) bool {
-	return request.GetReport() != nil || request.GetSetState() != nil || request.GetLeap() != 0
+	return request.GetReport() != nil || request.GetSetState() != nil || request.GetLeap() != 0 || request.GetSwapSchemas() != nil
 }
 
 // relay makes another node's request of the leader. It goes only directly, so none can loop.

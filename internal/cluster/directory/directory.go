@@ -53,6 +53,10 @@ type Config struct {
 	// that of the node which leads the directory.
 	RepairAfter time.Duration
 	Load        Load // may be nil
+	// Schemas is the record of this program's schemas alone. A cluster that this node founds begins with it.
+	Schemas string
+	// MayJoin, unless nil, can keep the node from asking for a seat in a cluster with that table.
+	MayJoin func(*placement.Table) error
 	// SumsVersion is the cluster version from which every node can hash the entries of its logs.
 	SumsVersion uint32
 	// ScopesVersion is the cluster version from which one that is founded has a [ident.Cluster.ScopedLineage].

@@ -59,6 +59,11 @@ func (d *Directory) tryJoining(peer ident.Node, seen *placement.Table) (*placeme
 		if err := t.CheckVersion(d.Self.Version); err != nil {
 			return t, api.Errorf(api.CodeConflict, "%v", err)
 		}
+		if d.MayJoin != nil {
+			if err := d.MayJoin(t); err != nil {
+				return t, err
+			}
+		}
 		self := encodeMember(describedBy(placement.Member{}, d.Self))
 		leader, err := d.callLeader(d.ctx, t, &pb.Request{Kind: &pb.Request_Admit{Admit: self}})
 		if err != nil {

@@ -32,8 +32,8 @@ func page(base uint64, t *placement.Table, from *pb.Cursor) (u *pb.Update, next 
 	if from == nil {
 		rows = t.Since(since)
 	} else if rows.Members, next = pageOf(t, since, from); next == nil {
-		rest := (&placement.Table{Settings: t.Settings, Shards: t.Shards, Directory: t.Directory}).Since(since)
-		rows.Settings, rows.Shards = rest.Settings, rest.Shards
+		rest := (&placement.Table{Settings: t.Settings, Schemas: t.Schemas, Shards: t.Shards, Directory: t.Directory}).Since(since)
+		rows.Settings, rows.Schemas, rows.Shards = rest.Settings, rest.Schemas, rest.Shards
 	}
 	u = encodeRows(rows)
 	u.Base, u.Version, u.Whole = base, t.Version, since == 0

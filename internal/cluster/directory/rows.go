@@ -104,6 +104,9 @@ func (s shelf) write(b *disk.Batch, u *pb.Update) {
 	if u.Settings != nil {
 		put(s.key('c', 0), &pb.Update{Settings: u.Settings})
 	}
+	if u.Schemas != nil {
+		put(s.key('g', 0), &pb.Update{Schemas: u.Schemas})
+	}
 	for _, m := range u.Members {
 		put(s.key('m', m.Id), &pb.Update{Members: []*pb.Member{m}})
 	}
