@@ -35,6 +35,9 @@ func encodeRows(rows placement.Rows) *pb.Update {
 			Ancestor: uint64(s.Ancestor), Changing: uint64(s.Changing), LeaptTo: s.LeaptTo,
 		}
 	}
+	if s := rows.Schemas; s != nil {
+		u.Schemas = &pb.Schemas{Stamp: s.Stamp, Record: []byte(s.Record)}
+	}
 	return u
 }
 
@@ -47,6 +50,9 @@ func decodeRows(u *pb.Update) placement.Rows {
 			Pieces: int(s.Pieces), PiecesPerNode: int(s.PiecesPerNode), Backup: s.Backup, Restoring: s.Restoring,
 			Ancestor: ident.Cluster(s.Ancestor), Changing: ident.Node(s.Changing), LeaptTo: s.LeaptTo,
 		}
+	}
+	if s := u.GetSchemas(); s != nil {
+		rows.Schemas = &placement.Schemas{Stamp: s.Stamp, Record: string(s.Record)}
 	}
 	return rows
 }

@@ -272,7 +272,7 @@ func (g *governor) announce(old, next *placement.Table) {
 	if begun > 0 {
 		g.Env.Log.Info("moving replicas", "shards", begun, "version", next.Version)
 	}
-	if len(rows.Members) > 0 || len(next.Members) < nudgeAllBelow {
+	if len(rows.Members) > 0 || rows.Schemas != nil || len(next.Members) < nudgeAllBelow {
 		concerned = slices.Concat(concerned, memberIDs(next.Members), memberIDs(rows.Members))
 	}
 	slices.Sort(concerned)
@@ -318,6 +318,8 @@ func (g *governor) serve(ctx context.Context, from ident.Node, request *pb.Reque
 		})
 	case *pb.Request_Amend:
 		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return amend(t, r.Amend) })
+	case *pb.Request_SwapSchemas:
+		return g.submit(ctx, func(t *placement.Table) (placement.Rows, error) { return swapSchemas(t, r.SwapSchemas) })
 	case *pb.Request_FinishRestore:
 		return g.submit(ctx, finishRestore)
 	case *pb.Request_Leap: // the caller repeats it until it sees the result

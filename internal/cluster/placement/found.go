@@ -49,6 +49,9 @@ type Charter struct {
 	// With many, a dead node's work spreads thinly.
 	Peers int
 
+	// Schemas is the record of schemas to begin with, if any.
+	Schemas string
+
 	// Backup, if set, is the id of a backup that is to be restored. The shards then
 	// begin with this Epoch.
 	Backup   string
@@ -97,6 +100,9 @@ func Found(cluster ident.Cluster, clusterVersion uint32, founders []Member, c Ch
 		Restoring:      c.Backup != "",
 		Ancestor:       c.Ancestor,
 	}}
+	if c.Schemas != "" {
+		rows.Schemas = &Schemas{Record: c.Schemas}
+	}
 	t := (*Table)(nil).With(FirstVersion, rows.Stamped(FirstVersion))
 	t = t.With(FirstVersion, Rows{Shards: deal(t, cmp.Or(c.Peers, DefaultPeers(len(members), t.Replicas)), c.Epoch)}.Stamped(FirstVersion))
 

@@ -28,6 +28,7 @@ import (
 type Table struct {
 	Settings
 	Version uint64
+	Schemas Schemas
 
 	Members   []Member // those who hold a seat, in order of seat
 	Retired   []Member // identities that once did; only a [Salvage] seats one again
@@ -71,6 +72,12 @@ type Settings struct {
 
 // Lineage is shared by a cluster and all that are restored from it.
 func (s Settings) Lineage() ident.Cluster { return cmp.Or(s.Ancestor, s.Cluster) }
+
+// Schemas is the table's row for the schemas that the application's releases were admitted with.
+type Schemas struct {
+	Record string // in the form of package gate; empty until a release has registered
+	Stamp  uint64 // the table version that last changed this row
+}
 
 // State is where a member stands with the roster. The values are stored.
 type State uint8
@@ -280,12 +287,15 @@ func (t *Table) Groups(yield func(*Shard) bool) {
 // rows stamped after a version are all that separates it from the present.
 type Rows struct {
 	Settings *Settings
+	Schemas  *Schemas
 	Members  []Member
 	Shards   []Shard // the directory's group among them
 }
 
 // Empty reports whether there are no rows.
-func (r Rows) Empty() bool { return r.Settings == nil && len(r.Members)+len(r.Shards) == 0 }
+func (r Rows) Empty() bool {
+	return r.Settings == nil && r.Schemas == nil && len(r.Members)+len(r.Shards) == 0
+}
 
 // Stamped returns a copy of the rows, marked as changed by a version.
 func (r Rows) Stamped(version uint64) Rows {
@@ -293,6 +303,9 @@ func (r Rows) Stamped(version uint64) Rows {
 	if r.Settings != nil {
 		out.Settings = new(*r.Settings)
 		out.Settings.Stamp = version
+	}
+	if r.Schemas != nil {
+		out.Schemas = &Schemas{r.Schemas.Record, version}
 	}
 	for i := range out.Members {
 		out.Members[i].Stamp = version
@@ -308,6 +321,9 @@ func (t *Table) Since(version uint64) Rows {
 	var r Rows
 	if t.Settings.Stamp > version {
 		r.Settings = &t.Settings
+	}
+	if t.Schemas.Stamp > version {
+		r.Schemas = &t.Schemas
 	}
 	for _, m := range slices.Concat(t.Members, t.Retired) {
 		if m.Stamp > version {
@@ -328,9 +344,12 @@ func (t *Table) With(version uint64, rows Rows) *Table {
 	if t == nil {
 		t = new(Table)
 	}
-	next := &Table{Settings: t.Settings, Version: version, Directory: t.Directory}
+	next := &Table{Settings: t.Settings, Version: version, Schemas: t.Schemas, Directory: t.Directory}
 	if rows.Settings != nil {
 		next.Settings = *rows.Settings
+	}
+	if rows.Schemas != nil {
+		next.Schemas = *rows.Schemas
 	}
 
 	for _, m := range overlay(slices.Concat(t.Members, t.Retired), rows.Members, func(m *Member) ident.Node { return m.ID }) {

@@ -120,7 +120,7 @@ func (t Target) found(ctx context.Context, m *Manifest) (name string, err error)
 	attempt := attemptOf(m, t.Shape, recoveries)
 	request := t.Shape
 	request.RetentionMs = m.RetentionMs
-	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Lineage: lineage, Recoveries: recoveries}
+	request.Restore = &api.Restore{Backup: attempt.name(), ClusterVersion: m.ClusterVersion, Schemas: m.Schemas, Lineage: lineage, Recoveries: recoveries}
 	if err := t.foundOnAnyRelease(ctx, request); err != nil && !api.HasCode(err, api.CodeAlreadyInitialized) {
 		return "", err
 	}

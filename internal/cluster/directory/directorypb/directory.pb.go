@@ -30,6 +30,7 @@ type Update struct {
 	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Whole         bool                   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"` // these are all the rows: forget any others
 	Settings      *Settings              `protobuf:"bytes,4,opt,name=settings,proto3" json:"settings,omitempty"`
+	Schemas       *Schemas               `protobuf:"bytes,55,opt,name=schemas,proto3" json:"schemas,omitempty"`
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	Shards        []*Shard               `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -90,6 +91,13 @@ func (x *Update) GetWhole() bool {
 func (x *Update) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Update) GetSchemas() *Schemas {
+	if x != nil {
+		return x.Schemas
 	}
 	return nil
 }
@@ -248,6 +256,58 @@ func (x *Settings) GetLeaptTo() uint64 {
 	return 0
 }
 
+type Schemas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Schemas) Reset() {
+	*x = Schemas{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Schemas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Schemas) ProtoMessage() {}
+
+func (x *Schemas) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Schemas.ProtoReflect.Descriptor instead.
+func (*Schemas) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Schemas) GetStamp() uint64 {
+	if x != nil {
+		return x.Stamp
+	}
+	return 0
+}
+
+func (x *Schemas) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stamp         uint64                 `protobuf:"varint,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -267,7 +327,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +339,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +352,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Member) GetStamp() uint64 {
@@ -394,7 +454,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +466,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +479,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Shard) GetStamp() uint64 {
@@ -533,7 +593,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +605,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +618,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Promise) GetShard() uint32 {
@@ -612,7 +672,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +684,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +697,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetShard() uint32 {
@@ -705,7 +765,7 @@ type Reports struct {
 
 func (x *Reports) Reset() {
 	*x = Reports{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +777,7 @@ func (x *Reports) String() string {
 func (*Reports) ProtoMessage() {}
 
 func (x *Reports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +790,7 @@ func (x *Reports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reports.ProtoReflect.Descriptor instead.
 func (*Reports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reports) GetReports() []*Report {
@@ -758,6 +818,7 @@ type Request struct {
 	//	*Request_Report
 	//	*Request_SetState
 	//	*Request_Amend
+	//	*Request_SwapSchemas
 	//	*Request_FinishRestore
 	//	*Request_Leap
 	Kind isRequest_Kind `protobuf_oneof:"kind"`
@@ -772,7 +833,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +845,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +858,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Request) GetKind() isRequest_Kind {
@@ -924,6 +985,15 @@ func (x *Request) GetAmend() *Update {
 	return nil
 }
 
+func (x *Request) GetSwapSchemas() *SchemasSwap {
+	if x != nil {
+		if x, ok := x.Kind.(*Request_SwapSchemas); ok {
+			return x.SwapSchemas
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetFinishRestore() bool {
 	if x != nil {
 		if x, ok := x.Kind.(*Request_FinishRestore); ok {
@@ -1028,6 +1098,10 @@ type Request_Amend struct {
 	Amend *Update `protobuf:"bytes,9,opt,name=amend,proto3,oneof"`
 }
 
+type Request_SwapSchemas struct {
+	SwapSchemas *SchemasSwap `protobuf:"bytes,55,opt,name=swap_schemas,json=swapSchemas,proto3,oneof"`
+}
+
 type Request_FinishRestore struct {
 	FinishRestore bool `protobuf:"varint,10,opt,name=finish_restore,json=finishRestore,proto3,oneof"`
 }
@@ -1062,6 +1136,8 @@ func (*Request_SetState) isRequest_Kind() {}
 
 func (*Request_Amend) isRequest_Kind() {}
 
+func (*Request_SwapSchemas) isRequest_Kind() {}
+
 func (*Request_FinishRestore) isRequest_Kind() {}
 
 func (*Request_Leap) isRequest_Kind() {}
@@ -1075,7 +1151,7 @@ type Entries struct {
 
 func (x *Entries) Reset() {
 	*x = Entries{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1163,7 @@ func (x *Entries) String() string {
 func (*Entries) ProtoMessage() {}
 
 func (x *Entries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1176,7 @@ func (x *Entries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entries.ProtoReflect.Descriptor instead.
 func (*Entries) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Entries) GetEntries() []*Entry {
@@ -1121,7 +1197,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1209,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1222,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Entry) GetShard() uint32 {
@@ -1181,7 +1257,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1269,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1282,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cursor) GetStamp() uint64 {
@@ -1223,6 +1299,59 @@ func (x *Cursor) GetId() uint64 {
 	return 0
 }
 
+// SchemasSwap replaces the record of schemas, if it is still the one that the caller has judged.
+type SchemasSwap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Was           []byte                 `protobuf:"bytes,1,opt,name=was,proto3" json:"was,omitempty"` // its SHA-256
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SchemasSwap) Reset() {
+	*x = SchemasSwap{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SchemasSwap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SchemasSwap) ProtoMessage() {}
+
+func (x *SchemasSwap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SchemasSwap.ProtoReflect.Descriptor instead.
+func (*SchemasSwap) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SchemasSwap) GetWas() []byte {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+func (x *SchemasSwap) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
 type StateChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // not the id, which the caller would have from a table that may be old
@@ -1233,7 +1362,7 @@ type StateChange struct {
 
 func (x *StateChange) Reset() {
 	*x = StateChange{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1374,7 @@ func (x *StateChange) String() string {
 func (*StateChange) ProtoMessage() {}
 
 func (x *StateChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1387,7 @@ func (x *StateChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateChange.ProtoReflect.Descriptor instead.
 func (*StateChange) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StateChange) GetName() string {
@@ -1296,7 +1425,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1437,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1450,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetCode() string {
@@ -1431,7 +1560,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1572,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1585,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Counters) GetUptimeNs() int64 {
@@ -1520,7 +1649,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1661,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1674,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Tally) GetShard() uint32 {
@@ -1590,7 +1719,7 @@ type Holding struct {
 
 func (x *Holding) Reset() {
 	*x = Holding{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1731,7 @@ func (x *Holding) String() string {
 func (*Holding) ProtoMessage() {}
 
 func (x *Holding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1744,7 @@ func (x *Holding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holding.ProtoReflect.Descriptor instead.
 func (*Holding) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Holding) GetReport() *Report {
@@ -1712,7 +1841,7 @@ type ParentLog struct {
 
 func (x *ParentLog) Reset() {
 	*x = ParentLog{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1853,7 @@ func (x *ParentLog) String() string {
 func (*ParentLog) ProtoMessage() {}
 
 func (x *ParentLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1866,7 @@ func (x *ParentLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLog.ProtoReflect.Descriptor instead.
 func (*ParentLog) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ParentLog) GetShard() uint32 {
@@ -1764,7 +1893,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1905,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1918,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Mark) GetIndex() uint64 {
@@ -1816,7 +1945,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1957,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1970,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Range) GetStart() uint32 {
@@ -1862,12 +1991,13 @@ var File_internal_cluster_directory_directorypb_directory_proto protoreflect.Fil
 
 const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"6internal/cluster/directory/directorypb/directory.proto\x12\x12keelhaul.directory\"\xef\x01\n" +
+	"6internal/cluster/directory/directorypb/directory.proto\x12\x12keelhaul.directory\"\xa6\x02\n" +
 	"\x06Update\x12\x12\n" +
 	"\x04base\x18\x01 \x01(\x04R\x04base\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05whole\x18\x03 \x01(\bR\x05whole\x128\n" +
-	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x124\n" +
+	"\bsettings\x18\x04 \x01(\v2\x1c.keelhaul.directory.SettingsR\bsettings\x125\n" +
+	"\aschemas\x187 \x01(\v2\x1b.keelhaul.directory.SchemasR\aschemas\x124\n" +
 	"\amembers\x18\x05 \x03(\v2\x1a.keelhaul.directory.MemberR\amembers\x121\n" +
 	"\x06shards\x18\x06 \x03(\v2\x19.keelhaul.directory.ShardR\x06shards\"\x85\x03\n" +
 	"\bSettings\x12\x14\n" +
@@ -1883,7 +2013,10 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\trestoring\x18\t \x01(\bR\trestoring\x12\x1a\n" +
 	"\bancestor\x18\x0f \x01(\x06R\bancestor\x12\x1a\n" +
 	"\bchanging\x18\x10 \x01(\x06R\bchanging\x12\x19\n" +
-	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"\xf8\x01\n" +
+	"\bleapt_to\x18\x14 \x01(\x04R\aleaptTo\"7\n" +
+	"\aSchemas\x12\x14\n" +
+	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xf8\x01\n" +
 	"\x06Member\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x12\n" +
@@ -1938,7 +2071,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\blearners\x18\a \x01(\bR\blearners\x12\x1c\n" +
 	"\tunreached\x18\b \x03(\x06R\tunreached\"?\n" +
 	"\aReports\x124\n" +
-	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xe5\x05\n" +
+	"\areports\x18\x01 \x03(\v2\x1a.keelhaul.directory.ReportR\areports\"\xab\x06\n" +
 	"\aRequest\x12\x14\n" +
 	"\x04pull\x18\x01 \x01(\x04H\x00R\x04pull\x12\x16\n" +
 	"\x05nudge\x18\x02 \x01(\x04H\x00R\x05nudge\x12\x1a\n" +
@@ -1952,7 +2085,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05admit\x18\x06 \x01(\v2\x1a.keelhaul.directory.MemberH\x00R\x05admit\x124\n" +
 	"\x06report\x18\a \x01(\v2\x1a.keelhaul.directory.ReportH\x00R\x06report\x12>\n" +
 	"\tset_state\x18\b \x01(\v2\x1f.keelhaul.directory.StateChangeH\x00R\bsetState\x122\n" +
-	"\x05amend\x18\t \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\x05amend\x12'\n" +
+	"\x05amend\x18\t \x01(\v2\x1a.keelhaul.directory.UpdateH\x00R\x05amend\x12D\n" +
+	"\fswap_schemas\x187 \x01(\v2\x1f.keelhaul.directory.SchemasSwapH\x00R\vswapSchemas\x12'\n" +
 	"\x0efinish_restore\x18\n" +
 	" \x01(\bH\x00R\rfinishRestore\x12\x14\n" +
 	"\x04leap\x18\x16 \x01(\x04H\x00R\x04leap\x12.\n" +
@@ -1970,6 +2104,9 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06Cursor\x12\x14\n" +
 	"\x05stamp\x18\x01 \x01(\x04R\x05stamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"7\n" +
+	"\vSchemasSwap\x12\x10\n" +
+	"\x03was\x18\x01 \x01(\fR\x03was\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"7\n" +
 	"\vStateChange\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\rR\x05state\"\xe5\x03\n" +
@@ -2041,59 +2178,63 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 	return file_internal_cluster_directory_directorypb_directory_proto_rawDescData
 }
 
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Update)(nil),      // 0: keelhaul.directory.Update
 	(*Settings)(nil),    // 1: keelhaul.directory.Settings
-	(*Member)(nil),      // 2: keelhaul.directory.Member
-	(*Shard)(nil),       // 3: keelhaul.directory.Shard
-	(*Promise)(nil),     // 4: keelhaul.directory.Promise
-	(*Report)(nil),      // 5: keelhaul.directory.Report
-	(*Reports)(nil),     // 6: keelhaul.directory.Reports
-	(*Request)(nil),     // 7: keelhaul.directory.Request
-	(*Entries)(nil),     // 8: keelhaul.directory.Entries
-	(*Entry)(nil),       // 9: keelhaul.directory.Entry
-	(*Cursor)(nil),      // 10: keelhaul.directory.Cursor
-	(*StateChange)(nil), // 11: keelhaul.directory.StateChange
-	(*Answer)(nil),      // 12: keelhaul.directory.Answer
-	(*Counters)(nil),    // 13: keelhaul.directory.Counters
-	(*Tally)(nil),       // 14: keelhaul.directory.Tally
-	(*Holding)(nil),     // 15: keelhaul.directory.Holding
-	(*ParentLog)(nil),   // 16: keelhaul.directory.ParentLog
-	(*Mark)(nil),        // 17: keelhaul.directory.Mark
-	(*Range)(nil),       // 18: keelhaul.directory.Range
+	(*Schemas)(nil),     // 2: keelhaul.directory.Schemas
+	(*Member)(nil),      // 3: keelhaul.directory.Member
+	(*Shard)(nil),       // 4: keelhaul.directory.Shard
+	(*Promise)(nil),     // 5: keelhaul.directory.Promise
+	(*Report)(nil),      // 6: keelhaul.directory.Report
+	(*Reports)(nil),     // 7: keelhaul.directory.Reports
+	(*Request)(nil),     // 8: keelhaul.directory.Request
+	(*Entries)(nil),     // 9: keelhaul.directory.Entries
+	(*Entry)(nil),       // 10: keelhaul.directory.Entry
+	(*Cursor)(nil),      // 11: keelhaul.directory.Cursor
+	(*SchemasSwap)(nil), // 12: keelhaul.directory.SchemasSwap
+	(*StateChange)(nil), // 13: keelhaul.directory.StateChange
+	(*Answer)(nil),      // 14: keelhaul.directory.Answer
+	(*Counters)(nil),    // 15: keelhaul.directory.Counters
+	(*Tally)(nil),       // 16: keelhaul.directory.Tally
+	(*Holding)(nil),     // 17: keelhaul.directory.Holding
+	(*ParentLog)(nil),   // 18: keelhaul.directory.ParentLog
+	(*Mark)(nil),        // 19: keelhaul.directory.Mark
+	(*Range)(nil),       // 20: keelhaul.directory.Range
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	1,  // 0: keelhaul.directory.Update.settings:type_name -> keelhaul.directory.Settings
-	2,  // 1: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
-	3,  // 2: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
-	4,  // 3: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
-	5,  // 4: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
-	6,  // 5: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
-	8,  // 6: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
-	0,  // 7: keelhaul.directory.Request.promise:type_name -> keelhaul.directory.Update
-	2,  // 8: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
-	5,  // 9: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
-	11, // 10: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
-	0,  // 11: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
-	10, // 12: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
-	9,  // 13: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
-	0,  // 14: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
-	15, // 15: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
-	13, // 16: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
-	0,  // 17: keelhaul.directory.Answer.promises:type_name -> keelhaul.directory.Update
-	10, // 18: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
-	14, // 19: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
-	5,  // 20: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
-	18, // 21: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
-	17, // 22: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
-	16, // 23: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
-	17, // 24: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	2,  // 1: keelhaul.directory.Update.schemas:type_name -> keelhaul.directory.Schemas
+	3,  // 2: keelhaul.directory.Update.members:type_name -> keelhaul.directory.Member
+	4,  // 3: keelhaul.directory.Update.shards:type_name -> keelhaul.directory.Shard
+	5,  // 4: keelhaul.directory.Shard.promised:type_name -> keelhaul.directory.Promise
+	6,  // 5: keelhaul.directory.Reports.reports:type_name -> keelhaul.directory.Report
+	7,  // 6: keelhaul.directory.Request.keeps:type_name -> keelhaul.directory.Reports
+	9,  // 7: keelhaul.directory.Request.sum:type_name -> keelhaul.directory.Entries
+	0,  // 8: keelhaul.directory.Request.promise:type_name -> keelhaul.directory.Update
+	3,  // 9: keelhaul.directory.Request.admit:type_name -> keelhaul.directory.Member
+	6,  // 10: keelhaul.directory.Request.report:type_name -> keelhaul.directory.Report
+	13, // 11: keelhaul.directory.Request.set_state:type_name -> keelhaul.directory.StateChange
+	0,  // 12: keelhaul.directory.Request.amend:type_name -> keelhaul.directory.Update
+	12, // 13: keelhaul.directory.Request.swap_schemas:type_name -> keelhaul.directory.SchemasSwap
+	11, // 14: keelhaul.directory.Request.page:type_name -> keelhaul.directory.Cursor
+	10, // 15: keelhaul.directory.Entries.entries:type_name -> keelhaul.directory.Entry
+	0,  // 16: keelhaul.directory.Answer.update:type_name -> keelhaul.directory.Update
+	17, // 17: keelhaul.directory.Answer.holdings:type_name -> keelhaul.directory.Holding
+	15, // 18: keelhaul.directory.Answer.counters:type_name -> keelhaul.directory.Counters
+	0,  // 19: keelhaul.directory.Answer.promises:type_name -> keelhaul.directory.Update
+	11, // 20: keelhaul.directory.Answer.next_page:type_name -> keelhaul.directory.Cursor
+	16, // 21: keelhaul.directory.Counters.tallies:type_name -> keelhaul.directory.Tally
+	6,  // 22: keelhaul.directory.Holding.report:type_name -> keelhaul.directory.Report
+	20, // 23: keelhaul.directory.Holding.unreadable:type_name -> keelhaul.directory.Range
+	19, // 24: keelhaul.directory.Holding.log:type_name -> keelhaul.directory.Mark
+	18, // 25: keelhaul.directory.Holding.parents:type_name -> keelhaul.directory.ParentLog
+	19, // 26: keelhaul.directory.ParentLog.log:type_name -> keelhaul.directory.Mark
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -2101,7 +2242,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 	if File_internal_cluster_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8].OneofWrappers = []any{
 		(*Request_Pull)(nil),
 		(*Request_Nudge)(nil),
 		(*Request_Reserve)(nil),
@@ -2115,6 +2256,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Request_Report)(nil),
 		(*Request_SetState)(nil),
 		(*Request_Amend)(nil),
+		(*Request_SwapSchemas)(nil),
 		(*Request_FinishRestore)(nil),
 		(*Request_Leap)(nil),
 	}
@@ -2124,7 +2266,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
