@@ -38,6 +38,8 @@ type activation struct {
 	last    *flight // the latest of them
 	lost    bool    // one was not saved
 
+	onlyVisited bool // it has had no job but the sweep's, and so is not worth keeping
+
 	idleAt *list.Element
 	size   int64 // while idle
 }
@@ -60,6 +62,8 @@ func (a *activation) review() {
 		a.shard.Memory.Force(goroutineCost)
 		a.shard.workers.start(a)
 	case a.unsaved > 0:
+	case a.onlyVisited:
+		delete(a.shard.actors, a.actor)
 	case a.nPostponed == 0:
 		a.shard.rest(a)
 	case a.journal != nil && a.journal.Bytes() > a.nPostponed*jobOverhead:

@@ -237,6 +237,7 @@ func (h *Host) serve(session *journal.Session) {
 	tasks.Go(sh.calls.run)
 	tasks.Go(sh.parking.run)
 	tasks.Go(session.Maintain)
+	tasks.Go(sh.sweeper.run)
 	h.edit(func(shards []*shard) []*shard { return append(shards, sh) })
 
 	select {

@@ -16,7 +16,7 @@ import (
 )
 
 // job is a message on its way to a turn. It has one of three sources, or is
-// an attempt or an order.
+// an attempt, an order or a visit.
 type job struct {
 	message string
 	body    []byte
@@ -57,6 +57,8 @@ type job struct {
 	attempt *attempt  // at the call that timer holds, or that order names; this job takes no turn
 	order   *order    // about a parked message, which the job then becomes
 	parked  *pb.Stuck // that message
+
+	visit *journal.Visit // of the sweep; it takes no turn
 
 	crash string          // how its handler crashed a sandbox, if it did
 	slow  bool            // its handler overran, now or on an earlier try, or is held by the quarantine

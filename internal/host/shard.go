@@ -29,6 +29,7 @@ type shard struct {
 	timers  *timers
 	calls   *calls
 	parking *parking
+	sweeper *sweeper
 	bells   bells
 	turns   atomic.Uint64 // committed
 	appends *progress
@@ -45,6 +46,7 @@ func newShard(h *Host, session *journal.Session) *shard {
 	sh.outbox, sh.timers = newOutbox(session), newTimers(sh, journal.Timers)
 	sh.calls = &calls{shard: sh, callers: map[journal.Agenda]*caller{}}
 	sh.parking = &parking{shard: sh, wake: make(chan struct{}, 1), suspects: map[suspect]strikes{}}
+	sh.sweeper = newSweeper(sh)
 	return sh
 }
 
@@ -89,11 +91,12 @@ func (sh *shard) admit(actor ident.Actor, class admission.Class, jobs []*job) er
 	case a == nil:
 		// The key may be part of a request's buffer, which must not live as long.
 		a = &activation{shard: sh, typ: typ, actor: ident.Actor{Type: typ.Name, Key: strings.Clone(actor.Key)}}
-		a.working.Share = actorShare
+		a.working.Share, a.onlyVisited = actorShare, true
 		sh.actors[a.actor] = a
 	case a.idleAt != nil:
 		sh.rouse(a)
 	}
+	a.onlyVisited = a.onlyVisited && jobs[0].visit != nil
 	for _, j := range jobs {
 		j.to, j.held = a, sh.Memory.Claim(caller)
 		j.held.Set(j.cost())

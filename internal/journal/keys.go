@@ -35,7 +35,7 @@ const (
 	kindItem                                     // name: an app.Row's → its value
 	kindSchema                                   // allotted to the schemas of a slice's values
 	kindForgotten                                // allotted to mail that a recovered shard has forgotten
-	kindSweep                                    // allotted to how far a sweep has come
+	kindSweep                                    // of no actor; name: a job's id → Swept
 	kindPlainEnd
 
 	// Each of these is the first of a [ring].

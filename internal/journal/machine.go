@@ -56,7 +56,7 @@ func (m Machine) Apply(tx *replication.Tx, command []byte) (any, error) {
 	switch {
 	case e.Fence != nil:
 		if e.Fence.KeepsIds && v.Meta.Token == 0 && v.Meta.Restored == nil { // it has no rows, and no earlier version will write any
-			v.Meta.Padding = pb.Padding_NO_ID_PADDED
+			v.Meta.Padding, v.Meta.BornSwept = pb.Padding_NO_ID_PADDED, e.Fence.Sweeps
 		}
 		v.Meta.Token = max(v.Meta.Token+1, e.Fence.AtLeast)
 		v.Meta.Headless = 0
@@ -132,6 +132,11 @@ func (a *appender) entry(e *pb.Entry, v *Verdict) error {
 	}
 	if err := a.expire(v.Meta, e); err != nil {
 		return err
+	}
+	for _, r := range e.SliceRows {
+		if err := a.sliceRow(r); err != nil {
+			return err
+		}
 	}
 	for i, t := range e.Turns {
 		rejection, err := a.turn(t)
@@ -257,11 +262,27 @@ func (a *appender) rows(o owner, t *pb.Turn) error {
 			a.set(o, expiringIDs(a.meta).at(a.meta.Era), nil, w.Name, w.Value)
 		case w.Delete:
 			a.delete(o, kind(w.Kind), w.Order, w.Name)
+		case w.Replaces:
+			if err := a.replace(o, w); err != nil {
+				return err
+			}
 		default:
 			a.set(o, kind(w.Kind), w.Order, w.Name, w.Value)
 		}
 	}
 	return nil
+}
+
+// replace writes a row only if it was there before the entry. The entry's own trims come after its turns.
+func (a *appender) replace(o owner, w *pb.Write) error {
+	_, closer, err := a.Read.Get(o.key(kind(w.Kind), w.Order, w.Name))
+	if errors.Is(err, disk.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	a.set(o, kind(w.Kind), w.Order, w.Name, w.Value)
+	return closer.Close()
 }
 
 func (a *appender) set(o owner, k kind, order, name, value []byte) {

@@ -71,6 +71,7 @@ type Session struct {
 	meta        atomic.Pointer[pb.Meta] // after the last entry that was settled
 	erased      chan struct{}           // wakes Maintain
 	ids         *idFilter
+	sweeps      sync.Map // of *sweepProgress, by sweepID
 
 	mu          sync.Mutex
 	backupEpoch uint64
@@ -97,7 +98,7 @@ func (b *batch) weight() int { return max(len(b.appends), 1) }
 // disk holds all that they did.
 func Fence(ctx context.Context, c Config) (*Session, error) {
 	desc := c.Log.Descriptor()
-	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true}}
+	fence := &pb.Entry{Fence: &pb.Fence{AtLeast: leastToken(desc.Epoch, c.Now), KeepsIds: true, Sweeps: true}}
 	result, err := c.Log.Commit(ctx, codec.Encode(fence))
 	if err != nil {
 		return nil, err

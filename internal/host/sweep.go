@@ -1,0 +1,92 @@
+package host
+
+import (
+	"errors"
+	"sync"
+
+	"github.com/keelhaul/keelhaul/internal/admission"
+	"github.com/keelhaul/keelhaul/internal/base/api"
+	"github.com/keelhaul/keelhaul/internal/base/ident"
+	"github.com/keelhaul/keelhaul/internal/base/wake"
+	"github.com/keelhaul/keelhaul/internal/journal"
+)
+
+// sweeper is the host's part in a shard's [journal.Sweep]s: it paces them, and takes their visits to the actors.
+type sweeper struct {
+	*shard
+	sweeps []*journal.Sweep
+}
+
+func newSweeper(sh *shard) *sweeper {
+	s := &sweeper{shard: sh}
+	for _, job := range []*journal.SweepJob{} {
+		s.sweeps = append(s.sweeps, sh.session.NewSweep(job, s.step))
+	}
+	return s
+}
+
+func (s *sweeper) run() {
+	var all sync.WaitGroup
+	for _, sweep := range s.sweeps {
+		all.Go(sweep.Run)
+	}
+	all.Wait()
+}
+
+// step returns once the changes of some visits are saved. They take only time, memory and disk space that is spare.
+func (s *sweeper) step(visits []*journal.Visit) error {
+	ctx := s.session.Context()
+	for {
+		task := admission.Task{Flow: admission.Flow{Class: admission.Background}, Cost: 1 + len(visits)}
+		if _, refusal := s.Queue.Wait(ctx, task); refusal == nil && s.room() < ident.RoomSpent {
+			if visits = s.try(visits); len(visits) == 0 && ctx.Err() == nil {
+				return nil
+			}
+		}
+		if !wake.After(ctx, retryFailed) {
+			return journal.ErrEnded
+		}
+	}
+}
+
+// try returns the visits that have not been made.
+func (s *sweeper) try(visits []*journal.Visit) (again []*journal.Visit) {
+	outcomes := make([]error, len(visits))
+	var all sync.WaitGroup
+	all.Add(len(visits))
+	for i, v := range visits {
+		s.accept(v.Actor, admission.Background, &job{visit: v, done: func(_ api.Ack, err error) {
+			outcomes[i] = err
+			all.Done()
+		}})
+	}
+	all.Wait()
+	for i, err := range outcomes {
+		if errors.Is(err, journal.ErrTooLarge) {
+			visits[i].Leave("a value", err.Error(), false)
+		} else if err != nil {
+			again = append(again, visits[i])
+		}
+	}
+	return again
+}
+
+// receiveVisit is the worker's part. The actor's next turn waits for it, as for any job.
+func (a *activation) receiveVisit(j *job) error {
+	saved := make(chan error, 1)
+	a.whenSaved(func(err error) { saved <- err })
+	if <-saved != nil {
+		return journal.ErrEnded
+	} else if err := a.reserve(j, j.visit.Bytes); err != nil {
+		return err
+	}
+	answer := func() { a.shard.answer(j, api.Ack{}, nil) }
+	change, err := j.visit.Plan(a.journal)
+	if err != nil {
+		return err
+	} else if change == nil {
+		answer()
+		return nil
+	}
+	return a.aside(j, change, answer)
+}
